@@ -1,0 +1,85 @@
+// Package wire holds what crosses the network: the messages, the services, and
+// the one error type.
+//
+// The protocol's version is in the name of its protobuf package, twinfs.v1, and
+// so in every method's name: a peer of another version is refused at the first
+// call. Within a version, fields are only added.
+package wire
+
+import (
+	"cmp"
+	"hash/crc32"
+	"math/bits"
+)
+
+//go:generate ./generate.sh
+
+// RootIno is the inode number of the root directory.
+const RootIno = 1
+
+// SessionOf returns the session that numbered an inode.
+func SessionOf(ino uint64) uint64 { return ino >> 32 }
+
+// Sites is a set of the grid's two storage sites, which are numbered 0 and 1 in
+// the order of the configuration.
+type Sites uint32
+
+// BothSites is the set that a two-site save must reach.
+const BothSites Sites = 0b11
+
+// SiteSet returns the set that has only the given site.
+func SiteSet(site int) Sites { return 1 << site }
+
+// Has reports whether site is in the set.
+func (s Sites) Has(site int) bool { return s&SiteSet(site) != 0 }
+
+// Count returns how many sites are in the set.
+func (s Sites) Count() int { return bits.OnesCount32(uint32(s)) }
+
+// Compare orders positions by epoch, then by sequence. Nil is the beginning.
+func (p *Position) Compare(q *Position) int {
+	return cmp.Or(cmp.Compare(p.GetEpoch(), q.GetEpoch()), cmp.Compare(p.GetSeq(), q.GetSeq()))
+}
+
+// Ref returns the name by which requests refer to the inode.
+func (a *Attr) Ref() *Ref { return &Ref{Ino: a.GetIno(), Ticket: a.GetTicket()} }
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum extends sum, which starts at zero, with the CRC-32C of data.
+func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
+
+// Class says who may answer a request, and how.
+type Class int
+
+const (
+	// Malformed is a request with no operation that this version knows.
+	Malformed Class = iota
+	// Read may be answered by any server with a whole namespace.
+	Read
+	// Change is a transaction at the primary.
+	Change
+	// ForPrimary is for the primary, and may safely be repeated.
+	ForPrimary
+	// ForServer is for the very server that it is sent to.
+	ForServer
+)
+
+// Class returns the request's class.
+func (r *Request) Class() Class {
+	switch r.GetOp().(type) {
+	case *Request_Lookup, *Request_GetAttr, *Request_Access, *Request_ReadDir, *Request_ReadLink,
+		*Request_Open, *Request_GetXattr, *Request_ListXattr, *Request_TestLock,
+		*Request_ListStores, *Request_AccountQuery:
+		return Read
+	case *Request_OpenSession, *Request_CloseSession, *Request_Create, *Request_Link,
+		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
+		*Request_SetLock, *Request_AccountChange:
+		return Change
+	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover:
+		return ForPrimary
+	case *Request_GetStatus, *Request_Promote:
+		return ForServer
+	}
+	return Malformed
+}

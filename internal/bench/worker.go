@@ -1,0 +1,135 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+// A worker is one caller, with its own mounts, buffers and timings. It makes
+// plain system calls, since package os would add polls and stats of its own.
+type worker struct {
+	*Options
+	on, from  string // the run's folder under the worker's two mounts
+	want, got []byte
+	took      map[string][]time.Duration // by kind of call
+}
+
+func newWorker(o *Options, i int) *worker {
+	buffer := min(max(o.Size+1, logRecord), 1<<20)
+	return &worker{
+		Options: o,
+		on:      filepath.Join(o.On[i%len(o.On)], o.Folder()),
+		from:    filepath.Join(o.From[i%len(o.From)], o.Folder()),
+		want:    make([]byte, buffer+16),
+		got:     make([]byte, buffer),
+		took:    map[string][]time.Duration{},
+	}
+}
+
+// since records a call that began, or was due, at start.
+func (w *worker) since(kind string, start time.Time) {
+	w.took[kind] = append(w.took[kind], time.Since(start))
+}
+
+func (w *worker) timed(kind string, call func() error) error {
+	defer w.since(kind, time.Now())
+	return call()
+}
+
+// write saves file number n at path, opening it as fopen does for "w".
+func (w *worker) write(path string, n int) error {
+	fd, err := open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	err = w.fill(fd, n, 0, w.sizeOf(n))
+	defer w.since("close", time.Now())
+	if err = cmp.Or(err, syscall.Close(fd)); err != nil {
+		return fmt.Errorf("save %s: %w", path, err)
+	}
+	return nil
+}
+
+// fill writes bytes from..to of file number n.
+func (w *worker) fill(fd, n, from, to int) error {
+	for from < to {
+		data := w.generate(w.want, n, from, min(to-from, len(w.got)))
+		wrote, err := uninterrupted(func() (int, error) { return syscall.Write(fd, data) })
+		if err != nil {
+			return err
+		}
+		from += wrote
+	}
+	return nil
+}
+
+// check fails unless path holds exactly the first size bytes of file number n.
+func (w *worker) check(path string, n, size int) error {
+	fd, err := open(path, syscall.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer syscall.Close(fd)
+	for at := 0; ; {
+		got, err := uninterrupted(func() (int, error) { return syscall.Read(fd, w.got) })
+		switch {
+		case err != nil:
+			return fmt.Errorf("read %s: %w", path, err)
+		case got == 0 && at == size:
+			return nil
+		case got == 0:
+			return fmt.Errorf("%w: %s ends at %d, not %d", ErrWrongAnswer, path, at, size)
+		case !bytes.Equal(w.got[:got], w.generate(w.want, n, at, got)):
+			return fmt.Errorf("%w: %s differs in bytes %d to %d", ErrWrongAnswer, path, at, at+got)
+		}
+		at += got
+	}
+}
+
+func checkSize(path string, size int) error {
+	got, err := fileSize(path)
+	switch {
+	case err != nil:
+		return fmt.Errorf("stat %s: %w", path, err)
+	case got != size:
+		return fmt.Errorf("%w: %s has size %d, not %d", ErrWrongAnswer, path, got, size)
+	}
+	return nil
+}
+
+func checkAbsent(path string) error {
+	if _, err := fileSize(path); err != syscall.ENOENT {
+		return fmt.Errorf("%w: stat of absent %s gives %v", ErrWrongAnswer, path, err)
+	}
+	return nil
+}
+
+func fileSize(path string) (int, error) {
+	return uninterrupted(func() (int, error) {
+		var st syscall.Stat_t
+		err := syscall.Stat(path, &st)
+		return int(st.Size), err
+	})
+}
+
+func open(path string, flags int) (int, error) {
+	fd, err := uninterrupted(func() (int, error) { return syscall.Open(path, flags|syscall.O_CLOEXEC, 0o644) })
+	if err != nil {
+		return 0, fmt.Errorf("open %s: %w", path, err)
+	}
+	return fd, nil
+}
+
+// uninterrupted repeats a call that a signal cut short. Go's scheduler sends
+// signals of its own, and any signal may interrupt a call on a FUSE mount.
+func uninterrupted(call func() (int, error)) (int, error) {
+	for {
+		if n, err := call(); err != syscall.EINTR {
+			return n, err
+		}
+	}
+}

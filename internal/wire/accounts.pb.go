@@ -21,16 +21,510 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// AccountQuery reads users, groups, centres and revocations. Reply: account.
+type AccountQuery_Table int32
+
+const (
+	AccountQuery_SELF     AccountQuery_Table = 0 // the user that the credential belongs to
+	AccountQuery_USERS    AccountQuery_Table = 1
+	AccountQuery_GROUPS   AccountQuery_Table = 2
+	AccountQuery_CENTRES  AccountQuery_Table = 3
+	AccountQuery_MAPPINGS AccountQuery_Table = 4 // for administrators, and for the centre itself
+	AccountQuery_HOLDERS  AccountQuery_Table = 5 // for administrators
+)
+
+// Enum value maps for AccountQuery_Table.
+var (
+	AccountQuery_Table_name = map[int32]string{
+		0: "SELF",
+		1: "USERS",
+		2: "GROUPS",
+		3: "CENTRES",
+		4: "MAPPINGS",
+		5: "HOLDERS",
+	}
+	AccountQuery_Table_value = map[string]int32{
+		"SELF":     0,
+		"USERS":    1,
+		"GROUPS":   2,
+		"CENTRES":  3,
+		"MAPPINGS": 4,
+		"HOLDERS":  5,
+	}
+)
+
+func (x AccountQuery_Table) Enum() *AccountQuery_Table {
+	p := new(AccountQuery_Table)
+	*p = x
+	return p
+}
+
+func (x AccountQuery_Table) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AccountQuery_Table) Descriptor() protoreflect.EnumDescriptor {
+	return file_accounts_proto_enumTypes[0].Descriptor()
+}
+
+func (AccountQuery_Table) Type() protoreflect.EnumType {
+	return &file_accounts_proto_enumTypes[0]
+}
+
+func (x AccountQuery_Table) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AccountQuery_Table.Descriptor instead.
+func (AccountQuery_Table) EnumDescriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{7, 0}
+}
+
+// User is a person with a grid-wide name and number.
+type User struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`              // the primary group
+	Groups        []uint32               `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"` // the others
+	Locals        []*LocalID             `protobuf:"bytes,5,rep,name=locals,proto3" json:"locals,omitempty"`         // the centres that may act for the user; shown to administrators
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_accounts_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *User) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *User) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *User) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *User) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *User) GetLocals() []*LocalID {
+	if x != nil {
+		return x.Locals
+	}
+	return nil
+}
+
+type Group struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	Locals        []*LocalID             `protobuf:"bytes,3,rep,name=locals,proto3" json:"locals,omitempty"` // shown to administrators
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_accounts_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Group) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Group) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *Group) GetLocals() []*LocalID {
+	if x != nil {
+		return x.Locals
+	}
+	return nil
+}
+
+// LocalID is the number that a centre uses for a user or group.
+type LocalID struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Centre        string                 `protobuf:"bytes,1,opt,name=centre,proto3" json:"centre,omitempty"`
+	Id            uint32                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalID) Reset() {
+	*x = LocalID{}
+	mi := &file_accounts_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalID) ProtoMessage() {}
+
+func (x *LocalID) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalID.ProtoReflect.Descriptor instead.
+func (*LocalID) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LocalID) GetCentre() string {
+	if x != nil {
+		return x.Centre
+	}
+	return ""
+}
+
+func (x *LocalID) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// Centre is a computing centre, whose mounts act for many users.
+type Centre struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	AllowRoot     bool                   `protobuf:"varint,2,opt,name=allow_root,json=allowRoot,proto3" json:"allow_root,omitempty"` // its root is the grid's root, rather than nobody
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Centre) Reset() {
+	*x = Centre{}
+	mi := &file_accounts_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Centre) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Centre) ProtoMessage() {}
+
+func (x *Centre) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Centre.ProtoReflect.Descriptor instead.
+func (*Centre) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Centre) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Centre) GetAllowRoot() bool {
+	if x != nil {
+		return x.AllowRoot
+	}
+	return false
+}
+
+// Mapping pairs one of a centre's numbers with the grid's.
+type Mapping struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         bool                   `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Local         uint32                 `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	Grid          uint32                 `protobuf:"varint,3,opt,name=grid,proto3" json:"grid,omitempty"`
+	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mapping) Reset() {
+	*x = Mapping{}
+	mi := &file_accounts_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mapping) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mapping) ProtoMessage() {}
+
+func (x *Mapping) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
+func (*Mapping) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Mapping) GetGroup() bool {
+	if x != nil {
+		return x.Group
+	}
+	return false
+}
+
+func (x *Mapping) GetLocal() uint32 {
+	if x != nil {
+		return x.Local
+	}
+	return 0
+}
+
+func (x *Mapping) GetGrid() uint32 {
+	if x != nil {
+		return x.Grid
+	}
+	return 0
+}
+
+func (x *Mapping) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Holder is what the grid knows of the credentials made out to one role and name.
+type Holder struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // "role/name"
+	Certificates    []*Certificate         `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	UnlistedRevoked bool                   `protobuf:"varint,3,opt,name=unlisted_revoked,json=unlistedRevoked,proto3" json:"unlisted_revoked,omitempty"` // a certificate that is not listed here is refused
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_accounts_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Holder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Holder) GetCertificates() []*Certificate {
+	if x != nil {
+		return x.Certificates
+	}
+	return nil
+}
+
+func (x *Holder) GetUnlistedRevoked() bool {
+	if x != nil {
+		return x.UnlistedRevoked
+	}
+	return false
+}
+
+type Certificate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        string                 `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Expires       int64                  `protobuf:"varint,2,opt,name=expires,proto3" json:"expires,omitempty"` // nanoseconds since 1970, or zero if not known
+	Revoked       bool                   `protobuf:"varint,3,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certificate) Reset() {
+	*x = Certificate{}
+	mi := &file_accounts_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certificate) ProtoMessage() {}
+
+func (x *Certificate) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
+func (*Certificate) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Certificate) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *Certificate) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *Certificate) GetRevoked() bool {
+	if x != nil {
+		return x.Revoked
+	}
+	return false
+}
+
+// AccountQuery reads one page of a table. Reply: account.
 type AccountQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         AccountQuery_Table     `protobuf:"varint,1,opt,name=table,proto3,enum=twinfs.v1.AccountQuery_Table" json:"table,omitempty"`
+	Centre        string                 `protobuf:"bytes,2,opt,name=centre,proto3" json:"centre,omitempty"` // MAPPINGS: whose; by default the credential's own
+	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`     // the last reply's next
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountQuery) Reset() {
 	*x = AccountQuery{}
-	mi := &file_accounts_proto_msgTypes[0]
+	mi := &file_accounts_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +536,7 @@ func (x *AccountQuery) String() string {
 func (*AccountQuery) ProtoMessage() {}
 
 func (x *AccountQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[0]
+	mi := &file_accounts_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,19 +549,54 @@ func (x *AccountQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountQuery.ProtoReflect.Descriptor instead.
 func (*AccountQuery) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{0}
+	return file_accounts_proto_rawDescGZIP(), []int{7}
 }
 
-// AccountChange changes them. Reply: account.
+func (x *AccountQuery) GetTable() AccountQuery_Table {
+	if x != nil {
+		return x.Table
+	}
+	return AccountQuery_SELF
+}
+
+func (x *AccountQuery) GetCentre() string {
+	if x != nil {
+		return x.Centre
+	}
+	return ""
+}
+
+func (x *AccountQuery) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// AccountChange is for administrators. Adding a user or group replies with it.
 type AccountChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Op:
+	//
+	//	*AccountChange_AddUser_
+	//	*AccountChange_RemoveUser
+	//	*AccountChange_AddGroup_
+	//	*AccountChange_RemoveGroup
+	//	*AccountChange_Membership_
+	//	*AccountChange_AddCentre
+	//	*AccountChange_SetCentre
+	//	*AccountChange_RemoveCentre
+	//	*AccountChange_Map_
+	//	*AccountChange_Issue_
+	//	*AccountChange_Revoke_
+	Op            isAccountChange_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_accounts_proto_msgTypes[1]
+	mi := &file_accounts_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +608,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[1]
+	mi := &file_accounts_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,18 +621,200 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{1}
+	return file_accounts_proto_rawDescGZIP(), []int{8}
 }
+
+func (x *AccountChange) GetOp() isAccountChange_Op {
+	if x != nil {
+		return x.Op
+	}
+	return nil
+}
+
+func (x *AccountChange) GetAddUser() *AccountChange_AddUser {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_AddUser_); ok {
+			return x.AddUser
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetRemoveUser() string {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_RemoveUser); ok {
+			return x.RemoveUser
+		}
+	}
+	return ""
+}
+
+func (x *AccountChange) GetAddGroup() *AccountChange_AddGroup {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_AddGroup_); ok {
+			return x.AddGroup
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetRemoveGroup() string {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_RemoveGroup); ok {
+			return x.RemoveGroup
+		}
+	}
+	return ""
+}
+
+func (x *AccountChange) GetMembership() *AccountChange_Membership {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_Membership_); ok {
+			return x.Membership
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetAddCentre() *Centre {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_AddCentre); ok {
+			return x.AddCentre
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetSetCentre() *Centre {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_SetCentre); ok {
+			return x.SetCentre
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetRemoveCentre() string {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_RemoveCentre); ok {
+			return x.RemoveCentre
+		}
+	}
+	return ""
+}
+
+func (x *AccountChange) GetMap() *AccountChange_Map {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_Map_); ok {
+			return x.Map
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetIssue() *AccountChange_Issue {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_Issue_); ok {
+			return x.Issue
+		}
+	}
+	return nil
+}
+
+func (x *AccountChange) GetRevoke() *AccountChange_Revoke {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_Revoke_); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+type isAccountChange_Op interface {
+	isAccountChange_Op()
+}
+
+type AccountChange_AddUser_ struct {
+	AddUser *AccountChange_AddUser `protobuf:"bytes,1,opt,name=add_user,json=addUser,proto3,oneof"`
+}
+
+type AccountChange_RemoveUser struct {
+	RemoveUser string `protobuf:"bytes,2,opt,name=remove_user,json=removeUser,proto3,oneof"` // also revokes the user's credentials
+}
+
+type AccountChange_AddGroup_ struct {
+	AddGroup *AccountChange_AddGroup `protobuf:"bytes,3,opt,name=add_group,json=addGroup,proto3,oneof"`
+}
+
+type AccountChange_RemoveGroup struct {
+	RemoveGroup string `protobuf:"bytes,4,opt,name=remove_group,json=removeGroup,proto3,oneof"`
+}
+
+type AccountChange_Membership_ struct {
+	Membership *AccountChange_Membership `protobuf:"bytes,5,opt,name=membership,proto3,oneof"`
+}
+
+type AccountChange_AddCentre struct {
+	AddCentre *Centre `protobuf:"bytes,6,opt,name=add_centre,json=addCentre,proto3,oneof"`
+}
+
+type AccountChange_SetCentre struct {
+	SetCentre *Centre `protobuf:"bytes,7,opt,name=set_centre,json=setCentre,proto3,oneof"`
+}
+
+type AccountChange_RemoveCentre struct {
+	RemoveCentre string `protobuf:"bytes,8,opt,name=remove_centre,json=removeCentre,proto3,oneof"` // also revokes the centre's credentials
+}
+
+type AccountChange_Map_ struct {
+	Map *AccountChange_Map `protobuf:"bytes,9,opt,name=map,proto3,oneof"`
+}
+
+type AccountChange_Issue_ struct {
+	Issue *AccountChange_Issue `protobuf:"bytes,10,opt,name=issue,proto3,oneof"`
+}
+
+type AccountChange_Revoke_ struct {
+	Revoke *AccountChange_Revoke `protobuf:"bytes,11,opt,name=revoke,proto3,oneof"`
+}
+
+func (*AccountChange_AddUser_) isAccountChange_Op() {}
+
+func (*AccountChange_RemoveUser) isAccountChange_Op() {}
+
+func (*AccountChange_AddGroup_) isAccountChange_Op() {}
+
+func (*AccountChange_RemoveGroup) isAccountChange_Op() {}
+
+func (*AccountChange_Membership_) isAccountChange_Op() {}
+
+func (*AccountChange_AddCentre) isAccountChange_Op() {}
+
+func (*AccountChange_SetCentre) isAccountChange_Op() {}
+
+func (*AccountChange_RemoveCentre) isAccountChange_Op() {}
+
+func (*AccountChange_Map_) isAccountChange_Op() {}
+
+func (*AccountChange_Issue_) isAccountChange_Op() {}
+
+func (*AccountChange_Revoke_) isAccountChange_Op() {}
 
 type AccountReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         []*User                `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	Groups        []*Group               `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Centres       []*Centre              `protobuf:"bytes,3,rep,name=centres,proto3" json:"centres,omitempty"`
+	Mappings      []*Mapping             `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
+	Holders       []*Holder              `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	Next          []byte                 `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here for the rest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_accounts_proto_msgTypes[2]
+	mi := &file_accounts_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +826,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[2]
+	mi := &file_accounts_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,17 +839,514 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{2}
+	return file_accounts_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AccountReply) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *AccountReply) GetGroups() []*Group {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *AccountReply) GetCentres() []*Centre {
+	if x != nil {
+		return x.Centres
+	}
+	return nil
+}
+
+func (x *AccountReply) GetMappings() []*Mapping {
+	if x != nil {
+		return x.Mappings
+	}
+	return nil
+}
+
+func (x *AccountReply) GetHolders() []*Holder {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *AccountReply) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// A number of zero asks the grid to choose. A user with no group is given the
+// group of the same name, which is made if need be.
+type AccountChange_AddUser struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Uid           uint32                 `protobuf:"varint,2,opt,name=uid,proto3" json:"uid,omitempty"`
+	Group         string                 `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_AddUser) Reset() {
+	*x = AccountChange_AddUser{}
+	mi := &file_accounts_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_AddUser) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_AddUser) ProtoMessage() {}
+
+func (x *AccountChange_AddUser) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_AddUser.ProtoReflect.Descriptor instead.
+func (*AccountChange_AddUser) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *AccountChange_AddUser) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AccountChange_AddUser) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *AccountChange_AddUser) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+type AccountChange_AddGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_AddGroup) Reset() {
+	*x = AccountChange_AddGroup{}
+	mi := &file_accounts_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_AddGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_AddGroup) ProtoMessage() {}
+
+func (x *AccountChange_AddGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_AddGroup.ProtoReflect.Descriptor instead.
+func (*AccountChange_AddGroup) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{8, 1}
+}
+
+func (x *AccountChange_AddGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AccountChange_AddGroup) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+type AccountChange_Membership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Remove        bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_Membership) Reset() {
+	*x = AccountChange_Membership{}
+	mi := &file_accounts_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_Membership) ProtoMessage() {}
+
+func (x *AccountChange_Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_Membership.ProtoReflect.Descriptor instead.
+func (*AccountChange_Membership) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{8, 2}
+}
+
+func (x *AccountChange_Membership) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *AccountChange_Membership) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *AccountChange_Membership) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+// Map gives a user or group a number at a centre, in place of any earlier one.
+type AccountChange_Map struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Centre        string                 `protobuf:"bytes,1,opt,name=centre,proto3" json:"centre,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Group         bool                   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Local         uint32                 `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
+	Remove        bool                   `protobuf:"varint,5,opt,name=remove,proto3" json:"remove,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_Map) Reset() {
+	*x = AccountChange_Map{}
+	mi := &file_accounts_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_Map) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_Map) ProtoMessage() {}
+
+func (x *AccountChange_Map) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_Map.ProtoReflect.Descriptor instead.
+func (*AccountChange_Map) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{8, 3}
+}
+
+func (x *AccountChange_Map) GetCentre() string {
+	if x != nil {
+		return x.Centre
+	}
+	return ""
+}
+
+func (x *AccountChange_Map) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AccountChange_Map) GetGroup() bool {
+	if x != nil {
+		return x.Group
+	}
+	return false
+}
+
+func (x *AccountChange_Map) GetLocal() uint32 {
+	if x != nil {
+		return x.Local
+	}
+	return 0
+}
+
+func (x *AccountChange_Map) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+// Issue records a new certificate.
+type AccountChange_Issue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Serial        string                 `protobuf:"bytes,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Expires       int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_Issue) Reset() {
+	*x = AccountChange_Issue{}
+	mi := &file_accounts_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_Issue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_Issue) ProtoMessage() {}
+
+func (x *AccountChange_Issue) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_Issue.ProtoReflect.Descriptor instead.
+func (*AccountChange_Issue) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{8, 4}
+}
+
+func (x *AccountChange_Issue) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *AccountChange_Issue) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *AccountChange_Issue) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+// Revoke refuses one certificate or, with no serial, all issued so far.
+type AccountChange_Revoke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Serial        string                 `protobuf:"bytes,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_Revoke) Reset() {
+	*x = AccountChange_Revoke{}
+	mi := &file_accounts_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_Revoke) ProtoMessage() {}
+
+func (x *AccountChange_Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_Revoke.ProtoReflect.Descriptor instead.
+func (*AccountChange_Revoke) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{8, 5}
+}
+
+func (x *AccountChange_Revoke) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *AccountChange_Revoke) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
 }
 
 var File_accounts_proto protoreflect.FileDescriptor
 
 const file_accounts_proto_rawDesc = "" +
 	"\n" +
-	"\x0eaccounts.proto\x12\ttwinfs.v1\"\x0e\n" +
-	"\fAccountQuery\"\x0f\n" +
-	"\rAccountChange\"\x0e\n" +
-	"\fAccountReplyB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"\x0eaccounts.proto\x12\ttwinfs.v1\"\x82\x01\n" +
+	"\x04User\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x16\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\x12*\n" +
+	"\x06locals\x18\x05 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\"Y\n" +
+	"\x05Group\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\x12*\n" +
+	"\x06locals\x18\x03 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\"1\n" +
+	"\aLocalID\x12\x16\n" +
+	"\x06centre\x18\x01 \x01(\tR\x06centre\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\";\n" +
+	"\x06Centre\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"allow_root\x18\x02 \x01(\bR\tallowRoot\"]\n" +
+	"\aMapping\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\bR\x05group\x12\x14\n" +
+	"\x05local\x18\x02 \x01(\rR\x05local\x12\x12\n" +
+	"\x04grid\x18\x03 \x01(\rR\x04grid\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\x83\x01\n" +
+	"\x06Holder\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
+	"\fcertificates\x18\x02 \x03(\v2\x16.twinfs.v1.CertificateR\fcertificates\x12)\n" +
+	"\x10unlisted_revoked\x18\x03 \x01(\bR\x0funlistedRevoked\"Y\n" +
+	"\vCertificate\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x18\n" +
+	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x18\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xc1\x01\n" +
+	"\fAccountQuery\x123\n" +
+	"\x05table\x18\x01 \x01(\x0e2\x1d.twinfs.v1.AccountQuery.TableR\x05table\x12\x16\n" +
+	"\x06centre\x18\x02 \x01(\tR\x06centre\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\"P\n" +
+	"\x05Table\x12\b\n" +
+	"\x04SELF\x10\x00\x12\t\n" +
+	"\x05USERS\x10\x01\x12\n" +
+	"\n" +
+	"\x06GROUPS\x10\x02\x12\v\n" +
+	"\aCENTRES\x10\x03\x12\f\n" +
+	"\bMAPPINGS\x10\x04\x12\v\n" +
+	"\aHOLDERS\x10\x05\"\xa6\b\n" +
+	"\rAccountChange\x12=\n" +
+	"\badd_user\x18\x01 \x01(\v2 .twinfs.v1.AccountChange.AddUserH\x00R\aaddUser\x12!\n" +
+	"\vremove_user\x18\x02 \x01(\tH\x00R\n" +
+	"removeUser\x12@\n" +
+	"\tadd_group\x18\x03 \x01(\v2!.twinfs.v1.AccountChange.AddGroupH\x00R\baddGroup\x12#\n" +
+	"\fremove_group\x18\x04 \x01(\tH\x00R\vremoveGroup\x12E\n" +
+	"\n" +
+	"membership\x18\x05 \x01(\v2#.twinfs.v1.AccountChange.MembershipH\x00R\n" +
+	"membership\x122\n" +
+	"\n" +
+	"add_centre\x18\x06 \x01(\v2\x11.twinfs.v1.CentreH\x00R\taddCentre\x122\n" +
+	"\n" +
+	"set_centre\x18\a \x01(\v2\x11.twinfs.v1.CentreH\x00R\tsetCentre\x12%\n" +
+	"\rremove_centre\x18\b \x01(\tH\x00R\fremoveCentre\x120\n" +
+	"\x03map\x18\t \x01(\v2\x1c.twinfs.v1.AccountChange.MapH\x00R\x03map\x126\n" +
+	"\x05issue\x18\n" +
+	" \x01(\v2\x1e.twinfs.v1.AccountChange.IssueH\x00R\x05issue\x129\n" +
+	"\x06revoke\x18\v \x01(\v2\x1f.twinfs.v1.AccountChange.RevokeH\x00R\x06revoke\x1aE\n" +
+	"\aAddUser\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\tR\x05group\x1a0\n" +
+	"\bAddGroup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\x1aN\n" +
+	"\n" +
+	"Membership\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\x1au\n" +
+	"\x03Map\x12\x16\n" +
+	"\x06centre\x18\x01 \x01(\tR\x06centre\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05group\x18\x03 \x01(\bR\x05group\x12\x14\n" +
+	"\x05local\x18\x04 \x01(\rR\x05local\x12\x16\n" +
+	"\x06remove\x18\x05 \x01(\bR\x06remove\x1aQ\n" +
+	"\x05Issue\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\tR\x06serial\x12\x18\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\x1a8\n" +
+	"\x06Revoke\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\tR\x06serialB\x04\n" +
+	"\x02op\"\xfd\x01\n" +
+	"\fAccountReply\x12%\n" +
+	"\x05users\x18\x01 \x03(\v2\x0f.twinfs.v1.UserR\x05users\x12(\n" +
+	"\x06groups\x18\x02 \x03(\v2\x10.twinfs.v1.GroupR\x06groups\x12+\n" +
+	"\acentres\x18\x03 \x03(\v2\x11.twinfs.v1.CentreR\acentres\x12.\n" +
+	"\bmappings\x18\x04 \x03(\v2\x12.twinfs.v1.MappingR\bmappings\x12+\n" +
+	"\aholders\x18\x05 \x03(\v2\x11.twinfs.v1.HolderR\aholders\x12\x12\n" +
+	"\x04next\x18\x06 \x01(\fR\x04nextB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_accounts_proto_rawDescOnce sync.Once
@@ -152,18 +1360,50 @@ func file_accounts_proto_rawDescGZIP() []byte {
 	return file_accounts_proto_rawDescData
 }
 
-var file_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_accounts_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_accounts_proto_goTypes = []any{
-	(*AccountQuery)(nil),  // 0: twinfs.v1.AccountQuery
-	(*AccountChange)(nil), // 1: twinfs.v1.AccountChange
-	(*AccountReply)(nil),  // 2: twinfs.v1.AccountReply
+	(AccountQuery_Table)(0),          // 0: twinfs.v1.AccountQuery.Table
+	(*User)(nil),                     // 1: twinfs.v1.User
+	(*Group)(nil),                    // 2: twinfs.v1.Group
+	(*LocalID)(nil),                  // 3: twinfs.v1.LocalID
+	(*Centre)(nil),                   // 4: twinfs.v1.Centre
+	(*Mapping)(nil),                  // 5: twinfs.v1.Mapping
+	(*Holder)(nil),                   // 6: twinfs.v1.Holder
+	(*Certificate)(nil),              // 7: twinfs.v1.Certificate
+	(*AccountQuery)(nil),             // 8: twinfs.v1.AccountQuery
+	(*AccountChange)(nil),            // 9: twinfs.v1.AccountChange
+	(*AccountReply)(nil),             // 10: twinfs.v1.AccountReply
+	(*AccountChange_AddUser)(nil),    // 11: twinfs.v1.AccountChange.AddUser
+	(*AccountChange_AddGroup)(nil),   // 12: twinfs.v1.AccountChange.AddGroup
+	(*AccountChange_Membership)(nil), // 13: twinfs.v1.AccountChange.Membership
+	(*AccountChange_Map)(nil),        // 14: twinfs.v1.AccountChange.Map
+	(*AccountChange_Issue)(nil),      // 15: twinfs.v1.AccountChange.Issue
+	(*AccountChange_Revoke)(nil),     // 16: twinfs.v1.AccountChange.Revoke
 }
 var file_accounts_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3,  // 0: twinfs.v1.User.locals:type_name -> twinfs.v1.LocalID
+	3,  // 1: twinfs.v1.Group.locals:type_name -> twinfs.v1.LocalID
+	7,  // 2: twinfs.v1.Holder.certificates:type_name -> twinfs.v1.Certificate
+	0,  // 3: twinfs.v1.AccountQuery.table:type_name -> twinfs.v1.AccountQuery.Table
+	11, // 4: twinfs.v1.AccountChange.add_user:type_name -> twinfs.v1.AccountChange.AddUser
+	12, // 5: twinfs.v1.AccountChange.add_group:type_name -> twinfs.v1.AccountChange.AddGroup
+	13, // 6: twinfs.v1.AccountChange.membership:type_name -> twinfs.v1.AccountChange.Membership
+	4,  // 7: twinfs.v1.AccountChange.add_centre:type_name -> twinfs.v1.Centre
+	4,  // 8: twinfs.v1.AccountChange.set_centre:type_name -> twinfs.v1.Centre
+	14, // 9: twinfs.v1.AccountChange.map:type_name -> twinfs.v1.AccountChange.Map
+	15, // 10: twinfs.v1.AccountChange.issue:type_name -> twinfs.v1.AccountChange.Issue
+	16, // 11: twinfs.v1.AccountChange.revoke:type_name -> twinfs.v1.AccountChange.Revoke
+	1,  // 12: twinfs.v1.AccountReply.users:type_name -> twinfs.v1.User
+	2,  // 13: twinfs.v1.AccountReply.groups:type_name -> twinfs.v1.Group
+	4,  // 14: twinfs.v1.AccountReply.centres:type_name -> twinfs.v1.Centre
+	5,  // 15: twinfs.v1.AccountReply.mappings:type_name -> twinfs.v1.Mapping
+	6,  // 16: twinfs.v1.AccountReply.holders:type_name -> twinfs.v1.Holder
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_accounts_proto_init() }
@@ -171,18 +1411,32 @@ func file_accounts_proto_init() {
 	if File_accounts_proto != nil {
 		return
 	}
+	file_accounts_proto_msgTypes[8].OneofWrappers = []any{
+		(*AccountChange_AddUser_)(nil),
+		(*AccountChange_RemoveUser)(nil),
+		(*AccountChange_AddGroup_)(nil),
+		(*AccountChange_RemoveGroup)(nil),
+		(*AccountChange_Membership_)(nil),
+		(*AccountChange_AddCentre)(nil),
+		(*AccountChange_SetCentre)(nil),
+		(*AccountChange_RemoveCentre)(nil),
+		(*AccountChange_Map_)(nil),
+		(*AccountChange_Issue_)(nil),
+		(*AccountChange_Revoke_)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_accounts_proto_rawDesc), len(file_accounts_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_accounts_proto_goTypes,
 		DependencyIndexes: file_accounts_proto_depIdxs,
+		EnumInfos:         file_accounts_proto_enumTypes,
 		MessageInfos:      file_accounts_proto_msgTypes,
 	}.Build()
 	File_accounts_proto = out.File

@@ -1251,6 +1251,7 @@ type ReadDir struct {
 	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Attrs         bool                   `protobuf:"varint,4,opt,name=attrs,proto3" json:"attrs,omitempty"` // whole attributes, if the caller may search dir; else ino and type
+	Held          *Grant                 `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`    // from an Open of dir: stands in for the read permission
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1312,13 @@ func (x *ReadDir) GetAttrs() bool {
 		return x.Attrs
 	}
 	return false
+}
+
+func (x *ReadDir) GetHeld() *Grant {
+	if x != nil {
+		return x.Held
+	}
+	return nil
 }
 
 type Entry struct {
@@ -3037,12 +3045,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05sites\x18\x02 \x01(\bR\x05sites\"@\n" +
 	"\x06Access\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
-	"\x04mask\x18\x02 \x01(\rR\x04mask\"m\n" +
+	"\x04mask\x18\x02 \x01(\rR\x04mask\"\x93\x01\n" +
 	"\aReadDir\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
-	"\x05attrs\x18\x04 \x01(\bR\x05attrs\"@\n" +
+	"\x05attrs\x18\x04 \x01(\bR\x05attrs\x12$\n" +
+	"\x04held\x18\x05 \x01(\v2\x10.twinfs.v1.GrantR\x04held\"@\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\x04attr\x18\x02 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\".\n" +
@@ -3298,44 +3307,45 @@ var file_meta_proto_depIdxs = []int32{
 	51, // 44: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
 	51, // 45: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
 	51, // 46: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	44, // 47: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	51, // 48: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	51, // 49: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	46, // 50: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	51, // 51: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	51, // 52: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	21, // 53: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	51, // 54: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	29, // 55: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	51, // 56: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	51, // 57: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	51, // 58: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	51, // 59: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	51, // 60: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	51, // 61: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	26, // 62: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	51, // 63: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	51, // 64: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	46, // 65: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	30, // 66: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	31, // 67: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	26, // 68: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	52, // 69: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	53, // 70: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 71: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 72: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	51, // 73: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	32, // 74: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	51, // 75: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	32, // 76: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	46, // 77: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 78: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 79: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	79, // [79:80] is the sub-list for method output_type
-	78, // [78:79] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	46, // 47: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	44, // 48: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	51, // 49: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	51, // 50: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	46, // 51: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	51, // 52: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	51, // 53: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	21, // 54: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	51, // 55: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	29, // 56: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	51, // 57: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	51, // 58: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	51, // 59: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	51, // 60: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	51, // 61: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	51, // 62: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	26, // 63: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	51, // 64: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	51, // 65: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	46, // 66: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	30, // 67: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	31, // 68: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	26, // 69: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	52, // 70: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	53, // 71: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 72: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 73: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	51, // 74: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	32, // 75: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	51, // 76: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	32, // 77: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	46, // 78: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 79: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 80: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	80, // [80:81] is the sub-list for method output_type
+	79, // [79:80] is the sub-list for method input_type
+	79, // [79:79] is the sub-list for extension type_name
+	79, // [79:79] is the sub-list for extension extendee
+	0,  // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

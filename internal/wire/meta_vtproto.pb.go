@@ -486,6 +486,7 @@ func (m *ReadDir) CloneVT() *ReadDir {
 	r.Dir = m.Dir.CloneVT()
 	r.Limit = m.Limit
 	r.Attrs = m.Attrs
+	r.Held = m.Held.CloneVT()
 	if rhs := m.After; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2100,6 +2101,9 @@ func (this *ReadDir) EqualVT(that *ReadDir) bool {
 		return false
 	}
 	if this.Attrs != that.Attrs {
+		return false
+	}
+	if !this.Held.EqualVT(that.Held) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4193,6 +4197,16 @@ func (m *ReadDir) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Held != nil {
+		size, err := m.Held.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Attrs {
 		i--
@@ -6385,6 +6399,10 @@ func (m *ReadDir) SizeVT() (n int) {
 	}
 	if m.Attrs {
 		n += 2
+	}
+	if m.Held != nil {
+		l = m.Held.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9718,6 +9736,42 @@ func (m *ReadDir) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Attrs = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Held", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Held == nil {
+				m.Held = &Grant{}
+			}
+			if err := m.Held.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,159 @@
+// Command twinfs runs, uses and inspects a file system that is kept at two sites.
+//
+// Each command is in a file of its own, which registers it.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/transport"
+)
+
+// The groups in which help lists the commands.
+const (
+	groupLab   = "lab"
+	groupFiles = "files"
+	groupGrid  = "grid"
+	groupNodes = "nodes"
+)
+
+// defaultLabDir is where `twinfs up` keeps its grid unless told otherwise.
+const defaultLabDir = "twinfs-grid"
+
+type registration struct {
+	group string
+	build func(*app) *cobra.Command
+}
+
+var commands []registration
+
+// register adds a command. It is called from init.
+func register(group string, build func(*app) *cobra.Command) {
+	commands = append(commands, registration{group, build})
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// The first signal asks for an orderly end. A second one is not caught.
+	context.AfterFunc(ctx, stop)
+	if cmd, err := rootCommand().ExecuteContextC(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), oneLine(err))
+		os.Exit(1)
+	}
+}
+
+func oneLine(err error) string {
+	return strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; ")
+}
+
+// app is what commands share: the global flags, and what follows from them.
+type app struct {
+	configPath string
+	site       string
+	credential string
+	log        *slog.Logger
+}
+
+func rootCommand() *cobra.Command {
+	a := &app{}
+	var level slog.Level
+	root := &cobra.Command{
+		Use:                "twinfs",
+		Short:              "A shared file system that keeps every saved file at two sites",
+		SilenceUsage:       true,
+		SilenceErrors:      true,
+		DisableSuggestions: true, // they would take more than one line
+		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
+			a.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		},
+	}
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.configPath, "config", os.Getenv("TWINFS_CONFIG"), "the grid's cluster.toml (or set TWINFS_CONFIG)")
+	flags.StringVar(&a.site, "site", os.Getenv("TWINFS_SITE"), "the site that this client is at or prefers (or set TWINFS_SITE)")
+	flags.StringVar(&a.credential, "credential", os.Getenv("TWINFS_CREDENTIAL"),
+		"a client's credential, by name or path (or set TWINFS_CREDENTIAL; otherwise admin)")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	root.AddGroup(
+		&cobra.Group{ID: groupLab, Title: "A whole grid on this machine:"},
+		&cobra.Group{ID: groupFiles, Title: "Files:"},
+		&cobra.Group{ID: groupGrid, Title: "Looking after a grid:"},
+		&cobra.Group{ID: groupNodes, Title: "Running a node:"},
+	)
+	for _, r := range commands {
+		cmd := r.build(a)
+		cmd.GroupID = r.group
+		root.AddCommand(cmd)
+	}
+	return root
+}
+
+// grid loads the configuration that was named or, failing that, the one here.
+func (a *app) grid() (*config.Grid, error) {
+	if a.configPath != "" {
+		return config.Load(a.configPath)
+	}
+	for _, path := range []string{config.FileName, filepath.Join(defaultLabDir, config.FileName)} {
+		if _, err := os.Stat(path); err == nil {
+			return config.Load(path)
+		}
+	}
+	return nil, errors.New("no grid was named; give --config or set TWINFS_CONFIG, or start one with `twinfs up`")
+}
+
+// dialer returns a client's way into the grid.
+func (a *app) dialer() (*transport.Dialer, error) {
+	grid, err := a.grid()
+	if err != nil {
+		return nil, err
+	}
+	path := cmp.Or(a.credential, config.Admin)
+	if !strings.Contains(path, "/") && filepath.Ext(path) != ".pem" {
+		path = grid.Credential(path)
+	}
+	return transport.NewDialer(grid, path, a.site)
+}
+
+// nodeCommand returns the command that runs a server until it is signalled.
+func (a *app) nodeCommand(role, short string, run func(context.Context, *config.Grid, string, *slog.Logger) error) *cobra.Command {
+	use := role + " NAME"
+	if role == config.RoleWitness {
+		use = role
+	}
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			grid, err := a.grid()
+			if err != nil {
+				return err
+			}
+			name := grid.Witness().Name
+			if len(args) > 0 {
+				name = args[0]
+			} else if role != config.RoleWitness {
+				return fmt.Errorf("which node? Give its name from %s", grid.Path())
+			}
+			err = run(cmd.Context(), grid, name, a.log.With("node", name))
+			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
+				return nil
+			}
+			return err
+		},
+	}
+}

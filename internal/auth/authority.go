@@ -1,0 +1,126 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/durable"
+)
+
+const (
+	// Certificates start early, so that a machine with a slow clock accepts them.
+	backdating    = 24 * time.Hour
+	rootLifetime  = 100 * 365 * 24 * time.Hour
+	sealKeyLength = 32
+)
+
+// Authority issues a grid's credentials.
+type Authority struct{ bundle *bundle }
+
+// NewAuthority makes the authority, and the seal key, of a new grid.
+func NewAuthority(gridID string) (*Authority, error) {
+	b := &bundle{sealKey: make([]byte, sealKeyLength)}
+	rand.Read(b.sealKey)
+	template := &x509.Certificate{
+		Subject: pkix.Name{
+			Organization: []string{gridID},
+			CommonName:   "twinfs authority",
+			SerialNumber: sealDigest(b.sealKey),
+		},
+		NotAfter:              time.Now().Add(rootLifetime),
+		KeyUsage:              x509.KeyUsageCertSign,
+		BasicConstraintsValid: true,
+		IsCA:                  true,
+		MaxPathLenZero:        true,
+	}
+	if err := b.certify(template, nil); err != nil {
+		return nil, err
+	}
+	return &Authority{b}, nil
+}
+
+// certify gives b a new key, with a certificate from issuer or, if that is
+// nil, from itself.
+func (b *bundle) certify(template *x509.Certificate, issuer *bundle) (err error) {
+	if _, b.key, err = ed25519.GenerateKey(nil); err != nil {
+		return err
+	}
+	template.NotBefore = time.Now().Add(-backdating)
+	parent, signer := template, b.key
+	if issuer != nil {
+		parent, signer = issuer.cert, issuer.key
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, parent, b.key.Public(), signer)
+	if err != nil {
+		return err
+	}
+	b.cert, err = x509.ParseCertificate(der)
+	b.root = b.cert
+	if issuer != nil {
+		b.root = issuer.cert
+	}
+	return err
+}
+
+// LoadAuthority reads a file that Authority.Save wrote.
+func LoadAuthority(path string) (*Authority, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("certificate authority: %w; run this where `twinfs init` was run", err)
+	}
+	b, err := decodeBundle(text)
+	if err != nil {
+		return nil, fmt.Errorf("certificate authority %s: %w", path, err)
+	}
+	if !b.cert.IsCA || b.sealKey == nil {
+		return nil, fmt.Errorf("%s is not a certificate authority", path)
+	}
+	return &Authority{b}, nil
+}
+
+// Grid returns the ID of the authority's grid.
+func (a *Authority) Grid() string { return gridOf(a.bundle.root) }
+
+// Save writes the authority to a file that only its owner can read.
+func (a *Authority) Save(path string) error { return a.bundle.save(path) }
+
+// Issue makes a credential, which exists only in memory until it is saved.
+func (a *Authority) Issue(role Role, name, site string, lifetime time.Duration) (*Credential, error) {
+	if !role.valid() || name == "" {
+		return nil, fmt.Errorf("a credential needs a name and one of the roles admin, centre, user, meta, store or witness")
+	}
+	template := &x509.Certificate{
+		Subject:     Identity{Role: role, Name: name, Site: site}.subject(a.Grid()),
+		NotAfter:    time.Now().Add(lifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if role.Server() {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	b := &bundle{}
+	if role.seals() {
+		b.sealKey = a.bundle.sealKey
+	}
+	if err := b.certify(template, a.bundle); err != nil {
+		return nil, err
+	}
+	return newCredential(b)
+}
+
+func (b *bundle) save(path string) error {
+	text, err := b.encode()
+	if err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, text, 0o600)
+}

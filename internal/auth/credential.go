@@ -1,0 +1,150 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Credential is this process's proof of who it is. One that came from a file
+// follows that file: each new connection uses the newest certificate there, so
+// renewal needs no restart. Its grid, role and name never change.
+type Credential struct {
+	roots *x509.CertPool
+	seal  *Seal
+	held  atomic.Pointer[held]
+
+	path string     // "" if it was never on disk
+	mu   sync.Mutex // orders reloads, and guards text
+	text []byte     // what the file held when it was last read
+}
+
+type held struct {
+	*bundle
+	identity Identity
+}
+
+func newCredential(b *bundle) (*Credential, error) {
+	id, err := identityOf(b.cert)
+	if err != nil {
+		return nil, err
+	}
+	c := &Credential{roots: x509.NewCertPool()}
+	c.roots.AddCert(b.root)
+	c.held.Store(&held{b, id})
+	if id.Role.seals() {
+		if b.sealKey == nil {
+			return nil, errDamaged
+		}
+		c.seal = NewSeal(b.sealKey)
+	}
+	return c, nil
+}
+
+// Load reads a credential's file. It refuses one that has expired.
+func Load(path string) (*Credential, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("credential: %w; copy it from where `twinfs init` was run", err)
+	}
+	c, err := decodeCredential(text)
+	if err == nil {
+		err = checkExpiry(c.Identity())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("credential %s: %w", path, err)
+	}
+	c.path, c.text = path, text
+	return c, nil
+}
+
+func decodeCredential(text []byte) (*Credential, error) {
+	b, err := decodeBundle(text)
+	if err != nil {
+		return nil, err
+	}
+	return newCredential(b)
+}
+
+func checkExpiry(id Identity) error {
+	if time.Now().After(id.Expires) {
+		return wire.Errorf(wire.Unauthorized, "the credential of %s expired at %s; have it renewed",
+			id.Holder(), id.Expires.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// Save writes the credential to a file that only its owner can read. It
+// replaces any file there in one step, as a renewal should.
+func (c *Credential) Save(path string) error { return c.held.Load().save(path) }
+
+// Identity returns whom the credential names.
+func (c *Credential) Identity() Identity { return c.held.Load().identity }
+
+// Grid returns the ID of the grid that issued the credential.
+func (c *Credential) Grid() string { return gridOf(c.held.Load().root) }
+
+// Seal returns the servers' seal, or nil unless the role is meta or store.
+func (c *Credential) Seal() *Seal { return c.seal }
+
+// Certificate returns what to present on a new connection.
+func (c *Credential) Certificate() (*tls.Certificate, error) {
+	c.reload()
+	h := c.held.Load()
+	if err := checkExpiry(h.identity); err != nil {
+		return nil, err
+	}
+	return &tls.Certificate{Certificate: [][]byte{h.cert.Raw}, PrivateKey: h.key, Leaf: h.cert}, nil
+}
+
+// reload takes up a renewed certificate. A file that is missing, half written
+// or someone else's is ignored: a mistake there must not stop a running server.
+func (c *Credential) reload() {
+	if c.path == "" {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	text, err := os.ReadFile(c.path)
+	if err != nil || bytes.Equal(text, c.text) {
+		return
+	}
+	c.text = text
+	renewed, err := decodeCredential(text)
+	if err != nil {
+		return
+	}
+	old, next := c.held.Load(), renewed.held.Load()
+	if next.root.Equal(old.root) && next.identity.Holder() == old.identity.Holder() {
+		c.held.Store(next)
+	}
+}
+
+// Verify checks that a peer's certificate is from this credential's grid, is
+// current and may be put to the given use.
+func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Identity, error) {
+	id, err := identityOf(cert)
+	if err != nil {
+		return Identity{}, wire.Errorf(wire.Unauthorized, "%v", err)
+	}
+	if err := checkExpiry(id); err != nil {
+		return Identity{}, err
+	}
+	_, err = cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{use}})
+	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+		return Identity{}, wire.Errorf(wire.Unauthorized,
+			"%s has a certificate from another grid (%s, not %s); check the address and the credential",
+			id.Holder(), gridOf(cert), c.Grid())
+	} else if err != nil {
+		return Identity{}, wire.Errorf(wire.Unauthorized, "the certificate of %s is refused: %v", id.Holder(), err)
+	}
+	return id, nil
+}

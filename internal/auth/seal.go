@@ -1,0 +1,105 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Seal makes and checks the seals on grants, receipts and tickets: HMAC-SHA256,
+// cut to sealLength, under the key that metadata servers and stores share.
+//
+// What is sealed is a purpose, that purpose's fixed count of 64-bit numbers, and
+// last a string, so no two different statements have the same bytes.
+type Seal struct{ sealers sync.Pool }
+
+const sealLength = 16
+
+type purpose byte
+
+const (
+	forGrant purpose = iota + 1
+	forReceipt
+	forTicket
+)
+
+// sealer keeps its buffers between uses, so that sealing does not allocate.
+type sealer struct {
+	mac     hash.Hash
+	message []byte
+	sum     [sha256.Size]byte
+}
+
+// NewSeal returns the seal for a key.
+func NewSeal(key []byte) *Seal {
+	key = bytes.Clone(key)
+	s := &Seal{}
+	s.sealers.New = func() any { return &sealer{mac: hmac.New(sha256.New, key)} }
+	return s
+}
+
+func (s *Seal) sum(p purpose, holder string, numbers ...uint64) [sealLength]byte {
+	w := s.sealers.Get().(*sealer)
+	defer s.sealers.Put(w)
+	w.message = append(w.message[:0], byte(p))
+	for _, n := range numbers {
+		w.message = binary.LittleEndian.AppendUint64(w.message, n)
+	}
+	w.message = append(w.message, holder...)
+	w.mac.Reset()
+	w.mac.Write(w.message)
+	return [sealLength]byte(w.mac.Sum(w.sum[:0]))
+}
+
+func bit(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (s *Seal) grantSum(g *wire.Grant) [sealLength]byte {
+	return s.sum(forGrant, g.GetHolder(), g.GetIno(), g.GetSession(), uint64(g.GetUid()),
+		bit(g.GetRead()), bit(g.GetWrite()), uint64(g.GetExpires()))
+}
+
+func (s *Seal) receiptSum(r *wire.Receipt) [sealLength]byte {
+	return s.sum(forReceipt, "", r.GetIno(), r.GetBlob().GetSession(), r.GetBlob().GetNumber(),
+		r.GetSize(), uint64(r.GetChecksum()), uint64(r.GetCopy().GetStore()), r.GetCopy().GetSerial())
+}
+
+// SealGrant sets the grant's seal.
+func (s *Seal) SealGrant(g *wire.Grant) {
+	sum := s.grantSum(g)
+	g.Seal = sum[:]
+}
+
+// CheckGrant reports whether a server sealed the grant as it stands. Whether it
+// has expired, and whose it is, are for the caller to judge.
+func (s *Seal) CheckGrant(g *wire.Grant) bool {
+	sum := s.grantSum(g)
+	return hmac.Equal(sum[:], g.GetSeal())
+}
+
+// SealReceipt sets the receipt's seal.
+func (s *Seal) SealReceipt(r *wire.Receipt) {
+	sum := s.receiptSum(r)
+	r.Seal = sum[:]
+}
+
+// CheckReceipt reports whether a server sealed the receipt as it stands.
+func (s *Seal) CheckReceipt(r *wire.Receipt) bool {
+	sum := s.receiptSum(r)
+	return hmac.Equal(sum[:], r.GetSeal())
+}
+
+// Ticket returns the proof that holder was shown an inode.
+func (s *Seal) Ticket(holder string, ino uint64) uint64 {
+	sum := s.sum(forTicket, holder, ino)
+	return binary.LittleEndian.Uint64(sum[:])
+}

@@ -1,0 +1,110 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Tuning is the [tuning] table. A field's tag is its key there. An int64 is a
+// size, which may be written with a unit, as in "512MiB".
+type Tuning struct {
+	// Grace is how long dead blobs and nameless inodes are kept at least.
+	Grace time.Duration `key:"grace"`
+	// SessionTimeout is how long a silent client keeps its session and locks.
+	SessionTimeout time.Duration `key:"session_timeout"`
+	// StoreGoneAfter is how long a store may be silent before its copies are
+	// made again elsewhere.
+	StoreGoneAfter time.Duration `key:"store_gone_after"`
+	// JournalBytes is how much journal a metadata server keeps for followers.
+	JournalBytes int64 `key:"journal_bytes"`
+	// CacheBytes bounds a metadata server's cache of the namespace.
+	CacheBytes int64 `key:"cache_bytes"`
+	// StoreCapacity bounds what one store holds. Zero is its whole file system.
+	StoreCapacity int64 `key:"store_capacity"`
+}
+
+// DefaultTuning returns the values that hold where the file gives none.
+func DefaultTuning() Tuning {
+	return Tuning{
+		Grace:          30 * time.Second,
+		SessionTimeout: 30 * time.Second,
+		StoreGoneAfter: time.Minute,
+		JournalBytes:   256 << 20,
+		CacheBytes:     256 << 20,
+	}
+}
+
+// Set changes one value, given as it would be in the file.
+func (t *Tuning) Set(key, value string) error {
+	var keys []string
+	for field, v := range reflect.ValueOf(t).Elem().Fields() {
+		if field.Tag.Get("key") != key {
+			keys = append(keys, field.Tag.Get("key"))
+		} else if err := parseInto(v.Addr().Interface(), value); err != nil {
+			return fmt.Errorf("tuning %s = %q: %w", key, value, err)
+		} else {
+			return nil
+		}
+	}
+	return fmt.Errorf("unknown tuning key %q; the keys are %s", key, strings.Join(keys, ", "))
+}
+
+func parseInto(field any, text string) (err error) {
+	switch p := field.(type) {
+	case *time.Duration:
+		if *p, err = time.ParseDuration(text); err != nil || *p <= 0 {
+			return errors.New(`give a time above zero, such as "30s"`)
+		}
+	case *int64:
+		*p, err = ParseSize(text)
+	case *int:
+		if *p, err = strconv.Atoi(text); err != nil || *p < 0 {
+			return errors.New("give a whole number")
+		}
+	case *bool:
+		if *p, err = strconv.ParseBool(text); err != nil {
+			return errors.New("give true or false")
+		}
+	default:
+		panic(fmt.Sprintf("config: no parser for a tuning field of type %T", field))
+	}
+	return err
+}
+
+// ParseSize reads a number of bytes, with an optional unit from KiB to PiB.
+func ParseSize(text string) (int64, error) {
+	shift := 0
+	for i, unit := range []string{"KiB", "MiB", "GiB", "TiB", "PiB"} {
+		if number, ok := strings.CutSuffix(text, unit); ok {
+			text, shift = strings.TrimSpace(number), 10*(i+1)
+			break
+		}
+	}
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || n < 0 || n > math.MaxInt64>>shift {
+		return 0, errors.New(`give a size, such as 4096 or "512MiB"`)
+	}
+	return n << shift, nil
+}
+
+// overrides returns the values that differ from the defaults, by key.
+func (t Tuning) overrides() map[string]any {
+	defaults := reflect.ValueOf(DefaultTuning())
+	changed := map[string]any{}
+	for field, v := range reflect.ValueOf(t).Fields() {
+		if v.Equal(defaults.FieldByIndex(field.Index)) {
+			continue
+		}
+		value := v.Interface()
+		if d, ok := value.(time.Duration); ok {
+			value = d.String()
+		}
+		changed[field.Tag.Get("key")] = value
+	}
+	return changed
+}

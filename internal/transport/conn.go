@@ -1,0 +1,175 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+)
+
+const (
+	tlsRecord  = 16 << 10
+	readBuffer = 64 << 10
+	// unsentLimit keeps waiting data in gRPC, where streams take turns, and out
+	// of the kernel's queue, where a small message would sit behind megabytes.
+	unsentLimit = 256 << 10
+
+	watchTick   = 500 * time.Millisecond
+	probeTicks  = 2
+	giveUpTicks = 10
+)
+
+// socket lies under TLS, which would otherwise make a system call for every
+// record. It also counts signs of life.
+type socket struct {
+	net.Conn
+	reader *bufio.Reader
+	reads  atomic.Uint64 // that returned data
+	writes atomic.Uint64 // begun plus finished, so odd during one
+
+	mu    sync.Mutex // TLS may write an alert from the reading goroutine
+	batch *[]byte    // not nil while records are being gathered
+}
+
+func newSocket(c net.Conn) *socket {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			// Without the option, latency under load is worse and nothing else.
+			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
+		}
+	}
+	return &socket{Conn: c, reader: bufio.NewReaderSize(c, readBuffer)}
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.reader.Read(p)
+	if n > 0 {
+		s.reads.Add(1)
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.batch != nil {
+		*s.batch = append(*s.batch, p...)
+		return len(p), nil
+	}
+	return s.send(p)
+}
+
+func (s *socket) send(p []byte) (int, error) {
+	s.writes.Add(1)
+	defer s.writes.Add(1)
+	return s.Conn.Write(p)
+}
+
+// gather holds back what is written, about size bytes, until flush.
+func (s *socket) gather(size int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batch = buffers.Get(size + size/512) // a record adds 22 bytes
+	*s.batch = (*s.batch)[:0]
+}
+
+func (s *socket) flush() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, err := s.send(*s.batch)
+	buffers.Put(s.batch)
+	s.batch = nil
+	return err
+}
+
+// conn is an authenticated connection. It has one writer at a time.
+type conn struct {
+	*tls.Conn
+	socket   *socket
+	expiry   *time.Timer
+	open     context.Context
+	shut     context.CancelFunc
+	watchers sync.WaitGroup
+}
+
+func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
+	c := &conn{Conn: secure, socket: s, expiry: time.AfterFunc(lifetime, func() { s.Close() })}
+	c.open, c.shut = context.WithCancel(context.Background())
+	return c
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	if len(p) <= tlsRecord {
+		return c.Conn.Write(p)
+	}
+	c.socket.gather(len(p))
+	n, err := c.Conn.Write(p)
+	if flushErr := c.socket.flush(); flushErr != nil {
+		return 0, flushErr
+	}
+	return n, err
+}
+
+// Close skips TLS's farewell, which can block on a silent peer. HTTP/2 has its
+// own framing, so truncation cannot pass for a message's end.
+func (c *conn) Close() error {
+	c.expiry.Stop()
+	c.shut()
+	err := c.socket.Close()
+	c.watchers.Wait()
+	return err
+}
+
+// watch probes the peer when it is quiet, and closes the socket if it stays so.
+// gRPC's own keepalive cannot ping more often than every ten seconds.
+//
+// Silence is counted in ticks and not by the clock: time in which this process
+// was paused or starved is not held against the peer.
+func (c *conn) watch(probe func(context.Context)) {
+	c.watchers.Go(func() {
+		ticker := time.NewTicker(watchTick)
+		defer ticker.Stop()
+		var lastReads, lastWrites uint64
+		for silent := 0; silent < giveUpTicks; {
+			select {
+			case <-c.open.Done():
+				return
+			case <-ticker.C:
+			}
+			reads, writes := c.socket.reads.Load(), c.socket.writes.Load()
+			// On a full link a probe waits behind our own data. But a write that
+			// was blocked and has moved on shows that the peer is taking it.
+			drained := lastWrites%2 == 1 && writes != lastWrites
+			if silent++; reads != lastReads || drained {
+				silent = 0
+			}
+			lastReads, lastWrites = reads, writes
+			if silent >= probeTicks {
+				ctx, cancel := context.WithTimeout(c.open, watchTick)
+				probe(ctx)
+				cancel()
+			}
+		}
+		c.socket.Close()
+	})
+}
+
+// Ping checks that the server at the end of a channel answers.
+func Ping(ctx context.Context, channel *grpc.ClientConn) error {
+	// No service has this method, so gRPC itself replies, and no handler can
+	// delay that.
+	err := channel.Invoke(ctx, "/twinfs.v1.Transport/Ping", &emptypb.Empty{}, &emptypb.Empty{})
+	if status.Code(err) == codes.Unimplemented {
+		return nil
+	}
+	return FromError(err)
+}

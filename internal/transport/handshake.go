@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// handshaker secures connections for gRPC.
+type handshaker struct {
+	cred *auth.Credential
+
+	// For a dialer only:
+	to    config.Node
+	probe func(context.Context) // makes a live peer send something
+}
+
+type peerInfo struct {
+	credentials.CommonAuthInfo
+	identity auth.Identity
+}
+
+func (peerInfo) AuthType() string { return "tls" }
+
+func (h *handshaker) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+
+func (h *handshaker) Clone() credentials.TransportCredentials { return new(*h) }
+
+func (h *handshaker) OverrideServerName(string) error { return errors.ErrUnsupported }
+
+// tlsConfig returns one connection's configuration. The handshake records the
+// peer in info, unless accept refuses it.
+func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept func(auth.Identity) error) (*tls.Config, error) {
+	cert, err := h.cred.Certificate()
+	if err != nil {
+		return nil, err
+	}
+	info.SecurityLevel = credentials.PrivacyAndIntegrity
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  []string{"h2"},
+		Certificates:                []tls.Certificate{*cert},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		// Certificates name roles and nodes, not hosts, so VerifyConnection
+		// replaces the standard checks at both ends.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(s tls.ConnectionState) (err error) {
+			if info.identity, err = h.cred.Verify(s.PeerCertificates[0], peerUse); err != nil {
+				return err
+			}
+			return accept(info.identity)
+		},
+	}, nil
+}
+
+func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	var info peerInfo
+	settings, err := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, func(auth.Identity) error { return nil })
+	if err != nil {
+		return nil, nil, err
+	}
+	socket := newSocket(raw)
+	secure := tls.Server(socket, settings)
+	if err := secure.Handshake(); err != nil {
+		return nil, nil, err
+	}
+	return newConn(secure, socket, time.Until(info.identity.Expires)), info, nil
+}
+
+func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	var info peerInfo
+	settings, err := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
+	if err != nil {
+		return nil, nil, err
+	}
+	socket := newSocket(raw)
+	secure := tls.Client(socket, settings)
+	if err := secure.HandshakeContext(ctx); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
+	} else if err != nil {
+		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
+	}
+	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	c.watch(h.probe)
+	return c, info, nil
+}
+
+func (h *handshaker) expect(id auth.Identity) error {
+	if !names(id, h.to) {
+		return wire.Errorf(wire.Unauthorized, "%s answers there, not %s/%s; check the addresses in the configuration",
+			id.Holder(), h.to.Role, h.to.Name)
+	}
+	return nil
+}

@@ -1,0 +1,278 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	maxRequest = 15 << 20 // with room to spare under the transport's 16 MiB
+	batchBytes = 1 << 20  // a larger request travels alone
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+)
+
+// link is what a Router knows of one metadata server. All but the first three
+// fields are guarded by Router.mu.
+type link struct {
+	name   string
+	near   bool
+	server server
+
+	out      *outbox        // of the present stream; nil between streams
+	standing *wire.Standing // nil until the present stream has brought one
+	err      error          // why the server cannot be reached, until it speaks again
+	heard    time.Time
+	asked    time.Time // when the unanswered ping, or connecting, began
+	suspect  bool      // it has left a ping unanswered for too long
+
+	calls     map[uint64]*Call // in flight
+	changes   int              // how many of them are changes
+	busySince time.Time        // when calls was last empty
+	shunned   time.Time        // it refused a query: spare it until then
+	refused   time.Time        // it refused a change, so this stream takes no more
+}
+
+// outbox holds what waits to be sent on one stream.
+type outbox struct {
+	requests []*wire.Request
+	ping     bool
+	ready    chan struct{}
+	cancel   context.CancelFunc
+}
+
+func newLink(name string, near bool, s server) *link {
+	return &link{name: name, near: near, server: s, calls: map[uint64]*Call{}}
+}
+
+// role is what the server can be relied on for.
+func (l *link) role() wire.Standing_Role {
+	if l.suspect {
+		return wire.Standing_NONE
+	}
+	return l.standing.GetRole()
+}
+
+func (l *link) live() bool { return l.standing != nil && !l.suspect }
+
+// silent is not the opposite of live: a server that is being dialled is neither.
+func (l *link) silent() bool { return l.suspect || l.err != nil }
+
+func (l *link) send(c *Call, req *wire.Request, now time.Time) {
+	if len(l.calls) == 0 {
+		l.busySince = now
+	}
+	c.at, l.calls[c.id] = l, c
+	if c.class == wire.Change {
+		l.changes++
+	}
+	l.out.requests = append(l.out.requests, req)
+	signal(l.out.ready)
+}
+
+func (l *link) release(c *Call) {
+	delete(l.calls, c.id)
+	c.at = nil
+	if c.class == wire.Change {
+		l.changes--
+	}
+}
+
+// probe pings the server, unless a ping is already out.
+func (l *link) probe(now time.Time) {
+	if l.standing != nil && l.asked.IsZero() {
+		l.asked, l.out.ping = now, true
+		signal(l.out.ready)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// maintain keeps a stream to the server open until ctx ends.
+func (r *Router) maintain(ctx context.Context, l *link) {
+	defer l.server.close()
+	backoff := minBackoff
+	for {
+		began := time.Now()
+		r.converse(ctx, l)
+		if time.Since(began) > maxBackoff {
+			backoff = minBackoff
+		}
+		// The jitter spreads out the thousands of clients that lost the server together.
+		if !sleep(ctx, backoff/2+rand.N(backoff)) {
+			return
+		}
+		backoff = min(2*backoff, maxBackoff)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// converse runs one stream until it breaks or the Router hangs up.
+func (r *Router) converse(ctx context.Context, l *link) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	out := &outbox{ready: make(chan struct{}, 1), cancel: cancel}
+	r.mu.Lock()
+	l.out = out
+	r.mu.Unlock()
+
+	s, err := l.server.open(ctx)
+	if err == nil {
+		r.workers.Go(func() { r.transmit(ctx, s, out) })
+	}
+	for err == nil {
+		var batch *wire.Replies
+		if batch, err = s.Recv(); err == nil {
+			r.receive(l, out, batch)
+		}
+	}
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l.out == out {
+		if l.standing != nil {
+			r.log.Info("lost a metadata server", "server", l.name, "error", err)
+			r.probeAll(time.Now())
+		}
+		r.hangUp(l, err)
+		r.reconsider(time.Now())
+	}
+}
+
+// transmit sends whatever has gathered in the outbox. It never waits for more:
+// batches form by themselves while the last one is being sent.
+func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-out.ready:
+		}
+		r.mu.Lock()
+		requests, ping := out.requests, out.ping
+		out.requests, out.ping = nil, false
+		r.mu.Unlock()
+		// A failed Send breaks the stream, and Recv reports why.
+		if ping && s.Send(&wire.Requests{}) != nil {
+			return
+		}
+		for len(requests) > 0 {
+			n := batchLen(requests)
+			if s.Send(&wire.Requests{Requests: requests[:n]}) != nil {
+				return
+			}
+			requests = requests[n:]
+		}
+	}
+}
+
+func batchLen(requests []*wire.Request) int {
+	size := 0
+	for i, req := range requests {
+		if size += req.SizeVT(); size > batchBytes && i > 0 {
+			return i
+		}
+	}
+	return len(requests)
+}
+
+// receive takes in a batch from the stream that out belongs to.
+func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
+	now := time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l.out != out {
+		return
+	}
+	was := l.role()
+	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0
+	l.heard, l.asked, l.suspect, l.err = now, time.Time{}, false, nil
+	if batch.Standing != nil {
+		l.standing = batch.Standing
+	}
+	for _, reply := range batch.Replies {
+		c := l.calls[reply.Id]
+		switch {
+		case c == nil: // given up
+		case c.class == wire.Change:
+			news = r.changeAnswered(c, reply, now) || news
+		default:
+			news = r.queryAnswered(c, reply, now) || news
+		}
+	}
+	if l.role() < was {
+		r.probeAll(now)
+	}
+	if news {
+		r.reconsider(now)
+	}
+}
+
+// hangUp ends the link's stream and takes back its calls. With a nil cause the
+// server is not at fault, and is waited for while a new stream opens.
+func (r *Router) hangUp(l *link, cause error) {
+	if l.out != nil {
+		l.out.cancel()
+	}
+	for _, c := range l.calls {
+		r.takeBack(c)
+	}
+	l.out, l.standing, l.refused, l.err = nil, nil, time.Time{}, cause
+	if cause != nil {
+		l.asked = time.Time{}
+	} else if l.asked.IsZero() {
+		l.asked = time.Now()
+		r.rouse()
+	}
+}
+
+// takeBack queues an unanswered call to be sent again.
+func (r *Router) takeBack(c *Call) {
+	c.at.release(c)
+	if c.class == wire.Change {
+		c.doubt = true
+		r.changes.unsent = append(r.changes.unsent, c)
+	} else {
+		r.queries.unsent = append(r.queries.unsent, c)
+	}
+}
+
+// probeAll finds out which servers remain, since faults seldom come alone.
+func (r *Router) probeAll(now time.Time) {
+	for _, l := range r.links {
+		l.probe(now)
+	}
+	r.rouse()
+}
+
+// rejection returns the servers' refusal of the credential, if no server is
+// left that might accept it.
+func (r *Router) rejection() (err error) {
+	for _, l := range r.links {
+		if !l.silent() {
+			return nil
+		}
+		if errors.Is(l.err, wire.Unauthorized) {
+			err = l.err
+		}
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package route
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// queryBit keeps the ids of queries apart from those of changes, which are dense.
+const queryBit = 1 << 62
+
+// queries are the calls that may safely be repeated: all but changes.
+type queries struct {
+	last   uint64
+	turn   int // rotates reads among equally good servers
+	unsent []*Call
+}
+
+func (r *Router) startQuery(c *Call) {
+	if s := r.session.Load(); s != nil && c.session == 0 {
+		c.session = s.id
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.queries.last++
+	c.id = queryBit | r.queries.last
+	if !r.dispatch(c, c.started) {
+		r.queries.unsent = append(r.queries.unsent, c)
+	}
+	r.rouse()
+}
+
+func (r *Router) advanceQueries(now time.Time) {
+	r.queries.unsent = slices.DeleteFunc(r.queries.unsent, func(c *Call) bool {
+		return c.finished || r.dispatch(c, now)
+	})
+}
+
+// dispatch sends or fails a query, or reports false if it has to wait.
+func (r *Router) dispatch(c *Call, now time.Time) bool {
+	l, stale, err := r.destination(c, now)
+	switch {
+	case err != nil:
+		r.finish(c, nil, err)
+	case l != nil:
+		req := c.attempt()
+		req.AllowStale = stale
+		l.send(c, req, now)
+	default:
+		return false
+	}
+	return true
+}
+
+// destination returns neither a link nor an error if the query should wait.
+func (r *Router) destination(c *Call, now time.Time) (l *link, stale bool, err error) {
+	switch {
+	case r.closed:
+		return nil, false, errClosed
+	case c.only != nil:
+		l, err = c.only.reach()
+		return l, false, err
+	case c.class == wire.ForPrimary:
+		if l = r.primary(); l == nil {
+			return nil, false, r.whyReadOnly(now)
+		}
+		if now.Before(l.shunned) {
+			l = nil
+		}
+		return l, false, nil
+	case r.current.since.IsZero():
+		r.queries.turn++
+		return r.choose(func(l *link) bool { return l.role() >= wire.Standing_FOLLOWER && !now.Before(l.shunned) }), false, nil
+	}
+	l, err = r.fallBack(c, now)
+	return l, true, err
+}
+
+func (l *link) reach() (*link, error) {
+	switch {
+	case l.live():
+		return l, nil
+	case l.err != nil:
+		return nil, l.err
+	case l.suspect:
+		return nil, wire.Errorf(wire.Unreachable, "%s does not answer", l.name)
+	}
+	return nil, nil
+}
+
+// choose returns a fit server at the client's own site, or else at the other.
+func (r *Router) choose(fit func(*link) bool) *link {
+	for _, near := range [...]bool{true, false} {
+		found := make([]*link, 0, 4)
+		for _, l := range r.links {
+			if l.near == near && fit(l) {
+				found = append(found, l)
+			}
+		}
+		if len(found) > 0 {
+			return found[r.queries.turn%len(found)]
+		}
+	}
+	return nil
+}
+
+// fallBack places a read while no server is current.
+func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
+	if err := r.rejection(); err != nil {
+		return nil, err
+	}
+	if !r.current.overdue(now) && !r.leftOut() {
+		return nil, nil
+	}
+	var newest *wire.Position
+	found := false
+	for _, l := range r.links {
+		if l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) >= 0 {
+			newest, found = l.standing.Position, true
+		}
+	}
+	switch {
+	case !found:
+		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.survey())
+	case r.refuseStale && c.req.GetListStores() == nil: // an old list of stores misleads nobody
+		return nil, wire.Errorf(wire.StaleRefused, "no lease holder can be reached: %s", r.survey())
+	}
+	return r.choose(func(l *link) bool {
+		return l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) == 0 && !now.Before(l.shunned)
+	}), nil
+}
+
+// leftOut reports whether the grid has gone on without every server in reach,
+// so that there is no failover to wait for.
+func (r *Router) leftOut() (some bool) {
+	for _, l := range r.links {
+		switch {
+		case l.live() && l.standing.LeftOut:
+			some = some || l.role() == wire.Standing_STALE
+		case !l.silent():
+			return false
+		}
+	}
+	return some
+}
+
+// queryAnswered reports whether the query has to go elsewhere.
+func (r *Router) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
+	err := reply.Failure.Err()
+	if c.only == nil && (errors.Is(err, wire.WrongServer) || errors.Is(err, wire.Deposed)) {
+		c.at.shunned = now.Add(tick)
+		c.at.probe(now)
+		r.takeBack(c)
+		return true
+	}
+	if errors.Is(err, wire.SessionExpired) {
+		r.endSession(c.session)
+	}
+	r.finish(c, reply, err)
+	return false
+}
+
+// takeBackQueries moves queries off a silent server. Its changes stay until
+// there is another primary to send them to.
+func (r *Router) takeBackQueries(l *link) {
+	for _, c := range l.calls {
+		if c.class != wire.Change {
+			r.takeBack(c)
+		}
+	}
+}
+
+func (r *Router) expireQueries(now time.Time) {
+	expire := func(c *Call) {
+		if c.class != wire.Change && !c.finished && now.Sub(c.started) >= queryLimit {
+			r.finish(c, nil, wire.Errorf(wire.Unreachable, "no metadata server answered in %v", queryLimit))
+		}
+	}
+	for _, c := range r.queries.unsent {
+		expire(c)
+	}
+	for _, l := range r.links {
+		for _, c := range l.calls {
+			expire(c)
+		}
+	}
+}

@@ -1,0 +1,193 @@
+// Package route carries a client's requests to whichever metadata server can
+// answer them, and hides failovers from its callers.
+//
+// A Router keeps one stream to each server, on which the server says what it
+// can do (its Standing). Queries, which may safely be repeated, go to the best
+// server of the moment. Changes go to the writable primary.
+//
+// Invariants:
+//   - Changes reach a primary in the order of their ids, all on one stream. When
+//     they must move, that stream is ended and all are sent again in order.
+//   - A change that has been sent keeps its place until it has an outcome, even
+//     if its caller leaves. When the Router gives one up, it gives up every
+//     earlier one too, so the floor of later changes fences its stragglers.
+//   - A change fails with ReadOnly only if no attempt can have taken effect.
+//   - Every wait is bounded; the bounds are the constants below.
+//
+// One mutex guards a Router, its links and its calls. It is never held across
+// I/O or a callback.
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	tick         = 50 * time.Millisecond  // how often waiting calls are looked at
+	pingAfter    = 200 * time.Millisecond // of silence, while calls wait for a server
+	idlePing     = 2 * time.Second        // of silence from the primary, while none do
+	suspectAfter = time.Second            // with a ping unanswered
+	recently     = 250 * time.Millisecond // a primary quiet for longer is pinged before a change
+
+	staleAfter    = 4 * time.Second // with no current server; a site failover takes less
+	readOnlyAfter = 8 * time.Second // with no writable primary
+	queryLimit    = time.Minute     // for a server that answers pings but not the query
+	changeLimit   = 10 * time.Minute
+
+	maxChanges = 8192 // in flight
+)
+
+// Options configures a Router.
+type Options struct {
+	Dialer      *transport.Dialer // its Site is the site that reads prefer
+	RefuseStale bool              // fail reads that cannot be shown to be current
+	Log         *slog.Logger
+}
+
+// Router routes requests. It is safe for concurrent use.
+type Router struct {
+	refuseStale bool
+	log         *slog.Logger
+	links       []*link
+	window      chan struct{} // a token for each change in flight
+	wake        chan struct{} // tells the watcher that calls are waiting
+	session     atomic.Pointer[Session]
+	sites       atomic.Uint32
+	stop        context.CancelFunc
+	workers     sync.WaitGroup
+
+	mu       sync.Mutex
+	closed   bool
+	dozing   bool   // the watcher is on its idle timer
+	current  outage // of servers whose answers are current
+	writable outage // of a primary that takes changes
+	queries  queries
+	changes  changes
+	opening  *Call // the OpenSession in flight
+	holds    func() []*wire.Hold
+}
+
+// New returns a Router, which connects in the background.
+func New(o Options) *Router {
+	var links []*link
+	for _, node := range o.Dialer.Grid.Metas() {
+		links = append(links, newLink(node.Name, node.Site == o.Dialer.Site, &grpcServer{dialer: o.Dialer, node: node}))
+	}
+	return start(o, links)
+}
+
+func start(o Options, links []*link) *Router {
+	ctx, stop := context.WithCancel(context.Background())
+	now := time.Now()
+	r := &Router{
+		refuseStale: o.RefuseStale,
+		log:         cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		links:       links,
+		window:      make(chan struct{}, maxChanges),
+		wake:        make(chan struct{}, 1),
+		stop:        stop,
+		current:     outage{limit: staleAfter, since: now},
+		// A newcomer waits just long enough for a failover that began this moment.
+		writable: outage{limit: readOnlyAfter, since: now.Add(5*time.Second - readOnlyAfter)},
+		changes:  changes{pending: map[uint64]*Call{}, floor: 1},
+	}
+	r.sites.Store(uint32(wire.BothSites))
+	for _, l := range links {
+		l.asked = now
+	}
+	for _, l := range links {
+		r.workers.Go(func() { r.maintain(ctx, l) })
+	}
+	r.workers.Go(func() { r.watch(ctx) })
+	r.workers.Go(func() { r.keepAlive(ctx) })
+	return r
+}
+
+// Close ends the session if it can do so quickly, and fails the calls that remain.
+func (r *Router) Close() error {
+	r.closeSession()
+	r.mu.Lock()
+	r.closed = true
+	r.failChanges(r.changes.last, errClosed)
+	for _, l := range r.links {
+		r.hangUp(l, errClosed)
+	}
+	r.advanceQueries(time.Now())
+	r.mu.Unlock()
+	r.stop()
+	r.workers.Wait()
+	return nil
+}
+
+var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
+
+// Do sends a request where its class belongs and waits for the answer. The
+// caller must not modify req afterwards. If a server answered, Do returns its
+// reply even with an error, so that a stale NotFound can be told from a sure one.
+//
+// A change that names no session moves to a new one if the old one has expired.
+// A Create without an inode number is given one.
+func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	reply, err := r.Start(ctx, req).Wait(ctx)
+	if req.Session == 0 && errors.Is(err, wire.SessionExpired) {
+		return r.Start(ctx, req).Wait(ctx)
+	}
+	return reply, err
+}
+
+// Start queues a request. Changes take effect in the order that they were
+// started. It blocks only to open a session, or while too many are in flight.
+func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
+	c := r.newCall(req)
+	switch c.class {
+	case wire.Change:
+		r.startChange(ctx, c)
+	case wire.Read, wire.ForPrimary:
+		r.startQuery(c)
+	default:
+		c.complete(nil, wire.Errorf(wire.Invalid, "the request names no operation that can be routed"))
+	}
+	return c
+}
+
+// Ask sends a request to the named server, whatever its role.
+func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
+	for _, l := range r.links {
+		if l.name == server {
+			c := r.newCall(req)
+			c.class, c.only = wire.ForServer, l
+			r.startQuery(c)
+			return c.Wait(ctx)
+		}
+	}
+	return nil, wire.Errorf(wire.Invalid, "the grid has no metadata server named %q", server)
+}
+
+// Sites returns the sites that a save must reach, as a primary last said.
+func (r *Router) Sites() wire.Sites { return wire.Sites(r.sites.Load()) }
+
+// Writable returns the error with which a change would fail at once, if any.
+func (r *Router) Writable() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.writable.since.IsZero() {
+		return nil
+	}
+	return r.whyReadOnly(time.Now())
+}
+
+// Current reports whether some server gives current answers just now.
+func (r *Router) Current() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current.since.IsZero()
+}

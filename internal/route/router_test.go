@@ -1,0 +1,266 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func wantKind(t *testing.T, err error, kind wire.Kind) {
+	t.Helper()
+	if err == nil || wire.KindOf(err) != kind {
+		t.Fatalf("got error %v, want %v", err, kind)
+	}
+}
+
+// within runs do and checks how long it took on the bubble's clock.
+func within(t *testing.T, least, most time.Duration, do func()) {
+	t.Helper()
+	began := time.Now()
+	do()
+	if took := time.Since(began); took < least || took > most {
+		t.Fatalf("took %v, want %v to %v", took, least, most)
+	}
+}
+
+func TestReadsAreSpreadOverTheClientsOwnSite(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		var got []string
+		within(t, 0, 0, func() {
+			for range 4 {
+				got = append(got, answerer(t, r))
+			}
+		})
+		slices.Sort(got)
+		if want := []string{"south1", "south1", "south2", "south2"}; !slices.Equal(got, want) {
+			t.Fatalf("answered by %v, want %v", got, want)
+		}
+		if g.sessions != 0 {
+			t.Fatal("reading opened a session")
+		}
+	})
+}
+
+func TestReadsLeaveASilentSiteTogether(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.pause(south1, south2)
+		within(t, time.Second, 1400*time.Millisecond, func() { answerer(t, r) })
+		within(t, 0, 0, func() { answerer(t, r) })
+	})
+}
+
+func TestReadsWaitForAFailoverRatherThanGoStale(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.kill(north1, north2)
+		g.stand(stale(5), south1, south2)
+		time.AfterFunc(2500*time.Millisecond, func() { g.stand(primary(2), south1) })
+		if reply, err := r.Do(t.Context(), read()); err != nil || reply.Stale {
+			t.Fatalf("got %v, %v", reply, err)
+		}
+	})
+}
+
+func TestStaleReadsWaitOnceAndUseTheNewestServer(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.kill(north1, north2)
+		g.stand(stale(5), south1)
+		g.stand(stale(6), south2)
+		within(t, 3*time.Second, 4100*time.Millisecond, func() { answerer(t, r) })
+		within(t, 0, 0, func() {
+			reply, err := r.Do(t.Context(), &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{}}})
+			wantKind(t, err, wire.NotFound)
+			if !reply.Stale || string(reply.Data) != "south2" {
+				t.Fatalf("got %v", reply)
+			}
+		})
+	})
+}
+
+func TestASiteThatIsLeftOutDoesNotWait(t *testing.T) {
+	scripted(t, Options{RefuseStale: true}, func(t *testing.T, g *grid, r *Router) {
+		g.kill(north1, north2)
+		g.stand(&wire.Standing{Role: wire.Standing_STALE, LeftOut: true}, south1, south2)
+		within(t, 0, 0, func() {
+			_, err := r.Do(t.Context(), read())
+			wantKind(t, err, wire.StaleRefused)
+		})
+	})
+}
+
+func TestPipelinedChangesSurviveAFailoverOnceAndInOrder(t *testing.T) {
+	faults := map[string]func(*grid){
+		"killed":  func(g *grid) { g.kill(north1) },
+		"paused":  func(g *grid) { g.pause(north1) },
+		"deposed": func(g *grid) { g.stand(stale(1), north1) },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+				g.warmUp(t, r)
+				g.set(func() { g.servers[north1].mute = true })
+				calls := []*Call{r.Start(t.Context(), change("a")), r.Start(t.Context(), change("b"))}
+				time.Sleep(time.Millisecond)
+				fault(g)
+				calls = append(calls, r.Start(t.Context(), change("c")), r.Start(t.Context(), change("d")))
+				time.Sleep(2 * time.Second)
+				g.stand(primary(2), north2)
+				for _, c := range calls {
+					if _, err := c.Wait(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+				}
+				g.resume(north1)
+				g.wantApplied(t, "a", "b", "c", "d")
+			})
+		})
+	}
+}
+
+func TestARefusedChangeIsNotOvertaken(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.set(func() { g.servers[north1].refuseNext = true })
+		a, b := r.Start(t.Context(), change("a")), r.Start(t.Context(), change("b"))
+		_, errA := a.Wait(t.Context())
+		_, errB := b.Wait(t.Context())
+		if err := errors.Join(errA, errB); err != nil {
+			t.Fatal(err)
+		}
+		g.wantApplied(t, "a", "b")
+	})
+}
+
+func TestAnIdleClientThatIsCutOffBecomesReadOnly(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		time.Sleep(3 * time.Second)
+		g.pause(north1, north2)
+		within(t, 5*time.Second, 10*time.Second, func() {
+			_, err := r.Do(t.Context(), change("a"))
+			wantKind(t, err, wire.ReadOnly)
+		})
+		within(t, 0, 0, func() {
+			_, err := r.Do(t.Context(), change("b"))
+			wantKind(t, err, wire.ReadOnly)
+		})
+		g.resume(north1, north2)
+		if _, err := r.Do(t.Context(), change("c")); err != nil {
+			t.Fatal(err)
+		}
+		g.wantApplied(t, "c")
+	})
+}
+
+func TestACutIsNoticedWithoutAnyCall(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		time.Sleep(time.Minute)
+		g.pause(north1, north2)
+		time.Sleep(10 * time.Second)
+		wantKind(t, r.Writable(), wire.ReadOnly)
+	})
+}
+
+func TestAChangeGivenUpAsUnknownCannotFollowLaterOnes(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.pause(north1)
+		_, err := r.Do(t.Context(), change("straggler"))
+		wantKind(t, err, wire.Unknown)
+		g.stand(primary(2), north2)
+		if _, err := r.Do(t.Context(), change("later")); err != nil {
+			t.Fatal(err)
+		}
+		g.resume(north1)
+		g.wantApplied(t, "later")
+	})
+}
+
+func TestAnAbandonedChangeKeepsItsPlace(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.pause(north1)
+		first := r.Start(t.Context(), change("first"))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := r.Do(ctx, change("abandoned"))
+		wantKind(t, err, wire.Unknown)
+		last := r.Start(t.Context(), change("last"))
+		g.stand(primary(2), north2)
+		first.Wait(t.Context())
+		last.Wait(t.Context())
+		g.resume(north1)
+		g.wantApplied(t, "first", "abandoned", "last")
+	})
+}
+
+func TestAChangeWaitsLongButNotForEverForAnAnsweringPrimary(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.set(func() { g.servers[north1].mute = true })
+		within(t, changeLimit, changeLimit+2*time.Second, func() {
+			_, err := r.Do(t.Context(), change("a"))
+			wantKind(t, err, wire.Unknown)
+		})
+	})
+}
+
+func TestAnExpiredSessionIsReplacedUnlessAChangeIsInDoubt(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		old, _ := r.Session(t.Context())
+		g.set(func() { g.expired = g.sessions })
+		if _, err := r.Do(t.Context(), change("a")); err != nil || !old.Ended() {
+			t.Fatalf("got %v; the old session has ended: %v", err, old.Ended())
+		}
+		g.set(func() { g.servers[north1].mute = true })
+		c := r.Start(t.Context(), change("b"))
+		time.Sleep(time.Millisecond)
+		g.kill(north1)
+		g.set(func() { g.expired = g.sessions })
+		g.stand(primary(2), north2)
+		_, err := c.Wait(t.Context())
+		wantKind(t, err, wire.Unknown)
+		g.wantApplied(t, "a", "b")
+	})
+}
+
+func TestHoldingAFileOpensASession(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		r.SetHolds(func() []*wire.Hold { return []*wire.Hold{{Ino: 7}} })
+		time.Sleep(keepAliveEvery)
+		g.set(func() {
+			if len(g.holds) != 1 {
+				t.Errorf("the primary knows of holds %v", g.holds)
+			}
+		})
+	})
+}
+
+func TestARefusedCredentialFailsAtOnce(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.set(func() { g.downError = wire.Unauthorized })
+		g.kill(north1, north2, south1, south2)
+		within(t, 0, 0, func() {
+			_, err := r.Do(t.Context(), read())
+			wantKind(t, err, wire.Unauthorized)
+			_, err = r.Do(t.Context(), change("a"))
+			wantKind(t, err, wire.Unauthorized)
+		})
+	})
+}
+
+func TestAskFailsForASilentServerOnly(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.pause(north1)
+		status := &wire.Request{Op: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}}
+		_, err := r.Ask(t.Context(), "north1", status)
+		wantKind(t, err, wire.Unreachable)
+		if _, err := r.Ask(t.Context(), "north2", status); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

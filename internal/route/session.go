@@ -1,0 +1,156 @@
+package route
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	keepAliveEvery = 2 * time.Second
+	closeLimit     = time.Second
+
+	// lastIno leaves a margin for callers that still hold a spent session.
+	lastIno = 1<<32 - 1<<24
+)
+
+// Session is the client's standing at the primary. It owns the client's locks
+// and uncommitted uploads, and numbers its inodes and blobs.
+type Session struct {
+	id    uint64
+	inos  atomic.Uint64
+	blobs atomic.Uint64
+	grant atomic.Pointer[wire.Grant]
+	ended atomic.Bool
+}
+
+// ID returns the session's number.
+func (s *Session) ID() uint64 { return s.id }
+
+// NewIno returns an inode number that has never been used.
+func (s *Session) NewIno() uint64 {
+	n := s.inos.Add(1)
+	if n >= lastIno {
+		s.ended.Store(true)
+	}
+	return s.id<<32 | n
+}
+
+// NewBlob returns a name for an upload.
+func (s *Session) NewBlob() *wire.BlobID {
+	return &wire.BlobID{Session: s.id, Number: s.blobs.Add(1)}
+}
+
+// Grant returns the freshest grant for uploads to the session's own inodes.
+func (s *Session) Grant() *wire.Grant { return s.grant.Load() }
+
+// Ended reports whether the session is known to be over.
+func (s *Session) Ended() bool { return s.ended.Load() }
+
+// Session returns the open session, opening one if need be.
+func (r *Router) Session(ctx context.Context) (*Session, error) {
+	for {
+		if s := r.liveSession(); s != nil {
+			return s, nil
+		}
+		c := r.open()
+		if c == nil {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return nil, gaveUp(ctx)
+		case <-c.done:
+		}
+		if c.err != nil {
+			return nil, c.err
+		}
+	}
+}
+
+func (r *Router) liveSession() *Session {
+	if s := r.session.Load(); s != nil && !s.Ended() {
+		return s
+	}
+	return nil
+}
+
+// open returns the OpenSession that all callers share, or nil if one has just succeeded.
+func (r *Router) open() *Call {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.opening
+	if c == nil && r.liveSession() == nil {
+		c = r.newCall(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+		r.opening = c
+		r.enqueue(c)
+	}
+	return c
+}
+
+func (r *Router) opened(reply *wire.Reply, err error) {
+	r.opening = nil
+	if err == nil {
+		s := &Session{id: reply.Session}
+		s.grant.Store(reply.Grant)
+		r.session.Store(s)
+	}
+}
+
+func (r *Router) endSession(id uint64) {
+	if s := r.session.Load(); s != nil && s.id == id {
+		r.log.Warn("the session has expired, and its locks with it", "session", id)
+		s.ended.Store(true)
+		r.session.Store(nil)
+	}
+}
+
+// SetHolds names the function that lists the client's open files for each
+// KeepAlive. A client that holds a file keeps a session.
+func (r *Router) SetHolds(holds func() []*wire.Hold) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.holds = holds
+}
+
+func (r *Router) keepAlive(ctx context.Context) {
+	// A little under the period, so that an idle primary needs no ping as well.
+	for sleep(ctx, keepAliveEvery-2*tick-rand.N(4*tick)) {
+		r.mu.Lock()
+		list := r.holds
+		r.mu.Unlock()
+		var holds []*wire.Hold
+		if list != nil {
+			holds = list()
+		}
+		if r.liveSession() == nil && len(holds) == 0 {
+			continue
+		}
+		// Failures need no handling here: the next round tries again.
+		s, err := r.Session(ctx)
+		if err != nil {
+			continue
+		}
+		reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: &wire.KeepAlive{Holds: holds}}})
+		if err == nil && reply.Grant != nil {
+			s.grant.Store(reply.Grant)
+		}
+	}
+}
+
+// closeSession frees the session's locks now. If that fails, expiry does it.
+func (r *Router) closeSession() {
+	s := r.liveSession()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
+	defer cancel()
+	if _, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}}); err != nil {
+		r.log.Debug("the session is left to expire", "session", s.id, "error", err)
+	}
+	s.ended.Store(true)
+}

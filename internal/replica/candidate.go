@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// stagger is how long a server gives each better candidate to win.
+	stagger = 500 * time.Millisecond
+	// forceFor is how long an operator's order to promote stands.
+	forceFor = 10 * time.Second
+	// forcedEpochs is the least by which a forced promotion moves the epoch on, to
+	// stay clear of epochs that only the lost site knows of.
+	forcedEpochs = 1000
+)
+
+// candidacy is a server's bid to become primary.
+type candidacy struct {
+	willing     bool
+	vacantSince time.Duration
+	restUntil   time.Duration // after failing in office, let the others go first
+	forceUntil  time.Duration
+	retired     bool // it is shutting down
+
+	// The epoch that this process has proposed for itself. A roster from before
+	// its start may name the same seat, and must not be taken for its own.
+	bid *wire.Roster
+}
+
+func (r *Replica) journalState() *wire.JournalState {
+	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing}
+}
+
+// considerStanding runs on a server that is not primary.
+func (r *Replica) considerStanding(now time.Duration) {
+	c := &r.candidacy
+	if c.forceUntil != 0 && (now >= c.forceUntil || r.voter.Promised(now) && r.following.leaseEnd > now) {
+		r.endForce()
+	}
+	if r.voter.Recovering() {
+		return
+	}
+	if r.Roster().Epoch == 0 {
+		r.setWhole() // a new grid: there is nothing to have missed
+	}
+	if c.bid != nil && c.bid.EqualVT(r.Roster()) && c.bid.EqualVT(r.voter.Latest()) && !r.following.restoring {
+		r.takeOffice(now)
+		return
+	}
+
+	forced := c.forceUntil != 0
+	c.willing = !c.retired && !r.following.restoring && (forced || r.unfit(now) == "")
+	if !c.willing || !r.voter.Vacant(now) {
+		c.vacantSince = 0
+		r.voter.Withdraw()
+		return
+	}
+	if c.vacantSince == 0 {
+		c.vacantSince = now
+	}
+	if r.voter.Proposing() || now < c.vacantSince+r.turn(now) {
+		return
+	}
+	latest := r.voter.Latest()
+	if !c.bid.EqualVT(latest) {
+		c.bid = r.bid(now, latest, forced)
+	}
+	r.voter.Propose(now, c.bid)
+}
+
+func (r *Replica) bid(now time.Duration, latest *wire.Roster, forced bool) *wire.Roster {
+	name, old := r.Names[r.Seat], r.Names[latest.Primary%roster.Voters]
+	var reason string
+	switch {
+	case forced:
+		reason = fmt.Sprintf("an operator forced %s to become primary, giving up the other site's unshared changes", name)
+	case latest.Epoch == 0:
+		reason = fmt.Sprintf("%s became the first primary", name)
+	case r.voter.Successors() != 0:
+		reason = fmt.Sprintf("%s handed over to %s", old, name)
+	case r.voter.Heard(now, roster.Seat(latest.Primary%roster.Voters)):
+		reason = fmt.Sprintf("%s became primary, as %s had lost the lease or restarted", name, old)
+	default:
+		reason = fmt.Sprintf("%s became primary, as %s had fallen silent", name, old)
+	}
+	return r.amend(latest, reason, func(next *wire.Roster) {
+		next.Epoch++
+		next.Primary = uint32(r.Seat)
+		if forced {
+			next.Epoch = (next.Epoch/forcedEpochs + 2) * forcedEpochs
+			next.InSync = uint32(roster.Seats(0).With(r.Seat))
+			next.ForcedEpoch, next.ForcedSite = next.Epoch, uint32(r.Seat.Site())
+		}
+	})
+}
+
+// unfit says why this server may not become primary, or is empty if it may.
+func (r *Replica) unfit(now time.Duration) string {
+	inSync := roster.InSync(r.voter.Latest())
+	switch {
+	case !inSync.Has(r.Seat):
+		return "it is not in sync"
+	case !r.journal.Whole():
+		return "its disk was empty and has not caught up"
+	case inSync.Count() == 1:
+		return "" // it was forced, and nobody has joined it yet
+	case r.last().Compare(r.voter.HighWater()) < 0:
+		return "its disk is older than a commit that the voters know of"
+	case r.vouched:
+		return ""
+	}
+	compared := false
+	for seat := range inSync.Without(r.Seat).All() {
+		if theirs := r.voter.Gossip(seat).GetJournal(); r.voter.Heard(now, seat) && theirs.GetWhole() {
+			if theirs.Last.Compare(r.last()) > 0 {
+				return fmt.Sprintf("%s has a newer journal", r.Names[seat])
+			}
+			compared = true
+		}
+	}
+	if !compared {
+		return "it has restarted, and no other in-sync server is there to compare journals with"
+	}
+	return ""
+}
+
+// turn returns how long to leave a vacancy to better candidates: those that the
+// last primary named, then those at its site, then the lower seats.
+func (r *Replica) turn(now time.Duration) time.Duration {
+	latest, named := r.voter.Latest(), r.voter.Successors()
+	rank := func(seat roster.Seat) int {
+		switch {
+		case named.Has(seat):
+			return int(seat)
+		case seat.Site() == roster.Seat(latest.Primary).Site():
+			return roster.Voters + int(seat)
+		}
+		return 2*roster.Voters + int(seat)
+	}
+	var wait time.Duration
+	for seat := range roster.InSync(latest).Without(r.Seat).All() {
+		// In a new grid the first seat may simply not have said yet that it is willing.
+		willing := r.voter.Gossip(seat).GetJournal().GetWilling() || latest.Epoch == 0
+		if r.voter.Heard(now, seat) && willing && rank(seat) < rank(r.Seat) {
+			wait += stagger
+		}
+	}
+	if now < r.candidacy.restUntil {
+		wait += 3 * stagger
+	}
+	return wait
+}
+
+// Force makes this server stand although it may lack commits. It lapses if the
+// server has not been elected within forceFor.
+func (r *Replica) Force(now time.Duration) error {
+	if !r.journal.Whole() {
+		return wire.Errorf(wire.Invalid, "%s has no whole namespace to serve", r.Names[r.Seat])
+	}
+	for seat := range roster.Seat(roster.Voters) {
+		if r.primary != nil || r.voter.Heard(now, seat) && r.voter.Gossip(seat).GetAsks() != 0 {
+			return wire.Errorf(wire.Invalid, "there is a primary, so nothing needs to be forced")
+		}
+		if seat != roster.Witness && seat.Site() != r.Seat.Site() && r.voter.Heard(now, seat) &&
+			r.voter.Gossip(seat).GetJournal().GetLast().Compare(r.last()) > 0 {
+			return wire.Errorf(wire.Invalid, "%s is running and has a newer journal; promote its site, or stop it first", r.Names[seat])
+		}
+	}
+	r.candidacy.forceUntil = now + forceFor
+	r.voter.Force(true)
+	r.Tick(now)
+	return nil
+}
+
+func (r *Replica) endForce() {
+	r.candidacy.forceUntil = 0
+	r.voter.Force(false)
+}
+
+// Retire prepares for a shutdown: the server hands over if it is primary, and
+// does not stand again.
+func (r *Replica) Retire(now time.Duration) {
+	r.candidacy.retired, r.candidacy.willing = true, false
+	if p := r.primary; p != nil {
+		heirs := roster.InSync(r.Roster()).Without(r.Seat)
+		if near := heirs & roster.AtSite(r.Seat.Site()); near != 0 {
+			heirs = near
+		}
+		p.resign(now, heirs)
+	}
+}
+
+// Switchover hands the lease to an in-sync server at a site.
+func (r *Replica) Switchover(now time.Duration, site int) error {
+	p := r.primary
+	if p == nil || p.phase != serving {
+		return wire.WrongServer
+	}
+	if site == r.Seat.Site() {
+		return nil
+	}
+	var heirs roster.Seats
+	for seat := range (roster.InSync(r.Roster()) & roster.AtSite(site)).All() {
+		if r.voter.Heard(now, seat) && r.voter.Gossip(seat).GetJournal().GetWilling() {
+			heirs = heirs.With(seat)
+		}
+	}
+	if heirs == 0 {
+		return wire.Errorf(wire.Invalid, "no metadata server at that site is in sync")
+	}
+	p.resign(now, heirs)
+	return nil
+}

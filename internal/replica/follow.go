@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// following is a follower's state under one primary.
+type following struct {
+	epoch   uint64
+	primary roster.Seat
+	round   uint64
+
+	matched uint64 // the journal is the primary's through here
+	acked   uint64
+
+	leaseEnd time.Duration
+	revoked  bool
+
+	restoring bool // it outlasts the epoch
+}
+
+// follow takes in an Append.
+func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
+	f := &r.following
+	if lastEpoch, _ := r.journal.Last(); m.Epoch < max(f.epoch, lastEpoch, r.Roster().Epoch) {
+		return
+	}
+	if r.primary != nil {
+		r.primary.stepDown(now, "a later primary has spoken")
+	}
+	if m.Epoch > f.epoch {
+		*f = following{epoch: m.Epoch, primary: from, restoring: f.restoring}
+	}
+	f.round = m.Round
+	if m.Revoke {
+		f.revoked, f.leaseEnd = true, 0
+	}
+
+	prev := m.Prev.GetSeq()
+	switch {
+	case f.restoring:
+		return
+	case m.Diverged:
+		// The word may be old, so see for ourselves that a commit is at stake.
+		if r.journal.Committed() > max(prev, f.matched) {
+			r.err = ErrDiverged
+			return
+		}
+		r.ack(now, true)
+		return
+	case prev > r.lastSeq() || r.epochAt(prev) != m.Prev.GetEpoch():
+		r.ack(now, true)
+		return
+	}
+	if !r.accept(prev, m.Records) {
+		return
+	}
+	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() {
+		r.journal.Commit(commit)
+	}
+	if m.Restore && f.matched == prev {
+		f.restoring, f.leaseEnd = true, 0
+		r.Log.Info("too far behind for the journal; fetching the state", "from", r.Names[from], "since", prev)
+		r.host.Restore(from)
+		return
+	}
+	if retain := min(m.Retain, r.journal.Committed()); retain > r.journal.Retained() {
+		r.journal.Retain(retain)
+	}
+	if m.Level {
+		r.vouched = true
+		r.setWhole()
+	}
+	if m.LeaseNanos > 0 && !f.revoked {
+		f.leaseEnd = max(f.leaseEnd, time.Duration(m.LeaseFrom)+roster.Shorten(time.Duration(m.LeaseNanos)))
+	}
+	if m.Beat {
+		r.ack(now, false)
+	} else {
+		r.ackProgress(now)
+	}
+}
+
+// accept adds the records that follow prev, cutting any that conflict with them.
+func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
+	for i, record := range records {
+		if record.GetSeq() != prev+1+uint64(i) {
+			return false
+		}
+	}
+	end := prev + uint64(len(records))
+	for len(records) > 0 && records[0].Seq <= r.lastSeq() && r.epochAt(records[0].Seq) == records[0].Epoch {
+		records = records[1:]
+	}
+	if len(records) > 0 {
+		switch first := records[0].Seq; {
+		case first <= r.journal.Committed():
+			r.err = ErrDiverged
+		case first <= r.lastSeq():
+			r.Log.Info("cutting records that were never committed", "from", first, "through", r.lastSeq())
+			r.err = r.journal.Cut(first - 1)
+		}
+		if r.err != nil {
+			return false
+		}
+		r.journal.Append(records)
+	}
+	r.following.matched = max(r.following.matched, end)
+	return true
+}
+
+// Restored ends a Host's Restore, whether it worked or not.
+func (r *Replica) Restored(now time.Duration) {
+	f := &r.following
+	f.restoring = false
+	// An import drops the uncommitted tail, and brings only commits.
+	f.matched = min(f.matched, r.journal.Committed())
+	r.ack(now, true)
+}
+
+func (r *Replica) ackProgress(now time.Duration) {
+	if f := &r.following; !f.restoring && min(f.matched, r.journal.Synced()) > f.acked {
+		r.ack(now, false)
+	}
+}
+
+func (r *Replica) ack(now time.Duration, refused bool) {
+	f := &r.following
+	f.acked = min(f.matched, r.journal.Synced())
+	ack := &wire.Ack{
+		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
+		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused,
+	}
+	if refused {
+		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()
+	}
+	r.send(f.primary, &wire.PeerMessage{Ack: ack})
+}

@@ -1,0 +1,140 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// rest is how long a dropped server stays out, so that one on a flapping path
+// cannot hold up saves all the time.
+const rest = time.Second
+
+// membership is where a follower is on its way into or out of the roster.
+type membership struct {
+	joining   bool
+	joinAt    uint64 // the last record that was numbered without it
+	leaving   bool   // it gets no more read leases
+	restUntil time.Duration
+}
+
+// fault says why a follower is holding up commits, or is empty if it is not.
+func (p *primary) fault(now time.Duration, f *follower) string {
+	switch {
+	case !p.voter.Heard(now, f.seat):
+		return "fell silent"
+	case f.lacks:
+		return "came back with an old or empty disk"
+	case !f.matched && now-f.since > roster.Lease:
+		return "is not taking the journal"
+	case f.synced < p.journal.Synced() && p.waited(now, f.synced) > stall && now-f.since > stall:
+		return "is too slow"
+	}
+	return ""
+}
+
+// faulty returns the awaited followers that have a fault.
+func (p *primary) faulty(now time.Duration) roster.Seats {
+	var seats roster.Seats
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		if p.fault(now, p.peers[seat]) != "" {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// writable reports whether a change could be committed, at worst after a drop.
+func (p *primary) writable(now time.Duration) bool {
+	return p.phase == serving && now < p.voter.LeaseEnd() && p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
+}
+
+// mayShrinkTo reports whether the grid may go on with only these servers: on two
+// machines at least, and at a single site only with the witness.
+func (p *primary) mayShrinkTo(now time.Duration, seats roster.Seats) bool {
+	return seats.Count() >= 2 && (seats.Sites() == roster.InSync(p.Roster()).Sites() || p.voter.Heard(now, roster.Witness))
+}
+
+// reviewMembers moves followers into and out of the roster, one change at a time.
+func (p *primary) reviewMembers(now time.Duration) {
+	if p.phase == comparing || p.voter.Proposing() {
+		return
+	}
+	if latest := p.voter.Latest(); latest.Version != p.Roster().Version {
+		p.voter.Propose(now, latest) // nothing may be assumed until it is decided
+		return
+	}
+	inSync, faulty := roster.InSync(p.Roster()), p.faulty(now)
+	for seat := range p.others().All() {
+		f := p.peers[seat]
+		switch {
+		case inSync.Has(seat):
+			f.joining, f.leaving = false, false
+		case p.waitFor.Has(seat) && (!f.joining || faulty.Has(seat)):
+			if now >= f.leaseEnd {
+				p.waitFor = p.waitFor.Without(seat)
+				f.membership = membership{restUntil: now + rest}
+			}
+		case !p.waitFor.Has(seat) && p.mayJoin(now, f):
+			p.waitFor = p.waitFor.With(seat)
+			f.membership = membership{joining: true, joinAt: p.lastSeq()}
+		}
+	}
+	if p.phase != resigning && !p.proposeDrop(now, inSync, faulty&inSync) {
+		p.proposeJoin(now, inSync, faulty)
+	}
+}
+
+// mayJoin reports whether waiting for a follower would cost writers little.
+func (p *primary) mayJoin(now time.Duration, f *follower) bool {
+	site := f.seat.Site()
+	// A site without a store could not take its copy of any save. But if nothing
+	// can be committed, no store can register either.
+	usable := p.waitFor.Sites().Has(site) || p.host.HasStore(site) || !p.writable(now)
+	return p.phase != resigning && usable && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
+		f.matched && f.synced >= p.first && f.next > p.lastSeq() && f.inFlight < flightBytes/2
+}
+
+func (p *primary) proposeDrop(now time.Duration, inSync, faulty roster.Seats) bool {
+	if faulty == 0 || !p.mayShrinkTo(now, inSync&^faulty) {
+		return false
+	}
+	var reasons []string
+	for seat := range faulty.All() {
+		p.peers[seat].leaving = true
+		reasons = append(reasons, p.Names[seat]+" "+p.fault(now, p.peers[seat]))
+	}
+	p.proposeInSync(now, inSync&^faulty, strings.Join(reasons, ", and "))
+	return true
+}
+
+func (p *primary) proposeJoin(now time.Duration, inSync, faulty roster.Seats) {
+	commit := p.journal.Committed()
+	var ready roster.Seats
+	var names []string
+	for seat := range (p.waitFor &^ inSync &^ faulty).All() {
+		// Saves that were numbered as single-site end before the mode changes,
+		// unless they cannot end without the joiner taking another's place.
+		f := p.peers[seat]
+		if f.joining && f.whole && f.synced >= max(commit, f.joinAt) && (commit >= f.joinAt || faulty&inSync != 0) {
+			ready = ready.With(seat)
+			names = append(names, p.Names[seat])
+		}
+	}
+	if ready != 0 {
+		p.proposeInSync(now, inSync|ready, strings.Join(names, " and ")+" caught up")
+	}
+}
+
+func (p *primary) proposeInSync(now time.Duration, seats roster.Seats, reason string) {
+	switch was, is := roster.InSync(p.Roster()).Sites(), seats.Sites(); {
+	case is.Count() < was.Count():
+		reason = fmt.Sprintf("%s: saves are single-site", reason)
+	case is.Count() > was.Count():
+		reason = fmt.Sprintf("%s: saves are two-site again", reason)
+	}
+	p.voter.Propose(now, p.amend(p.Roster(), reason, func(next *wire.Roster) { next.InSync = uint32(seats) }))
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Standing is what a server may do for clients.
+type Standing struct {
+	Role    wire.Standing_Role
+	Epoch   uint64
+	Primary roster.Seat
+	// Sites are those that a save must reach. A joining site counts at once, and a
+	// leaving one until it has been dropped.
+	Sites    wire.Sites
+	Writable bool
+	LeftOut  bool
+	// Until is when a primary's or follower's lease ends. An answer is current if
+	// the lease still holds, in the same epoch, after the answer has been read.
+	Until time.Duration
+}
+
+// Current reports whether the server's answers are up to date.
+func (s Standing) Current(now time.Duration) bool {
+	return s.Role >= wire.Standing_FOLLOWER && now < s.Until
+}
+
+// Standing returns what the server may do now.
+func (r *Replica) Standing(now time.Duration) Standing {
+	committed := r.Roster()
+	s := Standing{
+		Epoch: committed.Epoch, Primary: roster.Seat(committed.Primary % roster.Voters),
+		Sites: roster.InSync(committed).Sites(), LeftOut: !roster.InSync(committed).Has(r.Seat),
+	}
+	if r.Err() != nil || !r.journal.Whole() || r.lastSeq() == 0 {
+		return s
+	}
+	s.Role = wire.Standing_STALE
+	switch p, f := r.primary, &r.following; {
+	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
+		s.Role, s.Until = wire.Standing_PRIMARY, r.voter.LeaseEnd()
+		s.Sites, s.Writable = p.waitFor.Sites(), p.writable(now)
+	case p == nil && now < f.leaseEnd:
+		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
+		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
+	}
+	return s
+}
+
+// InOffice reports whether the server has been elected and has not stepped down.
+func (r *Replica) InOffice() bool { return r.primary != nil }
+
+// Status describes the roster and the voters as this server sees them.
+func (r *Replica) Status(now time.Duration) *wire.Status {
+	committed, standing := r.Roster(), r.Standing(now)
+	status := &wire.Status{
+		Server: r.Names[r.Seat], Epoch: committed.Epoch, Primary: r.Names[standing.Primary],
+		Serving: standing.Role == wire.Standing_PRIMARY, Writable: standing.Writable,
+		Sites: uint32(roster.InSync(committed).Sites()), Events: committed.Events,
+		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
+	}
+	for seat := range roster.Seat(roster.Voters) {
+		g := r.voter.Gossip(seat)
+		if seat == r.Seat {
+			g = &wire.Gossip{Recovering: r.voter.Recovering(), Journal: r.journalState()}
+		}
+		voter := &wire.VoterStatus{
+			Name: r.Names[seat], Heard: r.voter.Heard(now, seat), Recovering: g.GetRecovering(),
+			InSync: roster.InSync(committed).Has(seat), Whole: g.GetJournal().GetWhole(), Last: g.GetJournal().GetLast(),
+		}
+		if p := r.primary; p != nil && p.others().Has(seat) && p.waitFor.Has(seat) {
+			voter.LagNanos = int64(p.waited(now, p.peers[seat].synced))
+		}
+		status.Voters = append(status.Voters, voter)
+	}
+	return status
+}
+
+// waitingFor says in plain words why the server takes no changes.
+func (r *Replica) waitingFor(now time.Duration, s Standing) string {
+	var silent []string
+	for seat := range roster.Seat(roster.Voters) {
+		if !r.voter.Heard(now, seat) {
+			silent = append(silent, r.Names[seat])
+		}
+	}
+	unheard := strings.Join(silent, ", ")
+	switch {
+	case s.Writable || s.Role == wire.Standing_FOLLOWER:
+		return ""
+	case r.voter.Recovering():
+		return fmt.Sprintf("it has restarted, and must hear from more voters before it can trust its disk (silent: %s)", unheard)
+	case s.Role == wire.Standing_PRIMARY:
+		return fmt.Sprintf("too few machines are in sync to make a change safe (silent: %s)", unheard)
+	case r.primary != nil:
+		return "it is taking over, or handing over"
+	case r.unfit(now) != "":
+		return "it cannot become primary: " + r.unfit(now)
+	case len(silent) > 2:
+		return fmt.Sprintf("it cannot reach a majority of the voters (silent: %s)", unheard)
+	}
+	return "no majority is free to elect it yet"
+}

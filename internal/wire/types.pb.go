@@ -184,10 +184,13 @@ func (x *Ref) GetTicket() uint64 {
 // Caller is the user that a request acts for, in grid-wide numbers. The server
 // decides how much of it the connection's credential may claim.
 type Caller struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
-	Groups        []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Uid    uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid    uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	Groups []uint32               `protobuf:"varint,3,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// The client has not found out the groups. Whatever they could decide is
+	// refused with AccessDenied, and it may then ask again with them.
+	GroupsLeftOut bool `protobuf:"varint,4,opt,name=groups_left_out,json=groupsLeftOut,proto3" json:"groups_left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,13 @@ func (x *Caller) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *Caller) GetGroupsLeftOut() bool {
+	if x != nil {
+		return x.GroupsLeftOut
+	}
+	return false
 }
 
 // Attr is what stat shows. Times are nanoseconds since 1970.
@@ -1137,11 +1147,12 @@ const file_types_proto_rawDesc = "" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"/\n" +
 	"\x03Ref\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"D\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"l\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xbf\x02\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xbf\x02\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +

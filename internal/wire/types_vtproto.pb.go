@@ -63,6 +63,7 @@ func (m *Caller) CloneVT() *Caller {
 	r := new(Caller)
 	r.Uid = m.Uid
 	r.Gid = m.Gid
+	r.GroupsLeftOut = m.GroupsLeftOut
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -412,6 +413,9 @@ func (this *Caller) EqualVT(that *Caller) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.GroupsLeftOut != that.GroupsLeftOut {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -936,6 +940,16 @@ func (m *Caller) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GroupsLeftOut {
+		i--
+		if m.GroupsLeftOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Groups) > 0 {
 		var pksize2 int
@@ -1753,6 +1767,9 @@ func (m *Caller) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.GroupsLeftOut {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2388,6 +2405,26 @@ func (m *Caller) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Groups", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupsLeftOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GroupsLeftOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ChangeStore_Action int32
+
+const (
+	ChangeStore_SHOW    ChangeStore_Action = 0
+	ChangeStore_DRAIN   ChangeStore_Action = 1
+	ChangeStore_REMOVE  ChangeStore_Action = 2 // refused while it has copies that files use, unless forced
+	ChangeStore_RESTORE ChangeStore_Action = 3 // undoes DRAIN and REMOVE
+)
+
+// Enum value maps for ChangeStore_Action.
+var (
+	ChangeStore_Action_name = map[int32]string{
+		0: "SHOW",
+		1: "DRAIN",
+		2: "REMOVE",
+		3: "RESTORE",
+	}
+	ChangeStore_Action_value = map[string]int32{
+		"SHOW":    0,
+		"DRAIN":   1,
+		"REMOVE":  2,
+		"RESTORE": 3,
+	}
+)
+
+func (x ChangeStore_Action) Enum() *ChangeStore_Action {
+	p := new(ChangeStore_Action)
+	*p = x
+	return p
+}
+
+func (x ChangeStore_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeStore_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_upkeep_proto_enumTypes[0].Descriptor()
+}
+
+func (ChangeStore_Action) Type() protoreflect.EnumType {
+	return &file_upkeep_proto_enumTypes[0]
+}
+
+func (x ChangeStore_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeStore_Action.Descriptor instead.
+func (ChangeStore_Action) EnumDescriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Upkeep is a request about stores and copies. Reply: upkeep.
 type Upkeep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -29,6 +81,9 @@ type Upkeep struct {
 	//	*Upkeep_Register
 	//	*Upkeep_Heartbeat
 	//	*Upkeep_Report
+	//	*Upkeep_ChangeStore
+	//	*Upkeep_SurveyStores
+	//	*Upkeep_ReleaseStrays
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -98,6 +153,33 @@ func (x *Upkeep) GetReport() *ReportCopy {
 	return nil
 }
 
+func (x *Upkeep) GetChangeStore() *ChangeStore {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_ChangeStore); ok {
+			return x.ChangeStore
+		}
+	}
+	return nil
+}
+
+func (x *Upkeep) GetSurveyStores() *SurveyStores {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_SurveyStores); ok {
+			return x.SurveyStores
+		}
+	}
+	return nil
+}
+
+func (x *Upkeep) GetReleaseStrays() *ReleaseStrays {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_ReleaseStrays); ok {
+			return x.ReleaseStrays
+		}
+	}
+	return nil
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -114,11 +196,30 @@ type Upkeep_Report struct {
 	Report *ReportCopy `protobuf:"bytes,3,opt,name=report,proto3,oneof"`
 }
 
+type Upkeep_ChangeStore struct {
+	// For administrators.
+	ChangeStore *ChangeStore `protobuf:"bytes,10,opt,name=change_store,json=changeStore,proto3,oneof"`
+}
+
+type Upkeep_SurveyStores struct {
+	SurveyStores *SurveyStores `protobuf:"bytes,11,opt,name=survey_stores,json=surveyStores,proto3,oneof"`
+}
+
+type Upkeep_ReleaseStrays struct {
+	ReleaseStrays *ReleaseStrays `protobuf:"bytes,12,opt,name=release_strays,json=releaseStrays,proto3,oneof"`
+}
+
 func (*Upkeep_Register) isUpkeep_Op() {}
 
 func (*Upkeep_Heartbeat) isUpkeep_Op() {}
 
 func (*Upkeep_Report) isUpkeep_Op() {}
+
+func (*Upkeep_ChangeStore) isUpkeep_Op() {}
+
+func (*Upkeep_SurveyStores) isUpkeep_Op() {}
+
+func (*Upkeep_ReleaseStrays) isUpkeep_Op() {}
 
 // RegisterStore begins a store's new life. It takes no upload before the reply,
 // which has store, life, epoch and now. Sent again with the same boot, it gets
@@ -339,6 +440,226 @@ func (x *ReportCopy) GetCopy() *Copy {
 	return nil
 }
 
+// ChangeStore is an operator's word about a store. Reply: stores, with that one.
+type ChangeStore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Action        ChangeStore_Action     `protobuf:"varint,2,opt,name=action,proto3,enum=twinfs.v1.ChangeStore_Action" json:"action,omitempty"`
+	Force         bool                   `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeStore) Reset() {
+	*x = ChangeStore{}
+	mi := &file_upkeep_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeStore) ProtoMessage() {}
+
+func (x *ChangeStore) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeStore.ProtoReflect.Descriptor instead.
+func (*ChangeStore) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangeStore) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ChangeStore) GetAction() ChangeStore_Action {
+	if x != nil {
+		return x.Action
+	}
+	return ChangeStore_SHOW
+}
+
+func (x *ChangeStore) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+// SurveyStores' reply: stores, debts.
+type SurveyStores struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyStores) Reset() {
+	*x = SurveyStores{}
+	mi := &file_upkeep_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyStores) ProtoMessage() {}
+
+func (x *SurveyStores) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyStores.ProtoReflect.Descriptor instead.
+func (*SurveyStores) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{5}
+}
+
+// ReleaseStrays lets deletion go on at a site where a forced promotion stopped it.
+type ReleaseStrays struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseStrays) Reset() {
+	*x = ReleaseStrays{}
+	mi := &file_upkeep_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseStrays) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseStrays) ProtoMessage() {}
+
+func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseStrays.ProtoReflect.Descriptor instead.
+func (*ReleaseStrays) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReleaseStrays) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+// StoreReport is what an operator sees of a store.
+type StoreReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Info          *StoreInfo             `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Draining      bool                   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	Copies        uint64                 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`                           // that files use; only in a reply to ChangeStore
+	MoreCopies    bool                   `protobuf:"varint,5,opt,name=more_copies,json=moreCopies,proto3" json:"more_copies,omitempty"` // counting stopped there
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreReport) Reset() {
+	*x = StoreReport{}
+	mi := &file_upkeep_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreReport) ProtoMessage() {}
+
+func (x *StoreReport) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
+func (*StoreReport) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StoreReport) GetInfo() *StoreInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *StoreReport) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *StoreReport) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *StoreReport) GetCopies() uint64 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *StoreReport) GetMoreCopies() bool {
+	if x != nil {
+		return x.MoreCopies
+	}
+	return false
+}
+
 type UpkeepReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -346,13 +667,15 @@ type UpkeepReply struct {
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"` // the primary's clock, by which grants expire
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
+	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
+	Debts         *Debts                 `protobuf:"bytes,11,opt,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpkeepReply) Reset() {
 	*x = UpkeepReply{}
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +687,7 @@ func (x *UpkeepReply) String() string {
 func (*UpkeepReply) ProtoMessage() {}
 
 func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +700,7 @@ func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpkeepReply.ProtoReflect.Descriptor instead.
 func (*UpkeepReply) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{4}
+	return file_upkeep_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpkeepReply) GetStore() uint32 {
@@ -415,6 +738,20 @@ func (x *UpkeepReply) GetRegister() bool {
 	return false
 }
 
+func (x *UpkeepReply) GetStores() []*StoreReport {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *UpkeepReply) GetDebts() *Debts {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
 // Debts sums up the list of missing copies.
 type Debts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -424,13 +761,18 @@ type Debts struct {
 	UnreachableFiles uint64                 `protobuf:"varint,4,opt,name=unreachable_files,json=unreachableFiles,proto3" json:"unreachable_files,omitempty"` // files with a part that no running store holds
 	BytesPerSecond   float64                `protobuf:"fixed64,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	FilesPerSecond   float64                `protobuf:"fixed64,6,opt,name=files_per_second,json=filesPerSecond,proto3" json:"files_per_second,omitempty"`
+	UnsettledFiles   uint64                 `protobuf:"varint,7,opt,name=unsettled_files,json=unsettledFiles,proto3" json:"unsettled_files,omitempty"`    // those of files whose bytes are still in the journal
+	UntidyBlobs      uint64                 `protobuf:"varint,8,opt,name=untidy_blobs,json=untidyBlobs,proto3" json:"untidy_blobs,omitempty"`             // safe, but with a copy to replace or to spare
+	DeadCopies       uint64                 `protobuf:"varint,9,opt,name=dead_copies,json=deadCopies,proto3" json:"dead_copies,omitempty"`                // awaiting deletion
+	StoresInSurvey   uint32                 `protobuf:"varint,10,opt,name=stores_in_survey,json=storesInSurvey,proto3" json:"stores_in_survey,omitempty"` // whose lost or leaving copies are not all counted yet
+	KeptSites        uint32                 `protobuf:"varint,11,opt,name=kept_sites,json=keptSites,proto3" json:"kept_sites,omitempty"`                  // the Sites where a forced promotion has stopped deletion
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Debts) Reset() {
 	*x = Debts{}
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +784,7 @@ func (x *Debts) String() string {
 func (*Debts) ProtoMessage() {}
 
 func (x *Debts) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +797,7 @@ func (x *Debts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debts.ProtoReflect.Descriptor instead.
 func (*Debts) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{5}
+	return file_upkeep_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Debts) GetSingleSiteFiles() uint64 {
@@ -500,15 +842,54 @@ func (x *Debts) GetFilesPerSecond() float64 {
 	return 0
 }
 
+func (x *Debts) GetUnsettledFiles() uint64 {
+	if x != nil {
+		return x.UnsettledFiles
+	}
+	return 0
+}
+
+func (x *Debts) GetUntidyBlobs() uint64 {
+	if x != nil {
+		return x.UntidyBlobs
+	}
+	return 0
+}
+
+func (x *Debts) GetDeadCopies() uint64 {
+	if x != nil {
+		return x.DeadCopies
+	}
+	return 0
+}
+
+func (x *Debts) GetStoresInSurvey() uint32 {
+	if x != nil {
+		return x.StoresInSurvey
+	}
+	return 0
+}
+
+func (x *Debts) GetKeptSites() uint32 {
+	if x != nil {
+		return x.KeptSites
+	}
+	return 0
+}
+
 var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xb2\x01\n" +
+	"\fupkeep.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xf2\x02\n" +
 	"\x06Upkeep\x126\n" +
 	"\bregister\x18\x01 \x01(\v2\x18.twinfs.v1.RegisterStoreH\x00R\bregister\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.twinfs.v1.StoreHeartbeatH\x00R\theartbeat\x12/\n" +
-	"\x06report\x18\x03 \x01(\v2\x15.twinfs.v1.ReportCopyH\x00R\x06reportB\x04\n" +
+	"\x06report\x18\x03 \x01(\v2\x15.twinfs.v1.ReportCopyH\x00R\x06report\x12;\n" +
+	"\fchange_store\x18\n" +
+	" \x01(\v2\x16.twinfs.v1.ChangeStoreH\x00R\vchangeStore\x12>\n" +
+	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12A\n" +
+	"\x0erelease_strays\x18\f \x01(\v2\x18.twinfs.v1.ReleaseStraysH\x00R\rreleaseStraysB\x04\n" +
 	"\x02op\"\xa2\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
@@ -527,20 +908,51 @@ const file_upkeep_proto_rawDesc = "" +
 	"ReportCopy\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12#\n" +
-	"\x04copy\x18\x03 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\"{\n" +
+	"\x04copy\x18\x03 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\"\xa6\x01\n" +
+	"\vChangeStore\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x1d.twinfs.v1.ChangeStore.ActionR\x06action\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"6\n" +
+	"\x06Action\x12\b\n" +
+	"\x04SHOW\x10\x00\x12\t\n" +
+	"\x05DRAIN\x10\x01\x12\n" +
+	"\n" +
+	"\x06REMOVE\x10\x02\x12\v\n" +
+	"\aRESTORE\x10\x03\"\x0e\n" +
+	"\fSurveyStores\"#\n" +
+	"\rReleaseStrays\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\"\xa6\x01\n" +
+	"\vStoreReport\x12(\n" +
+	"\x04info\x18\x01 \x01(\v2\x14.twinfs.v1.StoreInfoR\x04info\x12\x1a\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
+	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
+	"\vmore_copies\x18\x05 \x01(\bR\n" +
+	"moreCopies\"\xd3\x01\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x1a\n" +
-	"\bregister\x18\x05 \x01(\bR\bregister\"\xe0\x01\n" +
+	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
+	"\x06stores\x18\n" +
+	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12&\n" +
+	"\x05debts\x18\v \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\"\x96\x03\n" +
 	"\x05Debts\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12+\n" +
 	"\x11unreachable_files\x18\x04 \x01(\x04R\x10unreachableFiles\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\x12(\n" +
-	"\x10files_per_second\x18\x06 \x01(\x01R\x0efilesPerSecondB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"\x10files_per_second\x18\x06 \x01(\x01R\x0efilesPerSecond\x12'\n" +
+	"\x0funsettled_files\x18\a \x01(\x04R\x0eunsettledFiles\x12!\n" +
+	"\funtidy_blobs\x18\b \x01(\x04R\vuntidyBlobs\x12\x1f\n" +
+	"\vdead_copies\x18\t \x01(\x04R\n" +
+	"deadCopies\x12(\n" +
+	"\x10stores_in_survey\x18\n" +
+	" \x01(\rR\x0estoresInSurvey\x12\x1d\n" +
+	"\n" +
+	"kept_sites\x18\v \x01(\rR\tkeptSitesB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_upkeep_proto_rawDescOnce sync.Once
@@ -554,28 +966,42 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 	return file_upkeep_proto_rawDescData
 }
 
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_upkeep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_upkeep_proto_goTypes = []any{
-	(*Upkeep)(nil),         // 0: twinfs.v1.Upkeep
-	(*RegisterStore)(nil),  // 1: twinfs.v1.RegisterStore
-	(*StoreHeartbeat)(nil), // 2: twinfs.v1.StoreHeartbeat
-	(*ReportCopy)(nil),     // 3: twinfs.v1.ReportCopy
-	(*UpkeepReply)(nil),    // 4: twinfs.v1.UpkeepReply
-	(*Debts)(nil),          // 5: twinfs.v1.Debts
-	(*BlobID)(nil),         // 6: twinfs.v1.BlobID
-	(*Copy)(nil),           // 7: twinfs.v1.Copy
+	(ChangeStore_Action)(0), // 0: twinfs.v1.ChangeStore.Action
+	(*Upkeep)(nil),          // 1: twinfs.v1.Upkeep
+	(*RegisterStore)(nil),   // 2: twinfs.v1.RegisterStore
+	(*StoreHeartbeat)(nil),  // 3: twinfs.v1.StoreHeartbeat
+	(*ReportCopy)(nil),      // 4: twinfs.v1.ReportCopy
+	(*ChangeStore)(nil),     // 5: twinfs.v1.ChangeStore
+	(*SurveyStores)(nil),    // 6: twinfs.v1.SurveyStores
+	(*ReleaseStrays)(nil),   // 7: twinfs.v1.ReleaseStrays
+	(*StoreReport)(nil),     // 8: twinfs.v1.StoreReport
+	(*UpkeepReply)(nil),     // 9: twinfs.v1.UpkeepReply
+	(*Debts)(nil),           // 10: twinfs.v1.Debts
+	(*BlobID)(nil),          // 11: twinfs.v1.BlobID
+	(*Copy)(nil),            // 12: twinfs.v1.Copy
+	(*StoreInfo)(nil),       // 13: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
-	1, // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
-	2, // 1: twinfs.v1.Upkeep.heartbeat:type_name -> twinfs.v1.StoreHeartbeat
-	3, // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
-	6, // 3: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	7, // 4: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
+	3,  // 1: twinfs.v1.Upkeep.heartbeat:type_name -> twinfs.v1.StoreHeartbeat
+	4,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
+	5,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
+	6,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
+	7,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
+	11, // 6: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	12, // 7: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 8: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	13, // 9: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	8,  // 10: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	10, // 11: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -588,19 +1014,23 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Register)(nil),
 		(*Upkeep_Heartbeat)(nil),
 		(*Upkeep_Report)(nil),
+		(*Upkeep_ChangeStore)(nil),
+		(*Upkeep_SurveyStores)(nil),
+		(*Upkeep_ReleaseStrays)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   6,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_upkeep_proto_goTypes,
 		DependencyIndexes: file_upkeep_proto_depIdxs,
+		EnumInfos:         file_upkeep_proto_enumTypes,
 		MessageInfos:      file_upkeep_proto_msgTypes,
 	}.Build()
 	File_upkeep_proto = out.File

@@ -1,0 +1,189 @@
+// Package catalog records where every file's bytes are: the extents and blobs
+// of each inode, the stores, the copies that are missing and those that are
+// dead. It is a set of pure functions over a kv.Txn, with no clock, randomness
+// or I/O. Package repair acts on what it lists.
+//
+// Invariants, all of which Check recomputes:
+//
+//   - A file's extents do not overlap, and each lies within a blob of that file.
+//     A blob exists for as long as an extent uses it.
+//   - Every copy of a blob, and every dead copy, is in its store's index.
+//   - A blob that is short of a copy is in the queue for its Need, put there by
+//     the transaction that caused the need, and is counted in the totals.
+//   - A copy can be committed only if it is not in the index, is not lost, and is
+//     above its store's floor or spared. A copy is deleted only at or below the
+//     floor. So a receipt can never bring back a deleted copy.
+//
+// The keys, with numbers in big-endian order:
+//
+//	F ino                  a file's head, with its last page and one blob
+//	E ino end              an earlier page of extents
+//	B ino session number   a further blob
+//	Y ino session number   an inline blob's bytes
+//	S store                a store
+//	A name                 a store's number
+//	I store serial         the index: which blob a copy is of
+//	U store serial         an uncommitted upload that the sweep spared
+//	Q queue place          work for repair, in order of arrival
+//	D store place          a dead copy, in order of death
+//	N                      the totals, and the last place given out
+//	T                      how many stores are troubled
+//	K site                 nothing may be deleted at this site
+package catalog
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// The limits that keep every transaction bounded.
+const (
+	MaxFileSize    = math.MaxInt64
+	MaxBlobSize    = 1 << 30
+	MaxInline      = 128 << 10 // bytes in one inline blob
+	MaxInlineTotal = 1 << 20   // inline bytes in one save
+	MaxEdits       = 1 << 16   // in one save
+	MaxUploads     = 4096      // in one save
+
+	maxReceipts = 8       // of one upload
+	maxBlobs    = 1 << 16 // in one file
+	maxPages    = 1 << 15 // in one file: about three million extents
+)
+
+// Env is what the rules need to know of the world.
+type Env struct {
+	Now   int64      // nanoseconds since 1970
+	Sites wire.Sites // the sites in sync, which a save must reach
+	Seal  *auth.Seal
+}
+
+// Contents sums up a file's contents. The namespace keeps it in the inode. The
+// zero value is an empty file, which has no key in the catalog.
+type Contents struct {
+	Size       uint64
+	Stored     uint64 // size less holes
+	Generation uint64
+}
+
+// Append encodes c at the end of b.
+func (c *Contents) Append(b []byte) []byte {
+	return appendUints(b, c.Size, c.Size-c.Stored, c.Generation)
+}
+
+// DecodeContents is the inverse of Append.
+func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
+	d := decoder{rest: b}
+	c.Size = d.uint()
+	holes := d.uint()
+	c.Stored, c.Generation = c.Size-holes, d.uint()
+	if d.bad || holes > c.Size {
+		return Contents{}, nil, wire.Errorf(wire.Damaged, "an inode's summary of its contents cannot be decoded")
+	}
+	return c, d.rest, nil
+}
+
+// books is one call's hold on the catalog. It caches what the call has decoded,
+// and remembers the first value that was unreadable, so that the rules need no
+// error check at every step.
+type books struct {
+	r      kv.Reader
+	tx     kv.Txn // nil if the call only reads
+	stores []*Store
+	sums   *totals
+	err    error
+}
+
+func reading(r kv.Reader) *books { return &books{r: r} }
+func writing(tx kv.Txn) *books   { return &books{r: tx, tx: tx} }
+
+// close writes the totals if they were used, and returns the call's outcome.
+func (k *books) close() error {
+	if k.sums != nil && k.tx != nil && k.err == nil {
+		k.tx.Put(totalsKey, k.sums.encode())
+	}
+	return k.err
+}
+
+// broken notes that a key is unreadable, missing or at odds with another.
+func (k *books) broken(key []byte) {
+	if k.err == nil {
+		k.err = wire.Errorf(wire.Damaged, "the catalog's key %c/%x is unreadable or inconsistent", key[0], key[1:])
+	}
+}
+
+// decode runs read over a stored value, and reports whether it was well formed.
+func (k *books) decode(key, value []byte, read func(*decoder)) bool {
+	d := decoder{rest: value}
+	if d.uint() == format {
+		if read(&d); !d.bad && len(d.rest) == 0 {
+			return true
+		}
+	}
+	k.broken(key)
+	return false
+}
+
+// load is decode for a key that may be absent.
+func (k *books) load(key []byte, read func(*decoder)) bool {
+	value, ok := k.r.Get(key)
+	return ok && k.decode(key, value, read)
+}
+
+// scan visits the keys from lo on that share its first prefix bytes.
+func (k *books) scan(lo []byte, prefix int, visit func(key, value []byte) bool) {
+	k.r.Scan(lo, kv.PrefixEnd(lo[:prefix]), func(key, value []byte) bool {
+		return visit(key, value) && k.err == nil
+	})
+}
+
+const (
+	inoPrefix   = 1 + 8
+	storePrefix = 1 + 4
+	queuePrefix = 1 + 1
+)
+
+var (
+	totalsKey  = []byte{'N'}
+	troubleKey = []byte{'T'}
+)
+
+func inoKey(kind byte, ino uint64, more ...uint64) []byte {
+	key := make([]byte, 1, inoPrefix+8*len(more))
+	key[0] = kind
+	return appendFixed(binary.BigEndian.AppendUint64(key, ino), more)
+}
+
+func perStoreKey(kind byte, store uint32, more ...uint64) []byte {
+	key := make([]byte, 1, storePrefix+8*len(more))
+	key[0] = kind
+	return appendFixed(binary.BigEndian.AppendUint32(key, store), more)
+}
+
+func appendFixed(key []byte, numbers []uint64) []byte {
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// lastNumber returns the number that a key ends with.
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func headKey(ino uint64) []byte                   { return inoKey('F', ino) }
+func pageKey(ino, end uint64) []byte              { return inoKey('E', ino, end) }
+func blobKey(ino uint64, id BlobID) []byte        { return inoKey('B', ino, id.Session, id.Number) }
+func inlineKey(ino uint64, id BlobID) []byte      { return inoKey('Y', ino, id.Session, id.Number) }
+func storeKey(store uint32) []byte                { return perStoreKey('S', store) }
+func nameKey(name string) []byte                  { return append([]byte{'A'}, name...) }
+func indexKey(store uint32, serial uint64) []byte { return perStoreKey('I', store, serial) }
+func spareKey(store uint32, serial uint64) []byte { return perStoreKey('U', store, serial) }
+func deadKey(store uint32, place uint64) []byte   { return perStoreKey('D', store, place) }
+func keepKey(site int) []byte                     { return []byte{'K', byte(site)} }
+
+func queueKey(q Need, place uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{'Q', byte(q)}, place)
+}

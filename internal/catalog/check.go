@@ -1,0 +1,145 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/twinfs/twinfs/internal/kv"
+)
+
+// Check recomputes every index, queue and counter, and reports what is wrong. It
+// reads the whole catalog, in memory that follows the size of one file.
+func Check(r kv.Reader) error {
+	c := &checker{books: reading(r), pending: make(map[BlobName]uint64), expect: make(map[byte]uint64)}
+	c.scanQueue(releases, everything, func(key, value []byte) bool {
+		c.expect['Q']++
+		return c.decode(key, value, func(d *decoder) {
+			ino, uses := d.release()
+			for _, u := range uses {
+				c.pending[BlobName{ino, u.id}] += uint64(-u.bytes)
+			}
+		})
+	})
+	c.scan(headKey(0), 1, func(key, _ []byte) bool {
+		c.checkFile(binary.BigEndian.Uint64(key[1:]))
+		return len(c.faults) < maxFaults
+	})
+	c.checkStores()
+	c.want.place = c.totals().place
+	c.require(c.want == *c.totals(), "the totals are %+v, and should be %+v", *c.totals(), c.want)
+
+	// Every key that should exist was looked up, so equal counts leave no room for others.
+	for _, kind := range []byte("EBYQID") {
+		var n uint64
+		c.scan([]byte{kind}, 1, func(_, _ []byte) bool {
+			n++
+			return true
+		})
+		c.require(n == c.expect[kind], "there are %d keys of kind %c, and should be %d", n, kind, c.expect[kind])
+	}
+	return errors.Join(append(c.faults, c.err)...)
+}
+
+const maxFaults = 20
+
+type checker struct {
+	*books
+	pending map[BlobName]uint64 // bytes in deferred releases
+	expect  map[byte]uint64     // keys, by kind
+	want    totals
+	faults  []error
+}
+
+func (c *checker) require(ok bool, format string, args ...any) {
+	if !ok && len(c.faults) < maxFaults {
+		c.faults = append(c.faults, fmt.Errorf(format, args...))
+	}
+}
+
+func (c *checker) requireKey(key, value []byte) {
+	c.expect[key[0]]++
+	got, _ := c.r.Get(key)
+	c.require(string(got) == string(value), "key %c/%x has %x, and should have %x", key[0], key[1:], got, value)
+}
+
+func (c *checker) checkFile(ino uint64) {
+	f, _ := c.open(ino)
+	var pages, at uint64
+	f.storedPages(0, func(p *page) bool {
+		c.require(p.from == at && len(p.extents) > 0, "inode %d: the page that ends at %d is empty or out of place", ino, p.end)
+		pages, at = pages+1, p.end
+		return true
+	})
+	c.require(pages == f.pages && at == f.tail.from, "inode %d: its pages do not add up", ino)
+	c.expect['E'] += pages
+
+	used, reach := make(map[BlobID]uint64), make(map[BlobID]uint64)
+	f.eachExtent(0, func(e Extent) bool {
+		c.require(e.Length > 0, "inode %d has an empty extent at %d", ino, e.Offset)
+		used[e.Blob] += e.Length
+		reach[e.Blob] = max(reach[e.Blob], e.BlobOffset+e.Length)
+		return true
+	})
+	var blobs uint64
+	var short tally
+	f.eachBlob(func(b *Blob) bool {
+		c.require(b.live > 0 && b.live == used[b.ID]+c.pending[b.BlobName] && reach[b.ID] <= b.Size,
+			"blob %v does not match its extents", b.BlobName)
+		delete(used, b.ID)
+		blobs++
+		short.replace(tally{}, b.standing().short)
+		c.checkBlob(f, b)
+		return true
+	})
+	c.require(len(used) == 0, "inode %d uses %d blobs that it does not have", ino, len(used))
+	c.require(blobs == f.blobs && short == f.short, "inode %d: its counts of blobs are wrong", ino)
+	c.want.files.replace(tally{}, short.asOne())
+	if f.review != 0 {
+		c.requireKey(queueKey(fragmented, f.review), appendUints(newValue(12), ino))
+	}
+}
+
+func (c *checker) checkBlob(f *file, b *Blob) {
+	c.expect['B'] += packBits(b != f.first)
+	if b.Inline != 0 {
+		c.expect['Y']++
+		f.inlineBytes(b)
+	}
+	s := b.standing()
+	c.want.bytes += b.Size * s.short.owing
+	c.want.untidy += packBits(s.need == Untidy)
+	if s.need != Nothing {
+		c.requireKey(queueKey(s.need, b.place), b.BlobName.append(newValue(16)))
+	}
+	for _, held := range b.Copies {
+		c.requireKey(indexKey(held.Store, held.Serial), Entry{BlobName: b.BlobName}.encode())
+		store := c.store(held.Store)
+		if store == nil {
+			c.broken(storeKey(held.Store))
+			continue
+		}
+		current := held.Leaving == store.Draining && !store.hasLost(held.Serial)
+		toSurvey := store.survey.After < held.Serial && held.Serial <= store.survey.Through
+		c.require(held.Site == store.Site && (current || toSurvey), "blob %v has not learned the state of %s", b.BlobName, store.Name)
+	}
+}
+
+func (c *checker) checkStores() {
+	var troubled uint64
+	c.eachStore(func(s *Store) {
+		troubled += packBits(s.troubled())
+		c.requireKey(nameKey(s.Name), appendUints(newValue(4), uint64(s.ID)))
+		c.eachDead(s.ID, everything, func(d Dead) bool {
+			c.expect['D']++
+			c.want.dead++
+			c.requireKey(indexKey(s.ID, d.Serial), Entry{BlobName: d.BlobName, Dead: true}.encode())
+			return true
+		})
+		c.eachEntry(spareKey, s.ID, everything, func(e Entry) bool {
+			c.require(e.Serial <= s.Floor && !c.has(indexKey(s.ID, e.Serial)), "%s: upload %d should not be spared", s.Name, e.Serial)
+			return true
+		})
+	})
+	c.require(troubled == c.troubledStores(), "%d stores are troubled, and %d are counted", troubled, c.troubledStores())
+}

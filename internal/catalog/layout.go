@@ -1,0 +1,104 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// The first page of a layout comes with every open and save, so it is small.
+// Whoever asks for more is reading a fragmented file, and gets a lot.
+const (
+	firstPageExtents = 64
+	firstPageInline  = MaxInline
+	laterPageExtents = 2048
+	laterPageInline  = 1 << 20
+)
+
+// Layout returns one page of a file's layout, starting with the extent that
+// holds or follows from.
+func Layout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.Layout, error) {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	layout := &wire.Layout{Version: f.version, Sites: uint32(f.sites(env))}
+	extents, inline := firstPageExtents, uint64(firstPageInline)
+	if from > 0 {
+		extents, inline = laterPageExtents, laterPageInline
+	}
+	listed := make(map[BlobID]uint32)
+	f.eachExtent(from, func(e Extent) bool {
+		layout.MoreFrom = e.Offset
+		if len(layout.Extents) == extents {
+			return false
+		}
+		index, ok := listed[e.Blob]
+		if !ok {
+			b := f.blob(e.Blob)
+			if b == nil {
+				f.broken(blobKey(ino, e.Blob))
+				return false
+			}
+			blob := f.withoutLost(b).Wire()
+			if b.Inline != 0 {
+				if b.Size > inline {
+					return false
+				}
+				inline -= b.Size
+				blob.Inline = f.inlineBytes(b)
+			}
+			index = uint32(len(layout.Blobs))
+			listed[e.Blob] = index
+			layout.Blobs = append(layout.Blobs, blob)
+		}
+		layout.Extents = append(layout.Extents, &wire.Extent{Offset: e.Offset, Length: e.Length, Blob: index, BlobOffset: e.BlobOffset})
+		layout.MoreFrom = 0
+		return true
+	})
+	if f.err != nil {
+		return nil, f.err
+	}
+	return layout, nil
+}
+
+// Sites returns the sites that hold the whole of a file's newest generation.
+func Sites(r kv.Reader, env Env, ino uint64, c Contents) (wire.Sites, error) {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	return f.sites(env), f.close()
+}
+
+func (f *file) sites(env Env) wire.Sites {
+	// A site that is in sync has every record, and so every inline blob.
+	sites := f.savedAt | env.Sites
+	if f.blobs == 0 || f.short.single == 0 && !f.troubled() {
+		return sites
+	}
+	f.eachBlob(func(b *Blob) bool {
+		if b.Inline == 0 {
+			sites &= f.withoutLost(b).sites()
+		}
+		return sites != 0
+	})
+	return sites
+}
+
+// withoutLost returns b, or a duplicate without the copies whose loss is known
+// but has not yet been entered in its record.
+func (k *books) withoutLost(b *Blob) *Blob {
+	if len(b.Copies) == 0 || !k.troubled() || !slices.ContainsFunc(b.Copies, k.lost) {
+		return b
+	}
+	rest := *b
+	rest.Copies = slices.DeleteFunc(slices.Clone(b.Copies), k.lost)
+	return &rest
+}
+
+// peekingStores reads the table of stores as it is committed. An open must not
+// wait for the link because some store's free space has just changed.
+type peekingStores struct{ kv.Reader }
+
+func (r peekingStores) Get(key []byte) ([]byte, bool) {
+	if key[0] == 'S' || key[0] == troubleKey[0] {
+		return r.Peek(key)
+	}
+	return r.Reader.Get(key)
+}

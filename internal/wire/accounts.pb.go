@@ -884,8 +884,8 @@ func (x *AccountReply) GetNext() []byte {
 	return nil
 }
 
-// A number of zero asks the grid to choose. A user with no group is given the
-// group of the same name, which is made if need be.
+// A number of zero asks the grid to choose. A user with no group is given a new
+// group of the same name.
 type AccountChange_AddUser struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

@@ -1,0 +1,164 @@
+package namespace
+
+import (
+	"bytes"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func (c *call) create(op *wire.Create) (result, error) {
+	p, err := c.find(op.GetDir(), op.GetName())
+	if err != nil {
+		return result{}, err
+	}
+	kind := op.Mode & typeMask
+	if kind == 0 {
+		kind = typeFile
+	}
+	if p.file != nil {
+		if op.Exclusive || kind != typeFile {
+			return result{}, wire.Exists
+		}
+		return c.createExisting(p.file, op)
+	}
+	if err := c.require(p.dir, mayWrite|mayExec); err != nil {
+		return result{}, err
+	}
+	n, err := c.newInode(p.dir, kind, op)
+	if err != nil {
+		return result{}, err
+	}
+	if err := c.attach(n, p.dir, p.name); err != nil {
+		return result{}, err
+	}
+	// Whoever makes a file may open it for anything, whatever its mode.
+	res := result{n, showAttr | showCreated, rightsOf(op.Read, op.Write)}
+	if kind == typeFile {
+		res.show |= showLayout | showGrant
+		if res.rights == 0 {
+			res.rights = mayRead | mayWrite
+		}
+	}
+	if op.Save != nil {
+		return res, c.applySave(n, op.Save, true, c.who.Root())
+	}
+	n.store(c.tx)
+	return res, nil
+}
+
+// createExisting opens the file that already has the name.
+func (c *call) createExisting(n *inode, op *wire.Create) (result, error) {
+	switch {
+	case n.isDir():
+		return result{}, wire.IsDirectory
+	case n.kind() != typeFile:
+		return result{}, wire.Exists
+	}
+	res := result{n, showAttr, rightsOf(op.Read, op.Write || op.Save != nil)}
+	if err := c.require(n, res.rights); err != nil {
+		return result{}, err
+	}
+	if res.rights != 0 {
+		res.show |= showLayout | showGrant
+	}
+	if op.Save != nil {
+		return res, c.applySave(n, op.Save, true, c.who.Root())
+	}
+	return res, nil
+}
+
+func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error) {
+	now := c.env.Now
+	n := &inode{
+		ino: op.Ino, mode: kind | op.Mode&permMask, uid: c.who.UID, gid: c.who.GID,
+		atime: now, mtime: now, ctime: now,
+	}
+	switch kind {
+	case typeFile, typeFIFO, typeSocket:
+	case typeDir:
+		n.mode = n.mode&^(setuid|setgid) | dir.mode&setgid
+		n.defaults = dir.defaults
+	case typeSymlink:
+		if err := checkTarget(op.Target); err != nil {
+			return nil, err
+		}
+		n.mode, n.target = kind|0o777, op.Target
+	case typeBlock, typeChar:
+		if !c.who.Root() {
+			return nil, wire.NotPermitted
+		}
+		n.rdev = op.Rdev
+	default:
+		return nil, wire.Errorf(wire.Invalid, "unknown type of file %#o", kind)
+	}
+	if dir.mode&setgid != 0 {
+		n.gid = dir.gid
+		if !n.isDir() && n.mode&groupExec != 0 && !c.keepsSetgid(n.gid) {
+			n.mode &^= setgid
+		}
+	}
+	switch {
+	case kind == typeSymlink:
+	case dir.defaults != nil:
+		n.mode &= dir.defaults.Mode() | ^uint32(0o777)
+		if dir.defaults.Extended() {
+			n.access = dir.defaults.WithMode(n.mode)
+		}
+	default:
+		n.mode &^= op.Umask & 0o777
+	}
+	return n, c.checkUnused(n.ino)
+}
+
+func checkTarget(target []byte) error {
+	switch {
+	case len(target) == 0:
+		return wire.NotFound
+	case len(target) > MaxTarget:
+		return wire.NameTooLong
+	case bytes.IndexByte(target, 0) >= 0:
+		return wire.Errorf(wire.Invalid, "a link's target cannot contain a zero byte")
+	}
+	return nil
+}
+
+// checkUnused makes sure that an inode number is the session's, and has never
+// been used.
+func (c *call) checkUnused(ino uint64) error {
+	if wire.SessionOf(ino) != c.session {
+		return wire.Errorf(wire.Unauthorized, "inode %d is not session %d's to number", ino, c.session)
+	}
+	if _, used := c.r.Get(inodeKey(ino)); used || isRetired(c.r, ino) {
+		return wire.Errorf(wire.Invalid, "inode number %d has been used", ino)
+	}
+	return nil
+}
+
+func (c *call) link(op *wire.Link) (result, error) {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return result{}, err
+	}
+	p, err := c.find(op.Dir, op.Name)
+	switch {
+	case err != nil:
+	case p.file != nil:
+		err = wire.Exists
+	case !c.permits(p.dir, mayWrite|mayExec):
+		err = wire.AccessDenied
+	case n.isDir():
+		err = wire.NotPermitted
+	case n.links == 0:
+		err = wire.NotFound
+	case n.links >= MaxLinks:
+		err = wire.TooManyLinks
+	default:
+		err = c.attach(n, p.dir, p.name)
+	}
+	if err != nil {
+		return result{}, err
+	}
+	n.ctime = c.env.Now
+	n.store(c.tx)
+	return result{file: n, show: showAttr}, nil
+}

@@ -1,0 +1,140 @@
+package namespace
+
+import (
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/namespace/locks"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func (c *call) open(op *wire.Open) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	held := c.held(n, op.Held)
+	res := result{n, showAttr | showGrant | showLayout, rightsOf(op.Read || op.Execute, op.Write)}
+	if res.rights == 0 {
+		res.rights = held
+	}
+	missing := res.rights &^ held
+	if op.Execute && missing&mayRead != 0 {
+		missing = missing&^mayRead | mayExec
+	}
+	switch {
+	case n.kind() == typeSymlink:
+		return wire.SymlinkLoop
+	case n.isDir() && op.Write:
+		return wire.IsDirectory
+	case n.isDir() && op.Execute:
+		return wire.AccessDenied
+	case n.isDir():
+		res.show &^= showLayout
+	case n.kind() != typeFile:
+		return wire.Errorf(wire.Invalid, "a special file has no contents")
+	}
+	if res.rights == 0 {
+		return wire.Errorf(wire.Invalid, "an open must ask to read, write or execute")
+	}
+	if err := c.require(n, missing); err != nil {
+		return err
+	}
+	return c.show(res, op.From)
+}
+
+// layout keeps the bytes that ride in it from a caller who may only write.
+func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
+	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
+	if err == nil && allowed&mayRead == 0 && !c.permits(n, mayRead) {
+		for _, blob := range layout.Blobs {
+			blob.Inline = nil
+		}
+	}
+	return layout, err
+}
+
+func (c *call) save(op *wire.Save) (result, error) {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return result{}, err
+	}
+	held := c.held(n, op.Grant)
+	// The kernel writes mapped pages back as root, whoever opened the file.
+	privileged := c.who.Root() && (held == 0 || op.Grant.Uid == 0)
+	writable := held&mayWrite != 0 || c.permits(n, mayWrite)
+	res := result{n, showAttr, held}
+	if writable || held != 0 || c.permits(n, mayRead) {
+		res.show |= showLayout
+	}
+	return res, c.applySave(n, op, writable, privileged)
+}
+
+// applySave edits a file and stores it. A privileged writer leaves setuid alone.
+func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) error {
+	writes := len(op.Edits) > 0 || len(op.Uploads) > 0
+	switch {
+	case n.isDir():
+		return wire.IsDirectory
+	case n.kind() != typeFile:
+		return wire.Errorf(wire.Invalid, "only a regular file has contents")
+	case writes && !writable:
+		return wire.AccessDenied
+	}
+	// Checked first, so that a save which is bound to fail never asks for copies.
+	if err := c.mayChangeAttr(n, op.Change, writable); err != nil {
+		return err
+	}
+	if writes {
+		if err := catalog.Save(c.tx, c.env.Env, n.ino, c.session, &n.contents, op.Uploads, op.Edits); err != nil {
+			c.reply.Attr = &wire.Attr{Ino: n.ino}
+			return err
+		}
+		n.mtime, n.ctime = c.env.Now, c.env.Now
+		if !privileged {
+			n.mode = c.unprivileged(n)
+		}
+		if err := c.dropCapability(n); err != nil {
+			return err
+		}
+	}
+	if op.Change != nil {
+		if err := c.changeAttr(n, op.Change); err != nil {
+			return err
+		}
+	}
+	n.store(c.tx)
+	return nil
+}
+
+func (c *call) testLock(op *wire.TestLock) error {
+	n, err := c.load(op.GetFile())
+	if err == nil {
+		c.reply.Lock, err = locks.Test(c.r, n.ino, c.session, op.Lock)
+	}
+	return err
+}
+
+func (c *call) setLock(op *wire.SetLock) (result, error) {
+	lock := op.GetLock()
+	if lock.GetKind() == wire.Lock_UNLOCK {
+		// It can only touch the session's own locks, even on a file that is gone.
+		return result{}, locks.Set(c.tx, op.GetFile().GetIno(), c.session, lock)
+	}
+	n, err := c.load(op.File)
+	if err != nil {
+		return result{}, err
+	}
+	held := c.held(n, op.Grant)
+	has := func(want rights) bool { return held&want != 0 || c.permits(n, want) }
+	mayShare, mayExclude := has(mayRead), has(mayWrite)
+	if lock.Flock { // flock asks only that the file be open
+		mayShare, mayExclude = mayShare || mayExclude, mayShare || mayExclude
+	}
+	if lock.Kind == wire.Lock_SHARED && !mayShare || lock.Kind != wire.Lock_SHARED && !mayExclude {
+		return result{}, wire.AccessDenied
+	}
+	res := result{n, showAttr, held}
+	if n.kind() == typeFile {
+		res.show |= showLayout
+	}
+	return res, locks.Set(c.tx, n.ino, c.session, lock)
+}

@@ -1,0 +1,41 @@
+package namespace
+
+import "encoding/binary"
+
+// The first byte of each kind of key. Numbers in keys are big-endian and eight
+// bytes long. Package accounts owns 'a', and package locks 'k' and 'l'.
+const (
+	inodeTable    = 'i' // ino: an inode
+	entryTable    = 'd' // directory, name: the inode's number and type
+	activityTable = 't' // directory: what changes with every entry
+	aliasTable    = 'n' // ino, directory, name: a name other than the one in the inode
+	xattrTable    = 'x' // ino: its extended attributes, apart from ACLs
+	orphanTable   = 'z' // ino: an inode with no name
+
+	counterTable = 'c' // the last session's number
+	sessionTable = 's' // session: its holder
+	holderTable  = 'h' // holder: how many sessions it has
+	floorTable   = 'f' // session: the highest floor that it has shown
+	outcomeTable = 'o' // session, bucket: outcomes of changes
+	retiredTable = 'r' // ino of the first bit: which of a live session's inodes were reclaimed
+)
+
+func key(table byte, id uint64, tail []byte) []byte {
+	k := append(make([]byte, 0, 9+len(tail)), table)
+	return append(binary.BigEndian.AppendUint64(k, id), tail...)
+}
+
+// keyHead is the length of a key without its tail.
+const keyHead = 9
+
+func idOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+func inodeKey(ino uint64) []byte { return key(inodeTable, ino, nil) }
+
+func entryKey(dir uint64, name []byte) []byte { return key(entryTable, dir, name) }
+
+func aliasKey(ino, dir uint64, name []byte) []byte {
+	return key(aliasTable, ino, append(binary.BigEndian.AppendUint64(nil, dir), name...))
+}
+
+func holderKey(holder string) []byte { return append([]byte{holderTable}, holder...) }

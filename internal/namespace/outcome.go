@@ -1,0 +1,195 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A session's outcomes are spread over a fixed set of buckets by the low byte of
+// their ids. Writing to a bucket drops what the floor has passed, so forgetting
+// takes no delete and no scan.
+const (
+	outcomeBuckets = 256
+	bucketLimit    = 512
+
+	// MaxOutcomes is how far a session's ids may run ahead of its floor.
+	MaxOutcomes = outcomeBuckets * bucketLimit
+)
+
+// shown says which parts a reply has.
+type shown uint32
+
+const (
+	showAttr shown = 1 << iota
+	showLayout
+	showGrant
+	showCreated
+	showAccount
+)
+
+// A result is what a change that succeeded lets its caller see.
+type result struct {
+	file   *inode
+	show   shown
+	rights rights // of the grant; with mayRead, the layout has its inline bytes
+}
+
+// An outcome is a result or a failure as it is remembered. It says everything that
+// the answer to a retry may show, because a retry could claim to be anything.
+type outcome struct {
+	id      uint64
+	failure uint32 // zero, or one more than a wire.Kind
+	show    shown
+	rights  rights
+	ino     uint64
+}
+
+func decodeOutcomes(value []byte) ([]outcome, error) {
+	var outcomes []outcome
+	r := compact.NewReader(value)
+	for r.More() {
+		o := outcome{id: r.Uint(), failure: r.Uint32(), show: shown(r.Uint32())}
+		if o.show&showAttr != 0 {
+			o.rights, o.ino = rights(r.Uint32()), r.Ino()
+		}
+		outcomes = append(outcomes, o)
+	}
+	return outcomes, r.Close("outcome")
+}
+
+func encodeOutcomes(outcomes []outcome) []byte {
+	w := compact.NewWriter(1 + 16*len(outcomes))
+	for _, o := range outcomes {
+		w = w.Uint(o.id).Uint32(o.failure).Uint32(uint32(o.show))
+		if o.show&showAttr != 0 {
+			w = w.Uint32(uint32(o.rights)).Ino(o.ino)
+		}
+	}
+	return w
+}
+
+func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
+	switch req.GetOp().(type) {
+	case *wire.Request_OpenSession:
+		return c.atomically(tx, c.openSession)
+	case *wire.Request_CloseSession:
+		return c.atomically(tx, c.closeSession)
+	}
+	if err := c.checkSession(); err != nil {
+		return err
+	}
+	floorKey, bucketKey := key(floorTable, c.session, nil), key(outcomeTable, c.session, []byte{byte(req.Id)})
+	storedFloor, err := loadNumber(tx, floorKey)
+	if err != nil {
+		return err
+	}
+	floor := max(storedFloor, req.Floor)
+	if req.Id < floor {
+		return wire.Errorf(wire.Invalid, "change %d is below its session's floor of %d", req.Id, floor)
+	}
+	var bucket []outcome
+	if value, ok := tx.Get(bucketKey); ok {
+		if bucket, err = decodeOutcomes(value); err != nil {
+			return err
+		}
+	}
+	if i := slices.IndexFunc(bucket, func(o outcome) bool { return o.id == req.Id }); i >= 0 {
+		return c.repeat(bucket[i], req)
+	}
+	bucket = slices.DeleteFunc(bucket, func(o outcome) bool { return o.id < floor })
+	if len(bucket) >= bucketLimit {
+		return wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", MaxOutcomes)
+	}
+
+	o, err := c.attempt(tx, req)
+	if err != nil {
+		// A first attempt that failed can safely run again. Once there has been a
+		// retry, an earlier copy may still be on its way, and must fail too.
+		kind := wire.KindOf(err)
+		if !req.Retry || kind == wire.NeedsCopy || kind == wire.NeedsRepair {
+			return err
+		}
+		o = outcome{id: req.Id, failure: uint32(kind) + 1}
+	}
+	tx.Put(bucketKey, encodeOutcomes(append(bucket, o)))
+	if floor > storedFloor {
+		storeNumber(tx, floorKey, floor)
+	}
+	return err
+}
+
+// attempt makes a change and its reply.
+func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
+	err = c.atomically(tx, func() error {
+		res, err := c.change(req)
+		if err != nil {
+			return err
+		}
+		o = outcome{id: req.Id, show: res.show, rights: res.rights}
+		if res.file != nil {
+			o.ino = res.file.ino
+		}
+		return c.present(res, req)
+	})
+	return o, err
+}
+
+// atomically lets do write to tx only if it succeeds.
+func (c *call) atomically(tx kv.Txn, do func() error) error {
+	draft := kv.NewDraft(tx)
+	c.r, c.tx = draft, draft
+	err := do()
+	if err == nil {
+		draft.MergeInto(tx)
+	}
+	return err
+}
+
+// repeat answers a change that has happened already, from the present state.
+func (c *call) repeat(o outcome, req *wire.Request) error {
+	if o.failure != 0 {
+		return wire.Kind(o.failure - 1)
+	}
+	res := result{show: o.show, rights: o.rights}
+	if o.show&showAttr != 0 {
+		var err error
+		if res.file, err = loadInode(c.r, o.ino); err == wire.Gone {
+			// The change did succeed, so it is shown as an empty file with no name.
+			res.file = &inode{ino: o.ino, mode: req.GetCreate().GetMode()}
+			if res.file.kind() == 0 {
+				res.file.mode |= typeFile
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	return c.present(res, req)
+}
+
+func (c *call) present(res result, req *wire.Request) error {
+	if res.show&showAccount != 0 {
+		c.reply.Account = accounts.Added(c.r, req.GetAccountChange())
+	}
+	c.reply.Created = res.show&showCreated != 0
+	return c.show(res, 0)
+}
+
+// show puts a file in the reply, with its layout from the given offset.
+func (c *call) show(res result, from uint64) (err error) {
+	if res.show&showAttr != 0 {
+		if c.reply.Attr, err = c.attr(res.file, c.r.Get); err != nil {
+			return err
+		}
+	}
+	if res.show&showGrant != 0 {
+		c.reply.Grant = c.grant(res.file.ino, res.rights)
+	}
+	if res.show&showLayout != 0 {
+		c.reply.Layout, err = c.layout(res.file, res.rights, from)
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package namespace
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// GrantLife is how long stores honour a grant. It is also how long a revoked
+// credential can go on using contents that it had already opened.
+const GrantLife = 5 * time.Minute
+
+// rights is a set of permissions, numbered as in a mode.
+type rights uint32
+
+const (
+	mayExec rights = 1 << iota // or search
+	mayWrite
+	mayRead
+)
+
+func rightsOf(read, write bool) rights {
+	return rights(flag(uint64(mayRead), read) | flag(uint64(mayWrite), write))
+}
+
+// permits reports whether the inode's mode and ACL give the caller all of want.
+func (c *call) permits(n *inode, want rights) bool {
+	bits := n.mode
+	switch {
+	case c.who.Root():
+		return want&mayExec == 0 || n.isDir() || n.mode&0o111 != 0
+	case c.who.UID == n.uid:
+		bits >>= 6
+	case n.access != nil && n.mode&0o070 != 0: // Linux ignores an ACL whose mask is empty
+		return n.access.Permits(c.who.UID, c.who.InGroup, n.gid, uint32(want))
+	case c.who.InGroup(n.gid):
+		bits >>= 3
+	}
+	return rights(bits)&want == want
+}
+
+func (c *call) require(n *inode, want rights) error {
+	if want != 0 && !c.permits(n, want) {
+		return wire.AccessDenied
+	}
+	return nil
+}
+
+// owns reports whether the caller may do what only the inode's owner may.
+func (c *call) owns(n *inode) bool { return c.who.Root() || c.who.UID == n.uid }
+
+// keepsSetgid reports whether the caller may make or keep a file setgid to gid.
+func (c *call) keepsSetgid(gid uint32) bool { return c.who.Root() || c.who.InGroup(gid) }
+
+// unprivileged returns the mode that a write or chown leaves. Without the group's
+// execute bit, setgid gives no privilege, and a member of the group keeps it.
+func (c *call) unprivileged(n *inode) uint32 {
+	if n.mode&groupExec != 0 || !c.keepsSetgid(n.gid) {
+		return n.mode &^ (setuid | setgid)
+	}
+	return n.mode &^ setuid
+}
+
+// checkTicket makes sure that the peer came by the inode's number honestly.
+func (c *call) checkTicket(ref *wire.Ref) error {
+	ino := ref.GetIno()
+	switch {
+	case ino == 0:
+		return wire.Errorf(wire.Invalid, "the request names no inode")
+	case ino == wire.RootIno, ref.Ticket == c.env.Seal.Ticket(c.holder, ino):
+		return nil
+	case wire.SessionOf(ino) == c.session && (c.tx != nil || c.checkSession() == nil):
+		return nil
+	}
+	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
+}
+
+func (c *call) load(ref *wire.Ref) (*inode, error) {
+	if err := c.checkTicket(ref); err != nil {
+		return nil, err
+	}
+	return loadInode(c.r, ref.Ino)
+}
+
+// grant seals rights to an inode's contents, or with ino zero, to uploads for
+// the inodes that the session numbers.
+func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
+	g := &wire.Grant{
+		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
+		Session: c.session, Expires: c.env.Now + int64(GrantLife),
+	}
+	c.env.Seal.SealGrant(g)
+	return g
+}
+
+// held returns what a grant shows that the peer has the inode open for. Like a
+// descriptor it does not expire. Whoever made a file could have opened it for
+// anything in doing so, so a session's grant covers the files that it numbered.
+func (c *call) held(n *inode, g *wire.Grant) rights {
+	switch {
+	case g == nil || g.Holder != c.holder || !c.env.Seal.CheckGrant(g):
+		return 0
+	case g.Ino == n.ino:
+		return rightsOf(g.Read, g.Write)
+	case g.Ino == 0 && g.Session == wire.SessionOf(n.ino) && n.kind() == typeFile:
+		return mayRead | mayWrite
+	}
+	return 0
+}

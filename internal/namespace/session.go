@@ -1,0 +1,169 @@
+package namespace
+
+import (
+	"bytes"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/namespace/locks"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// How many sessions a user may have at once, and how many the shared credential
+// of a centre or an administrator may.
+const (
+	MaxUserSessions   = 1024
+	MaxSharedSessions = 65536
+)
+
+const (
+	lastSession = 1<<31 - 1
+	sessionSkip = 1 << 22
+	sweepBatch  = 1024 // keys that one EndSession deletes
+)
+
+// A session is one client's run. It numbers inodes and changes, and owns locks.
+type session struct {
+	ended  bool // it takes no more changes, and is being cleared away
+	holder []byte
+}
+
+func loadSession(r kv.Reader, id uint64) (s session, found bool, err error) {
+	value, ok := r.Get(key(sessionTable, id, nil))
+	if !ok {
+		return s, false, nil
+	}
+	fields := compact.NewReader(value)
+	s = session{fields.Uint() != 0, fields.Bytes()}
+	return s, true, fields.Close("session")
+}
+
+func (s session) store(tx kv.Txn, id uint64) {
+	tx.Put(key(sessionTable, id, nil), compact.NewWriter(4+len(s.holder)).Uint(flag(1, s.ended)).Bytes(s.holder))
+}
+
+// loadNumber returns zero for a missing key.
+func loadNumber(r kv.Reader, key []byte) (uint64, error) {
+	value, ok := r.Get(key)
+	if !ok {
+		return 0, nil
+	}
+	fields := compact.NewReader(value)
+	number := fields.Uint()
+	return number, fields.Close("counter")
+}
+
+func storeNumber(tx kv.Txn, key []byte, number uint64) {
+	if number == 0 {
+		tx.Delete(key)
+	} else {
+		tx.Put(key, compact.NewWriter(6).Uint(number))
+	}
+}
+
+func (c *call) checkSession() error {
+	s, found, err := loadSession(c.r, c.session)
+	switch {
+	case err != nil:
+		return err
+	// After a forced promotion a number can be missing, but is never someone else's.
+	case found && string(s.holder) != c.holder:
+		return wire.Errorf(wire.Unauthorized, "session %d belongs to another credential", c.session)
+	case !found || s.ended:
+		return wire.SessionExpired
+	}
+	return nil
+}
+
+func (c *call) openSession() error {
+	last, err := loadNumber(c.r, []byte{counterTable})
+	if err != nil {
+		return err
+	}
+	count, err := loadNumber(c.r, holderKey(c.holder))
+	if err != nil {
+		return err
+	}
+	limit := uint64(MaxSharedSessions)
+	if c.env.Peer.Role == auth.RoleUser {
+		limit = MaxUserSessions
+	}
+	if count >= limit {
+		return wire.Errorf(wire.OverLimit, "%s has %d clients already; stop some", c.holder, count)
+	}
+	if last >= lastSession {
+		return wire.Errorf(wire.NoSpace, "the grid has used all its session numbers")
+	}
+	c.session = last + 1
+	storeNumber(c.tx, []byte{counterTable}, c.session)
+	storeNumber(c.tx, holderKey(c.holder), count+1)
+	session{holder: []byte(c.holder)}.store(c.tx, c.session)
+	c.reply.Session, c.reply.Grant = c.session, c.grant(0, mayWrite)
+	return nil
+}
+
+func (c *call) closeSession() error {
+	switch err := c.checkSession(); err {
+	case nil:
+		_, err = EndSession(c.tx, c.session)
+		return err
+	case wire.SessionExpired:
+		return nil
+	default:
+		return err
+	}
+}
+
+// SkipSessions jumps past the sessions, and so the inodes, that a history which
+// was given up by a forced promotion may have numbered.
+func SkipSessions(tx kv.Txn) {
+	if last, err := loadNumber(tx, []byte{counterTable}); err == nil {
+		storeNumber(tx, []byte{counterTable}, last+sessionSkip)
+	}
+}
+
+// Sessions visits, in order, the sessions that EndSession has not finished with.
+func Sessions(r kv.Reader, visit func(id uint64) bool) {
+	r.Scan([]byte{sessionTable}, []byte{sessionTable + 1}, func(key, _ []byte) bool { return visit(idOf(key)) })
+}
+
+// EndSession ends a session at once, and does a bounded share of the work of
+// releasing its locks and forgetting it. Call it until it is done.
+func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
+	s, found, err := loadSession(tx, id)
+	if !found || err != nil {
+		return err == nil, err
+	}
+	if done, err = locks.ReleaseSession(tx, id); err != nil {
+		return false, err
+	}
+	done = done && sweep(tx, key(outcomeTable, id, nil), key(outcomeTable, id+1, nil)) &&
+		sweep(tx, key(retiredTable, id<<32, nil), key(retiredTable, (id+1)<<32, nil))
+	if !done {
+		s.ended = true
+		s.store(tx, id)
+		return false, nil
+	}
+	count, err := loadNumber(tx, holderKey(string(s.holder)))
+	if err != nil {
+		return false, err
+	}
+	storeNumber(tx, holderKey(string(s.holder)), max(count, 1)-1)
+	tx.Delete(key(floorTable, id, nil))
+	tx.Delete(key(sessionTable, id, nil))
+	return true, nil
+}
+
+// sweep deletes a batch of the keys in a range, and reports whether that was all.
+func sweep(tx kv.Txn, lo, hi []byte) bool {
+	var keys [][]byte
+	tx.Scan(lo, hi, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) < sweepBatch
+	})
+	for _, key := range keys {
+		tx.Delete(key)
+	}
+	return len(keys) < sweepBatch
+}

@@ -1,0 +1,233 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/namespace/acl"
+	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Limits on extended attributes. The first is Linux's own.
+const (
+	MaxXattrValue = 64 << 10
+	MaxXattrBytes = 128 << 10 // all of one inode's names and values
+	maxXattrList  = 60 << 10  // all its names, so that with the ACLs' they fit Linux's 64 KiB
+)
+
+const (
+	reservedXattrs  = "user.twinfs." // answered by the mount
+	capabilityXattr = "security.capability"
+)
+
+type xattr struct{ name, value []byte }
+
+// xattrs are an inode's attributes in order of name. They share one key.
+type xattrs []xattr
+
+func (x xattrs) find(name []byte) (int, bool) {
+	return slices.BinarySearchFunc(x, name, func(a xattr, name []byte) int { return bytes.Compare(a.name, name) })
+}
+
+func decodeXattrs(value []byte) (xattrs, error) {
+	var x xattrs
+	r := compact.NewReader(value)
+	for r.More() {
+		x = append(x, xattr{r.Bytes(), r.Bytes()})
+	}
+	return x, r.Close("set of extended attributes")
+}
+
+func (c *call) loadXattrs(n *inode) (xattrs, error) {
+	if !n.hasXattrs {
+		return nil, nil
+	}
+	value, _ := c.r.Get(key(xattrTable, n.ino, nil))
+	return decodeXattrs(value)
+}
+
+// storeXattrs leaves it to the caller to store n.
+func (c *call) storeXattrs(n *inode, x xattrs) error {
+	if n.hasXattrs = len(x) > 0; !n.hasXattrs {
+		c.tx.Delete(key(xattrTable, n.ino, nil))
+		return nil
+	}
+	names, values := 0, 0
+	for _, a := range x {
+		names, values = names+len(a.name)+1, values+len(a.value)
+	}
+	if names > maxXattrList || names+values > MaxXattrBytes {
+		return wire.Errorf(wire.NoSpace, "a file may have %d KiB of extended attributes", MaxXattrBytes>>10)
+	}
+	w := compact.NewWriter(1 + names + values + 4*len(x))
+	for _, a := range x {
+		w = w.Bytes(a.name).Bytes(a.value)
+	}
+	c.tx.Put(key(xattrTable, n.ino, nil), w)
+	return nil
+}
+
+// dropCapability takes away a program's capabilities, as a write or chown must.
+func (c *call) dropCapability(n *inode) error {
+	x, err := c.loadXattrs(n)
+	if i, found := x.find([]byte(capabilityXattr)); found && err == nil {
+		return c.storeXattrs(n, slices.Delete(x, i, i+1))
+	}
+	return err
+}
+
+// mayUseXattr holds the rules of Linux's namespaces of attributes, apart from ACLs.
+func (c *call) mayUseXattr(n *inode, name string, want rights) error {
+	refusal := wire.NotPermitted
+	if want == mayRead {
+		refusal = wire.NoAttribute
+	}
+	space, rest, dotted := strings.Cut(name, ".")
+	switch {
+	case name == "" || len(name) > MaxName || strings.Contains(name, "\x00"):
+		return wire.Errorf(wire.Invalid, "an attribute's name has 1 to %d bytes, none of them zero", MaxName)
+	case !dotted || space != "user" && space != "trusted" && space != "security":
+		return wire.NotSupported
+	case rest == "":
+		return wire.Invalid
+	case space == "security" && want == mayRead, space != "user" && c.who.Root():
+		return nil
+	case space != "user", strings.HasPrefix(name, reservedXattrs), n.kind() != typeFile && !n.isDir():
+		return refusal
+	case want == mayWrite && n.isDir() && n.mode&sticky != 0 && !c.owns(n):
+		return refusal
+	}
+	return c.require(n, want)
+}
+
+// aclNamed returns the field that an attribute stands for, or nil.
+func (n *inode) aclNamed(name []byte) *acl.List {
+	switch string(name) {
+	case acl.AccessXattr:
+		return &n.access
+	case acl.DefaultXattr:
+		return &n.defaults
+	}
+	return nil
+}
+
+func (c *call) getXattr(op *wire.GetXattr) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	if list := n.aclNamed(op.Name); list != nil {
+		if *list == nil {
+			return wire.NoAttribute
+		}
+		c.reply.Data = list.Xattr()
+		return nil
+	}
+	if err := c.mayUseXattr(n, string(op.Name), mayRead); err != nil {
+		return err
+	}
+	x, err := c.loadXattrs(n)
+	if err != nil {
+		return err
+	}
+	i, found := x.find(op.Name)
+	if !found {
+		return wire.NoAttribute
+	}
+	c.reply.Data = x[i].value
+	return nil
+}
+
+func (c *call) listXattr(op *wire.ListXattr) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	if n.access != nil {
+		c.reply.Names = append(c.reply.Names, []byte(acl.AccessXattr))
+	}
+	if n.defaults != nil {
+		c.reply.Names = append(c.reply.Names, []byte(acl.DefaultXattr))
+	}
+	x, err := c.loadXattrs(n)
+	for _, a := range x {
+		if c.who.Root() || !bytes.HasPrefix(a.name, []byte("trusted.")) {
+			c.reply.Names = append(c.reply.Names, a.name)
+		}
+	}
+	return err
+}
+
+func (c *call) setXattr(op *wire.SetXattr) error {
+	n, err := c.load(op.GetFile())
+	switch {
+	case err != nil:
+	case len(op.Value) > MaxXattrValue:
+		err = wire.Errorf(wire.TooLarge, "an attribute may have %d KiB", MaxXattrValue>>10)
+	case n.aclNamed(op.Name) != nil:
+		err = c.setACL(n, op)
+	default:
+		err = c.setPlainXattr(n, op)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.touch(n); err != nil {
+		return err
+	}
+	n.store(c.tx)
+	return nil
+}
+
+func (c *call) setPlainXattr(n *inode, op *wire.SetXattr) error {
+	if err := c.mayUseXattr(n, string(op.Name), mayWrite); err != nil {
+		return err
+	}
+	x, err := c.loadXattrs(n)
+	if err != nil {
+		return err
+	}
+	switch i, found := x.find(op.Name); {
+	case !found && (op.Remove || op.MustReplace):
+		return wire.NoAttribute
+	case !found:
+		x = slices.Insert(x, i, xattr{op.Name, op.Value})
+	case op.Remove:
+		x = slices.Delete(x, i, i+1)
+	case op.MustCreate:
+		return wire.Exists
+	default:
+		x[i].value = op.Value
+	}
+	return c.storeXattrs(n, x)
+}
+
+func (c *call) setACL(n *inode, op *wire.SetXattr) (err error) {
+	var list acl.List
+	if !op.Remove {
+		if list, err = acl.Parse(op.Value); err != nil {
+			return err
+		}
+	}
+	isDefault := string(op.Name) == acl.DefaultXattr
+	switch {
+	case n.kind() == typeSymlink:
+		return wire.NotSupported
+	case isDefault && !n.isDir() && list != nil:
+		return wire.AccessDenied
+	case !c.owns(n):
+		return wire.NotPermitted
+	case isDefault:
+		n.defaults = list
+		return nil
+	}
+	if list != nil {
+		c.setMode(n, n.mode&^0o777|list.Mode())
+	}
+	if n.access = nil; list.Extended() {
+		n.access = list
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+// Package crew bounds the work in flight during a parallel walk of a tree.
+//
+// A change takes a round trip between the sites, so a walk is only as fast as the
+// number that it has in flight. Leaves wait for room. A branch never does, since
+// it holds its place while waiting for its own children: when there is no room
+// it runs in its parent's goroutine. So a walk cannot deadlock at any depth.
+package crew
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// Size is how many leaves of weight 1 run at once: enough for 20,000 a second
+	// at 25 ms each.
+	Size     = 512
+	branches = 128
+)
+
+// A Crew is shared by the whole of one walk.
+type Crew struct {
+	leaves, branches *semaphore.Weighted
+}
+
+// New returns an idle crew.
+func New() *Crew {
+	return &Crew{leaves: semaphore.NewWeighted(Size), branches: semaphore.NewWeighted(branches)}
+}
+
+// Leaf waits for room and starts work in the group, unless ctx ends first. The
+// work must not use the crew, and its weight must not exceed Size.
+func (c *Crew) Leaf(ctx context.Context, group *sync.WaitGroup, weight int64, work func()) {
+	if c.leaves.Acquire(ctx, weight) != nil {
+		return
+	}
+	group.Go(func() {
+		defer c.leaves.Release(weight)
+		work()
+	})
+}
+
+// Branch starts work in the group if there is room, and otherwise does it now.
+func (c *Crew) Branch(group *sync.WaitGroup, work func()) {
+	if !c.branches.TryAcquire(1) {
+		work()
+		return
+	}
+	group.Go(func() {
+		defer c.branches.Release(1)
+		work()
+	})
+}

@@ -1,0 +1,198 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func (r *Report) why(format string, args ...any) { r.Why = append(r.Why, fmt.Sprintf(format, args...)) }
+
+func (r *Report) risk(format string, args ...any) {
+	r.AtRisk = append(r.AtRisk, fmt.Sprintf(format, args...))
+}
+
+func (r *Report) todo(format string, args ...any) {
+	r.ToDo = append(r.ToDo, fmt.Sprintf(format, args...))
+}
+
+// are makes names the subject of a sentence: "a is", "a and b are".
+func are(names []string) string {
+	if len(names) == 1 {
+		return names[0] + " is"
+	}
+	return human.List(names) + " are"
+}
+
+// explain fills in the report's words from its figures.
+func (s *survey) explain(r *Report) {
+	switch {
+	case len(s.answers) == 0:
+		s.explainSilence(r)
+		return
+	case r.Mode == ReadOnly:
+		s.explainReadOnly(r)
+	case r.Mode == SingleSite:
+		s.explainSingleSite(r)
+	case r.SingleSiteFiles > 0:
+		r.Summary = "New saves are safe at both sites. Older files are still being copied."
+	default:
+		r.Summary = "Every saved file is safe at both sites."
+	}
+	for _, site := range s.grid.Sites {
+		if !r.down(site) && !r.cutOff(site) {
+			explainServers(r, site)
+			explainStores(r, site)
+		}
+	}
+	explainWitness(r)
+	explainDebts(r)
+}
+
+func (s *survey) explainSilence(r *Report) {
+	r.Summary = "No metadata server answers from here, so the grid's state is not known."
+	if s.refusal != nil {
+		r.why("The servers refuse this credential (%v).", s.refusal)
+		r.todo("Name a valid credential of this grid with --credential.")
+		return
+	}
+	r.why("The servers are not running, this machine cannot reach them, or the configuration is another grid's.")
+	r.todo("Start the servers (for a grid on one machine, `twinfs up`), or check the network and --config.")
+}
+
+func (s *survey) otherSite(site string) string {
+	if site == s.grid.Sites[0] {
+		return s.grid.Sites[1]
+	}
+	return s.grid.Sites[0]
+}
+
+func (s *survey) explainSingleSite(r *Report) {
+	here, away := r.LeaseSite, s.otherSite(r.LeaseSite)
+	r.Summary = fmt.Sprintf("Saves go on, but reach only %s. They survive the loss of a server, not of that site.", here)
+	switch {
+	case r.down(away):
+		r.why("%s is down or out of reach.", away)
+		r.todo("Bring %s back, or mend the path to it. It then catches up by itself.", away)
+	case r.cutOff(away):
+		r.why("%s is running, but cut off from %s. Its clients cannot write, and their reads are flagged as possibly stale.", away, here)
+		r.todo("Mend the link between the sites. %s then catches up by itself.", away)
+	case len(r.names("store", away, Up)) == 0:
+		r.why("%s has no running store, and cannot rejoin without one.", away)
+	default:
+		r.why("%s is back, and rejoins as soon as its metadata has caught up.", away)
+	}
+}
+
+func (s *survey) explainReadOnly(r *Report) {
+	r.Summary = "Writes are refused. Closed files can be read, flagged as possibly stale."
+	if s.best.Serving {
+		r.Summary = "Writes are refused. Closed files can be read."
+	}
+	lost := slices.IndexFunc(s.grid.Sites[:], r.down)
+	switch {
+	case lost >= 0:
+		s.explainLostSite(r, lost)
+	case !s.best.Serving:
+		r.why("No server holds the write lease. After a failure or a restart, that lasts a few seconds.")
+		r.todo("Ask again shortly. If it lasts, check the paths between the sites and the witness.")
+	}
+	if s.best.WaitingFor != "" {
+		r.why("%s reports: %s.", s.best.Server, s.best.WaitingFor)
+	}
+}
+
+// explainLostSite says why the site that is left cannot take writes alone.
+func (s *survey) explainLostSite(r *Report, lost int) {
+	away, here := s.grid.Sites[lost], s.grid.Sites[1-lost]
+	switch {
+	case wire.Sites(s.best.Sites) == wire.SiteSet(lost):
+		r.why("%s is down or out of reach, and it alone has the newest changes: %s was away when they were saved.", away, here)
+		r.risk("Whatever was saved at %s while %s was away. None of it is lost if %s's disks come back.", away, here, away)
+		r.todo("Bring %s back. Only if it is gone for good, give those changes up: `twinfs promote %s --lose %s`.", away, here, away)
+	case len(r.names("witness", "", Down)) > 0:
+		r.why("%s and the witness are both down or out of reach, so %s cannot tell that it is the only writer.", away, here)
+		r.todo("Bring back %s or the witness. Nothing saved is lost.", away)
+	case len(r.names("meta", here, Down)) > 0:
+		r.why("%s is down or out of reach, and %s has one metadata server left. A change must be put on two machines.", away, here)
+		r.todo("Bring back %s, or %s's other metadata server. Nothing saved is lost.", away, here)
+	default:
+		r.why("%s is down or out of reach, and %s has yet to take over.", away, here)
+		r.todo("Ask again shortly: writes resume by themselves once the nodes at %s and the witness have caught up.", here)
+	}
+}
+
+func explainServers(r *Report, site string) {
+	down, cut := r.names("meta", site, Down), r.names("meta", site, CutOff)
+	if len(down) > 0 {
+		r.why("%s down.", are(down))
+		r.todo("Start %s again, on an empty disk if need be. It catches up by itself.", down[0])
+	}
+	if len(cut) > 0 {
+		r.why("%s running, but cut off from the primary.", are(cut))
+		r.todo("Mend the path from %s to %s.", cut[0], r.Primary)
+	}
+	if len(down)+len(cut) > 0 && r.Mode == TwoSite {
+		r.risk("%s has one metadata server left, so it could not take writes alone.", site)
+	}
+	if late := r.names("meta", site, CatchingUp); len(late) > 0 {
+		r.why("%s catching up.", are(late))
+	}
+}
+
+func explainStores(r *Report, site string) {
+	if down := r.names("store", site, Down, Gone); len(down) > 0 {
+		r.why("%s down.", are(down))
+		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
+	}
+	var full []string
+	usable := 0
+	for _, n := range r.Nodes {
+		switch {
+		case n.Role != "store" || n.Site != site || n.State != Up:
+		case n.Full:
+			full = append(full, n.Name)
+		default:
+			usable++
+		}
+	}
+	if len(full) > 0 {
+		r.why("%s full.", are(full))
+		r.todo("Delete files, or add a store at %s.", site)
+	}
+	switch {
+	case r.Mode == TwoSite && usable == 0:
+		r.risk("No store at %s can take a copy, so saves that need one wait or fail.", site)
+	case r.Mode == SingleSite && site == r.LeaseSite && usable < 2:
+		r.risk("A save needs two stores at %s and has %d, so saves wait or fail.", site, usable)
+	}
+}
+
+func explainWitness(r *Report) {
+	switch {
+	case len(r.names("witness", "", Down)) > 0:
+		r.why("The witness is down or out of reach.")
+		r.todo("Start the witness again, or mend the paths to it.")
+	case len(r.names("witness", "", CutOff)) > 0:
+		r.why("The witness is running, but cut off from %s.", r.LeaseSite)
+		r.todo("Mend the path from %s to the witness.", r.LeaseSite)
+	case len(r.names("witness", "", CatchingUp)) > 0:
+		r.why("The witness has restarted, and does not vote until it has caught up.")
+	default:
+		return
+	}
+	if r.Mode == TwoSite {
+		r.risk("If a site fails before the witness is back, the grid may turn read-only.")
+	}
+}
+
+func explainDebts(r *Report) {
+	if r.SingleSiteFiles > 0 {
+		r.risk("%s would be lost with a site, having no copy at the other.", human.Count(r.SingleSiteFiles, "file"))
+	}
+	if r.UnreachableFiles > 0 {
+		r.risk("%s cannot be read (EIO): the only copies are on stores that are not running.", human.Count(r.UnreachableFiles, "file"))
+	}
+}

@@ -1,0 +1,216 @@
+package status
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Mode is the promise that a save made now would get.
+type Mode string
+
+// The modes.
+const (
+	TwoSite    Mode = "two-site"
+	SingleSite Mode = "single-site"
+	ReadOnly   Mode = "read-only"
+)
+
+// The states of a node.
+const (
+	Up         = "up"
+	CatchingUp = "catching-up" // running, but not yet voting or in sync
+	CutOff     = "cut-off"     // out of the primary's reach, which is not for want of running
+	Down       = "down"
+	Draining   = "draining"
+	Gone       = "gone"    // a store whose copies have been given up
+	Unknown    = "unknown" // nobody who could tell has answered
+)
+
+// Report is the state of a grid. Scripts rely on its JSON names.
+type Report struct {
+	Mode  Mode   `json:"mode"`
+	Epoch uint64 `json:"epoch"`
+	// Primary and LeaseSite are empty unless a server holds the write lease.
+	Primary         string `json:"primary"`
+	LeaseSite       string `json:"lease_site"`
+	SingleSiteFiles uint64 `json:"single_site_files"`
+	Console         string `json:"console"`
+
+	Summary string   `json:"summary"`
+	Why     []string `json:"why"`
+	AtRisk  []string `json:"at_risk"`
+	ToDo    []string `json:"to_do"`
+
+	UnreachableFiles uint64  `json:"unreachable_files"`
+	CatchUp          CatchUp `json:"catch_up"`
+	Events           []Event `json:"events"` // the last roster changes, oldest first
+	Nodes            []Node  `json:"nodes"`
+}
+
+// CatchUp is the progress of making the missing copies.
+type CatchUp struct {
+	Files          uint64  `json:"files"`
+	Bytes          uint64  `json:"bytes"`
+	FilesPerSecond float64 `json:"files_per_s"`
+	BytesPerSecond float64 `json:"bytes_per_s"`
+	SecondsLeft    float64 `json:"seconds_left,omitempty"` // absent while nothing moves
+}
+
+// Event is a change of the roster.
+type Event struct {
+	Time   time.Time `json:"time"`
+	Epoch  uint64    `json:"epoch"`
+	Reason string    `json:"reason"`
+}
+
+// Node is one server's state.
+type Node struct {
+	Name  string `json:"name"`
+	Site  string `json:"site"`
+	Role  string `json:"role"`
+	State string `json:"state"`
+
+	// For a metadata server.
+	InSync  bool    `json:"in_sync,omitempty"`
+	Journal uint64  `json:"journal_seq,omitempty"`
+	LagMs   float64 `json:"lag_ms,omitempty"`
+
+	// For a store.
+	Capacity uint64 `json:"capacity,omitempty"`
+	Free     uint64 `json:"free,omitempty"`
+	Full     bool   `json:"full,omitempty"`
+}
+
+// Healthy reports whether saves reach both sites and every node is up.
+func (r *Report) Healthy() bool {
+	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.State != Up })
+}
+
+func (s *survey) report() *Report {
+	best, debts := s.best, s.best.GetDebts()
+	r := &Report{
+		Mode: ReadOnly, Epoch: best.Epoch, Console: s.grid.Console,
+		SingleSiteFiles: debts.GetSingleSiteFiles(), UnreachableFiles: debts.GetUnreachableFiles(),
+		CatchUp: catchUpOf(debts),
+		Why:     []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
+	}
+	if r.Console != "" && !strings.Contains(r.Console, "://") {
+		r.Console = "http://" + r.Console
+	}
+	if best.Serving {
+		primary, _ := s.grid.Node(best.Server)
+		r.Primary, r.LeaseSite = best.Server, primary.Site
+	}
+	if best.Serving && best.Writable {
+		r.Mode = SingleSite
+		if wire.Sites(best.Sites) == wire.BothSites {
+			r.Mode = TwoSite
+		}
+	}
+	for _, e := range best.Events {
+		r.Events = append(r.Events, Event{Time: time.Unix(0, e.Time), Epoch: e.Epoch, Reason: e.Reason})
+	}
+	for _, voter := range s.grid.Voters() {
+		r.Nodes = append(r.Nodes, s.voter(voter))
+	}
+	r.Nodes = append(r.Nodes, s.stores(r)...)
+	s.explain(r)
+	return r
+}
+
+// catchUpOf estimates the time left from whichever is slower, files or bytes.
+func catchUpOf(d *wire.Debts) CatchUp {
+	c := CatchUp{Files: d.GetFiles(), Bytes: d.GetBytes(), FilesPerSecond: d.GetFilesPerSecond(), BytesPerSecond: d.GetBytesPerSecond()}
+	if c.FilesPerSecond > 0 {
+		c.SecondsLeft = float64(c.Files) / c.FilesPerSecond
+	}
+	if c.BytesPerSecond > 0 {
+		c.SecondsLeft = max(c.SecondsLeft, float64(c.Bytes)/c.BytesPerSecond)
+	}
+	return c
+}
+
+func (s *survey) voter(n config.Node) Node {
+	node := Node{Name: n.Name, Site: n.Site, Role: n.Role, State: Up}
+	seen, hearer := voterIn(s.best, n.Name), s.hearerOf(n.Name)
+	isMeta := n.Role == "meta"
+	node.InSync = isMeta && seen.GetInSync()
+	node.Journal = max(seen.GetLast().GetSeq(), voterIn(hearer, n.Name).GetLast().GetSeq())
+	node.LagMs = float64(seen.GetLagNanos()/1000) / 1000
+	switch {
+	case len(s.answers) == 0:
+		node.State = Unknown
+	case hearer == nil:
+		node.State = Down
+	case s.best.Serving && n.Name == s.best.Server:
+	case s.best.Serving && !seen.GetHeard():
+		node.State = CutOff
+	case s.best.Serving && (seen.GetRecovering() || isMeta && !node.InSync),
+		!s.best.Serving && voterIn(hearer, n.Name).GetRecovering():
+		node.State = CatchingUp
+	}
+	return node
+}
+
+// stores lists the stores that the primary knows, then those of the
+// configuration that it has yet to hear from. It needs the voters in r.
+func (s *survey) stores(r *Report) (nodes []Node) {
+	states := map[wire.StoreInfo_State]string{
+		wire.StoreInfo_UP: Up, wire.StoreInfo_DOWN: Down, wire.StoreInfo_DRAINING: Draining, wire.StoreInfo_GONE: Gone,
+	}
+	cut := map[string]bool{}
+	for _, site := range s.grid.Sites {
+		cut[site] = r.cutOff(site)
+	}
+	add := func(n Node) {
+		switch {
+		case !s.best.Serving: // only a primary gets heartbeats
+			n.State = Unknown
+		case n.State == Down && cut[n.Site]:
+			n.State = CutOff
+		}
+		nodes = append(nodes, n)
+	}
+	listed := map[string]bool{}
+	for _, store := range s.best.Stores {
+		listed[store.Name] = true
+		add(Node{
+			Name: store.Name, Site: s.grid.Sites[store.Site%2], Role: "store", State: states[store.State],
+			Capacity: store.Capacity, Free: store.Free, Full: store.Full,
+		})
+	}
+	for _, n := range s.grid.Nodes {
+		if n.Role == "store" && !listed[n.Name] {
+			add(Node{Name: n.Name, Site: n.Site, Role: n.Role, State: Down})
+		}
+	}
+	slices.SortFunc(nodes, func(a, b Node) int {
+		// Shorter names first, so that store2 comes before store10.
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return nodes
+}
+
+// names returns the nodes of a role that are in one of the states. An empty site
+// stands for any.
+func (r *Report) names(role, site string, states ...string) (names []string) {
+	for _, n := range r.Nodes {
+		if n.Role == role && (site == "" || n.Site == site) && slices.Contains(states, n.State) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// down reports whether nobody hears either of a site's metadata servers.
+func (r *Report) down(site string) bool { return len(r.names("meta", site, Down)) == 2 }
+
+// cutOff reports whether a site is running, all out of the primary's reach.
+func (r *Report) cutOff(site string) bool {
+	return len(r.names("meta", site, Down, CutOff)) == 2 && !r.down(site)
+}

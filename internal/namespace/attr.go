@@ -78,7 +78,7 @@ func (c *call) mayChangeAttr(n *inode, change *wire.AttrChange, writable bool) e
 	case c.who.Root():
 		return nil
 	case change.Uid != nil && *change.Uid != n.uid,
-		change.Gid != nil && *change.Gid != n.gid && !c.who.InGroup(*change.Gid):
+		change.Gid != nil && *change.Gid != n.gid && !c.inGroup(*change.Gid):
 		return wire.NotPermitted
 	case c.owns(n):
 		return nil
@@ -135,7 +135,7 @@ func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
 }
 
 func (c *call) setMode(n *inode, mode uint32) {
-	if n.mode = mode; !c.keepsSetgid(n.gid) {
+	if n.mode = mode; mode&setgid != 0 && !c.keepsSetgid(n.gid) {
 		n.mode &^= setgid
 	}
 }

@@ -93,7 +93,7 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	}
 	if dir.mode&setgid != 0 {
 		n.gid = dir.gid
-		if !n.isDir() && n.mode&groupExec != 0 && !c.keepsSetgid(n.gid) {
+		if !n.isDir() && n.mode&(setgid|groupExec) == setgid|groupExec && !c.keepsSetgid(n.gid) {
 			n.mode &^= setgid
 		}
 	}

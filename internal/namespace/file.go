@@ -38,13 +38,17 @@ func (c *call) open(op *wire.Open) error {
 	if err := c.require(n, missing); err != nil {
 		return err
 	}
+	// A grant must not vouch for a session that is merely claimed.
+	if res.rights&mayWrite == 0 || c.checkSession() != nil {
+		c.session = 0
+	}
 	return c.show(res, op.From)
 }
 
 // layout keeps the bytes that ride in it from a caller who may only write.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
 	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
-	if err == nil && allowed&mayRead == 0 && !c.permits(n, mayRead) {
+	if err == nil && allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) {
 		for _, blob := range layout.Blobs {
 			blob.Inline = nil
 		}
@@ -124,12 +128,9 @@ func (c *call) setLock(op *wire.SetLock) (result, error) {
 		return result{}, err
 	}
 	held := c.held(n, op.Grant)
-	has := func(want rights) bool { return held&want != 0 || c.permits(n, want) }
-	mayShare, mayExclude := has(mayRead), has(mayWrite)
-	if lock.Flock { // flock asks only that the file be open
-		mayShare, mayExclude = mayShare || mayExclude, mayShare || mayExclude
-	}
-	if lock.Kind == wire.Lock_SHARED && !mayShare || lock.Kind != wire.Lock_SHARED && !mayExclude {
+	// The file must be open as fcntl asks; for flock, open in any way.
+	anyOf := rightsOf(lock.Flock || lock.Kind == wire.Lock_SHARED, lock.Flock || lock.Kind != wire.Lock_SHARED)
+	if held&anyOf == 0 && !(anyOf&mayRead != 0 && c.permits(n, mayRead)) && !(anyOf&mayWrite != 0 && c.permits(n, mayWrite)) {
 		return result{}, wire.AccessDenied
 	}
 	res := result{n, showAttr, held}

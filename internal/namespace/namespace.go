@@ -51,7 +51,7 @@ func Admit(r kv.Reader, peer auth.Identity) error { return accounts.Admit(r, pee
 func Read(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 	c, err := begin(r, env, req)
 	if err == nil {
-		err = c.read(req)
+		err = c.unlessGuessed(c.read(req))
 	}
 	return c.finish(req, err)
 }
@@ -87,6 +87,7 @@ type call struct {
 	who     accounts.Principal
 	session uint64 // as claimed; a change has checked it
 	reply   *wire.Reply
+	guessed bool // some decision turned on groups that the caller left out
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {

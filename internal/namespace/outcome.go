@@ -126,7 +126,7 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 	err = c.atomically(tx, func() error {
 		res, err := c.change(req)
-		if err != nil {
+		if err := c.unlessGuessed(err); err != nil {
 			return err
 		}
 		o = outcome{id: req.Id, show: res.show, rights: res.rights}

@@ -32,11 +32,32 @@ func (c *call) permits(n *inode, want rights) bool {
 	case c.who.UID == n.uid:
 		bits >>= 6
 	case n.access != nil && n.mode&0o070 != 0: // Linux ignores an ACL whose mask is empty
-		return n.access.Permits(c.who.UID, c.who.InGroup, n.gid, uint32(want))
-	case c.who.InGroup(n.gid):
+		return n.access.Permits(c.who.UID, c.inGroup, n.gid, uint32(want))
+	case rights(bits^bits>>3)&want != 0 && c.inGroup(n.gid):
 		bits >>= 3
 	}
 	return rights(bits)&want == want
+}
+
+// inGroup is to be asked only when the answer matters. Finding a process's groups
+// is slow, so a mount leaves them out until a request is refused for want of them.
+func (c *call) inGroup(gid uint32) bool {
+	in := c.who.InGroup(gid)
+	c.guessed = c.guessed || !in && c.who.GroupsLeftOut
+	return in
+}
+
+func (c *call) unlessGuessed(err error) error {
+	if c.guessed {
+		return wire.AccessDenied
+	}
+	return err
+}
+
+// surelyPermits is permits for a decision that must not fail the request.
+func (c *call) surelyPermits(n *inode, want rights) bool {
+	trial := *c
+	return trial.permits(n, want) && !trial.guessed
 }
 
 func (c *call) require(n *inode, want rights) error {
@@ -50,12 +71,12 @@ func (c *call) require(n *inode, want rights) error {
 func (c *call) owns(n *inode) bool { return c.who.Root() || c.who.UID == n.uid }
 
 // keepsSetgid reports whether the caller may make or keep a file setgid to gid.
-func (c *call) keepsSetgid(gid uint32) bool { return c.who.Root() || c.who.InGroup(gid) }
+func (c *call) keepsSetgid(gid uint32) bool { return c.who.Root() || c.inGroup(gid) }
 
 // unprivileged returns the mode that a write or chown leaves. Without the group's
 // execute bit, setgid gives no privilege, and a member of the group keeps it.
 func (c *call) unprivileged(n *inode) uint32 {
-	if n.mode&groupExec != 0 || !c.keepsSetgid(n.gid) {
+	if n.mode&groupExec != 0 || !c.who.Root() && !c.who.InGroup(n.gid) {
 		return n.mode &^ (setuid | setgid)
 	}
 	return n.mode &^ setuid

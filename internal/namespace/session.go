@@ -67,7 +67,6 @@ func (c *call) checkSession() error {
 	switch {
 	case err != nil:
 		return err
-	// After a forced promotion a number can be missing, but is never someone else's.
 	case found && string(s.holder) != c.holder:
 		return wire.Errorf(wire.Unauthorized, "session %d belongs to another credential", c.session)
 	case !found || s.ended:

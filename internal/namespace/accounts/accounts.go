@@ -42,6 +42,8 @@ const (
 type Principal struct {
 	UID, GID uint32
 	Groups   []uint32
+	// GroupsLeftOut says that the principal may have groups that are not listed.
+	GroupsLeftOut bool
 }
 
 // Root reports whether the principal overrides permissions.
@@ -68,7 +70,7 @@ func Resolve(r kv.Reader, peer auth.Identity, claim *wire.Caller) (Principal, er
 		if len(claim.GetGroups()) > maxClaimed {
 			return nobody, wire.Errorf(wire.Invalid, "a caller may have at most %d groups", maxClaimed)
 		}
-		return Principal{claim.GetUid(), claim.GetGid(), claim.GetGroups()}, nil
+		return Principal{claim.GetUid(), claim.GetGid(), claim.GetGroups(), claim.GetGroupsLeftOut()}, nil
 	case auth.RoleUser:
 		user, err := userNamed(r, peer.Name)
 		if err != nil {
@@ -103,9 +105,9 @@ func Resolve(r kv.Reader, peer auth.Identity, claim *wire.Caller) (Principal, er
 // newgrp does.
 func principalOf(user *wire.User, claim *wire.Caller) Principal {
 	if claim == nil || !slices.Contains(user.Groups, claim.Gid) {
-		return Principal{user.Uid, user.Gid, user.Groups}
+		return Principal{UID: user.Uid, GID: user.Gid, Groups: user.Groups}
 	}
-	return Principal{user.Uid, claim.Gid, append(user.Groups, user.Gid)}
+	return Principal{UID: user.Uid, GID: claim.Gid, Groups: append(user.Groups, user.Gid)}
 }
 
 func asUnauthorized(err error) error {

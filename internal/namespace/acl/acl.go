@@ -79,20 +79,21 @@ func Parse(xattr []byte) (List, error) {
 		}
 		list = append(list, entry)
 	}
-	slices.SortFunc(list, compare)
+	slices.SortFunc(list, Compare)
 	if !list.valid() {
 		return nil, wire.Errorf(wire.Invalid, "the ACL has a missing, repeated or unknown entry")
 	}
 	return list, nil
 }
 
-func compare(a, b Entry) int { return cmp.Or(cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.ID, b.ID)) }
+// Compare orders entries as they appear in a list.
+func Compare(a, b Entry) int { return cmp.Or(cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.ID, b.ID)) }
 
 func (l List) valid() bool {
 	var seen Tag
 	for i, e := range l {
 		known := e.Tag != 0 && e.Tag <= Other && e.Tag&(e.Tag-1) == 0
-		if !known || e.Perm > 7 || e.Tag.Named() == (e.ID == NoID) || i > 0 && compare(l[i-1], e) >= 0 {
+		if !known || e.Perm > 7 || e.Tag.Named() == (e.ID == NoID) || i > 0 && Compare(l[i-1], e) >= 0 {
 			return false
 		}
 		seen |= e.Tag

@@ -66,6 +66,19 @@ func Load(path string) (*Credential, error) {
 	return c, nil
 }
 
+// Inspect returns whom a credential's file names, even if it has expired.
+func Inspect(path string) (Identity, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Identity{}, err
+	}
+	c, err := decodeCredential(text)
+	if err != nil {
+		return Identity{}, fmt.Errorf("credential %s: %w", path, err)
+	}
+	return c.Identity(), nil
+}
+
 func decodeCredential(text []byte) (*Credential, error) {
 	b, err := decodeBundle(text)
 	if err != nil {

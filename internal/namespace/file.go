@@ -63,7 +63,7 @@ func (c *call) save(op *wire.Save) (result, error) {
 	}
 	held := c.held(n, op.Grant)
 	// The kernel writes mapped pages back as root, whoever opened the file.
-	privileged := c.who.Root() && (held == 0 || op.Grant.Uid == 0)
+	privileged := c.who.Root() && (held == 0 || op.Grant.Ino == 0 || op.Grant.Uid == 0)
 	writable := held&mayWrite != 0 || c.permits(n, mayWrite)
 	res := result{n, showAttr, held}
 	if writable || held != 0 || c.permits(n, mayRead) {

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// registry is the grid's tables of users, groups, centres and credentials, as one
+// command sees them.
+type registry struct {
+	ctx    context.Context
+	grid   *config.Grid
+	router *route.Router
+	out    io.Writer
+}
+
+// registryCommand gives cmd a body that runs with a connection to the grid.
+func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []string) error) *cobra.Command {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dialer, err := a.dialer()
+		if err != nil {
+			return err
+		}
+		router := route.New(route.Options{Dialer: dialer, Log: a.log})
+		defer router.Close()
+		return run(&registry{cmd.Context(), dialer.Grid, router, cmd.OutOrStdout()}, args)
+	}
+	return cmd
+}
+
+// registryFamily returns a command that only groups others.
+func registryFamily(use, short, example string, members ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: use, Short: short, Example: example, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(members...)
+	return cmd
+}
+
+func (r *registry) ask(change *wire.AccountChange) (*wire.AccountReply, error) {
+	reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_AccountChange{AccountChange: change}})
+	return reply.GetAccount(), err
+}
+
+func (r *registry) change(change *wire.AccountChange) error {
+	_, err := r.ask(change)
+	return err
+}
+
+// table returns every page of a table.
+func (r *registry) table(table wire.AccountQuery_Table, centre string) (*wire.AccountReply, error) {
+	all := new(wire.AccountReply)
+	var from []byte
+	for {
+		query := &wire.AccountQuery{Table: table, Centre: centre, From: from}
+		reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: query}})
+		if err != nil {
+			return nil, err
+		}
+		proto.Merge(all, reply.GetAccount())
+		if from = reply.GetAccount().GetNext(); len(from) == 0 {
+			return all, nil
+		}
+	}
+}
+
+// A registryRow is one line of a listing: fields for JSON, or cells split by tabs.
+type registryRow interface{ cells() string }
+
+// registryListing gives cmd a body that prints rows, as a table or as JSON.
+func registryListing[Row registryRow](a *app, cmd *cobra.Command, heading string, list func(*registry, []string) ([]Row, error)) *cobra.Command {
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return a.registryCommand(cmd, func(r *registry, args []string) error {
+		rows, err := list(r, args)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			encoder := json.NewEncoder(r.out)
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(append([]Row{}, rows...))
+		}
+		w := tabwriter.NewWriter(r.out, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(w, heading)
+		for _, row := range rows {
+			fmt.Fprintln(w, row.cells())
+		}
+		return w.Flush()
+	})
+}

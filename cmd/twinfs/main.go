@@ -121,11 +121,16 @@ func (a *app) dialer() (*transport.Dialer, error) {
 	if err != nil {
 		return nil, err
 	}
+	return transport.NewDialer(grid, a.credentialPath(grid), a.site)
+}
+
+// credentialPath resolves --credential, which is a name or a path.
+func (a *app) credentialPath(grid *config.Grid) string {
 	path := cmp.Or(a.credential, config.Admin)
 	if !strings.Contains(path, "/") && filepath.Ext(path) != ".pem" {
-		path = grid.Credential(path)
+		return grid.Credential(path)
 	}
-	return transport.NewDialer(grid, path, a.site)
+	return path
 }
 
 // nodeCommand returns the command that runs a server until it is signalled.

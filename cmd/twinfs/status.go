@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/status"
+)
+
+func init() {
+	register(groupGrid, statusCommand)
+	register(groupGrid, switchoverCommand)
+	register(groupGrid, promoteCommand)
+}
+
+// operatorCommand completes a command that talks to the metadata servers
+// themselves. On a lab grid it goes round the emulated link, as an operator's
+// management network would, so that a cut hides nothing.
+func (a *app) operatorCommand(cmd *cobra.Command, run func(context.Context, *config.Grid, *route.Router, []string) error) *cobra.Command {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dialer, err := a.dialer()
+		if err != nil {
+			return err
+		}
+		dialer.Grid.Link = ""
+		router := route.New(route.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
+		defer router.Close()
+		return run(cmd.Context(), dialer.Grid, router, args)
+	}
+	return cmd
+}
+
+func statusCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say what state the grid is in, why, what is at risk and what to do",
+		Long: `Say what state the grid is in, why, what is at risk and what to do.
+
+It asks every metadata server, so it works with no lease holder. It succeeds
+whatever it finds; scripts should test the mode that --json gives.`,
+		Example: "  twinfs status\n  twinfs status --json | jq -r .mode",
+		Args:    argCount(0, 0),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, _ []string) error {
+		report := status.Collect(ctx, grid, router)
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case *asJSON:
+			return writeJSON(cmd.OutOrStdout(), report)
+		}
+		return report.WriteText(cmd.OutOrStdout())
+	})
+}
+
+func switchoverCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "switchover SITE",
+		Short:   "Move the write lease to a site that is in sync",
+		Long:    "Move the write lease to a site that is in sync. Nothing is lost, and programs see only a pause.",
+		Example: "  twinfs switchover southmere",
+		Args:    argCount(1, 1),
+	}
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+		report, err := status.Switchover(ctx, grid, router, args[0])
+		if err != nil {
+			return err
+		}
+		return announceLease(cmd, report)
+	})
+}
+
+func promoteCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "promote SITE [--lose OTHERSITE]",
+		Short: "Give the lease to a stale site, and lose what only the other has",
+		Long: `Give the write lease to a site that has fallen behind, when the other is gone for
+good. Changes that only the other site has are lost, though users were told that
+they were saved. An ordinary failover needs no command, and a planned move is
+` + "`twinfs switchover`" + `.
+
+Without --lose, it only says what would be lost.`,
+		Example: "  twinfs promote northgate\n  twinfs promote northgate --lose southmere",
+		Args:    argCount(1, 1),
+	}
+	lose := cmd.Flags().String("lose", "", "confirm the loss, by naming the `site` whose changes are given up")
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), plan.Loss())
+		if *lose == "" {
+			return fmt.Errorf("nothing was done, as the loss is not confirmed; to accept it, add --lose %s", plan.Lose)
+		}
+		report, err := plan.Force(ctx, router)
+		if err != nil {
+			return err
+		}
+		return announceLease(cmd, report)
+	})
+}
+
+func announceLease(cmd *cobra.Command, r *status.Report) error {
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s holds the lease (%s, epoch %d), and the grid is %s\n", r.LeaseSite, r.Primary, r.Epoch, r.Mode)
+	return err
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/link"
+)
+
+func init() { register(groupLab, upCommand) }
+
+func upCommand(*app) *cobra.Command {
+	var o lab.Options
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a whole grid on this machine",
+		Long: `Run a whole grid on this machine, until Ctrl-C.
+
+Each of two sites gets two metadata servers, some stores and a mount; a witness
+stands apart. Each is its own process, and traffic between sites passes an
+emulated link. Run again on the same folder, the grid resumes with its data.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("stores") {
+				o.Stores = 0
+			} else if o.Stores == 0 {
+				return errors.New("each site needs a store; give --stores 1 or more")
+			}
+			o.Out = cmd.OutOrStdout()
+			o.Ready = func(grid *config.Grid, mounts []string) { printReady(o.Out, grid, mounts) }
+			ctx, cancel := untilAbandoned(cmd.Context())
+			defer cancel()
+			return lab.Up(ctx, o)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", defaultLabDir, "the folder that holds the whole grid")
+	flags.IntVar(&o.Stores, "stores", lab.DefaultStores, "stores at each site")
+	flags.IntVar(&o.Mounts, "mounts", 1, "mounts at each site")
+	flags.StringArrayVar(&o.Tuning, "set", nil, "put `KEY=VALUE` in the configuration's tuning, as in grace=2s")
+	linkFlags(cmd, &o.Link)
+	return cmd
+}
+
+func linkFlags(cmd *cobra.Command, c *link.Conditions) {
+	cmd.Flags().DurationVar(&c.RTT, "rtt", 9*time.Millisecond, "round trip between sites")
+	cmd.Flags().Float64Var(&c.LossPercent, "loss", 0, "`percent` of packets lost between sites, each way")
+	cmd.Flags().Float64Var(&c.Mbit, "mbit", 0, "cap the link at `N` Mbit/s each way; 0 is no cap")
+}
+
+// untilAbandoned also ends ctx when the terminal closes, or when `go run`, which
+// passes no signal on, is itself ended. And it keeps a second Ctrl-C, or a
+// closed pipe, from ending the process before it has unmounted.
+func untilAbandoned(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
+	ctx, cancel := context.WithCancel(ctx)
+	hangUp := make(chan os.Signal, 1)
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		signal.Notify(hangUp, syscall.SIGHUP)
+	}
+	parent, watchParent := os.Getppid(), underGoRun()
+	go func() {
+		defer cancel()
+		for !watchParent || os.Getppid() == parent {
+			select {
+			case <-time.After(200 * time.Millisecond):
+			case <-hangUp:
+				return
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+func underGoRun() bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", os.Getppid()))
+	return string(name) == "go\n"
+}
+
+func printReady(w io.Writer, grid *config.Grid, mounts []string) {
+	program := os.Args[0]
+	if underGoRun() {
+		program = "go run ./cmd/twinfs"
+	}
+	steps := []string{"export TWINFS_CONFIG=" + shellPath(grid.Path())}
+	if len(mounts) > 0 {
+		steps = append(steps,
+			"echo hello > "+shellPath(mounts[0]+"/hello"),
+			"cat "+shellPath(mounts[len(mounts)/2]+"/hello"))
+	} else {
+		steps = append(steps, program+" mkdir /results", program+" ls /")
+	}
+	steps = append(steps, program+" lab kill "+grid.Sites[0], program+" status", program+" lab start "+grid.Sites[0])
+	fmt.Fprintf(w, "ready: %s and %s are in sync; the console is at http://%s\n\nIn another terminal, try:\n  %s\n\nCtrl-C stops the grid.\n",
+		grid.Sites[0], grid.Sites[1], grid.Console, strings.Join(steps, "\n  "))
+}
+
+// shellPath makes a path short, and safe to paste into a shell.
+func shellPath(path string) string {
+	here, _ := os.Getwd()
+	prefix := ""
+	if rel, err := filepath.Rel(here, path); err == nil && filepath.IsLocal(rel) {
+		prefix, path = "$PWD/", rel
+	}
+	if strings.ContainsAny(path, " \t\n'\"\\$`&|;<>()*?[]{}#~!") {
+		path = "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
+	}
+	if prefix != "" && strings.ContainsAny(here, " \t\n*?[") {
+		prefix = `"$PWD"/`
+	}
+	return prefix + path
+}

@@ -1,0 +1,132 @@
+// Package gridtest runs whole grids of real processes for tests, through the
+// same `twinfs up` that people run.
+//
+// A test binary that uses it calls Main from its TestMain. Tests wait for
+// conditions and never for a time, so a slow machine only makes them slow.
+package gridtest
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/lab"
+)
+
+// The sites of every grid.
+const (
+	North   = "northgate"
+	South   = "southmere"
+	Witness = "witness"
+)
+
+// Patience is how long a test waits for anything before it fails.
+const Patience = 60 * time.Second
+
+var scratch string // lasts as long as the test binary
+
+// Main runs the tests, and removes what they shared.
+func Main(m *testing.M) {
+	var err error
+	if scratch, err = os.MkdirTemp("", "twinfs-test-"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	code := m.Run()
+	os.RemoveAll(scratch)
+	os.Exit(code)
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	if scratch == "" {
+		return "", fmt.Errorf("TestMain must call gridtest.Main")
+	}
+	path := filepath.Join(scratch, "twinfs")
+	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", path}
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		args = append(args, "-race")
+	}
+	if output, err := exec.Command("go", append(args, "github.com/twinfs/twinfs/cmd/twinfs")...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building twinfs: %w\n%s", err, output)
+	}
+	return path, touchSources()
+})
+
+// touchSources makes the binary's sources inputs of the test. Without that,
+// `go test` would repeat a cached result after a change to a server.
+func touchSources() error {
+	const format = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
+	files, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, "github.com/twinfs/twinfs/cmd/twinfs").Output()
+	for file := range bytes.Lines(files) {
+		os.Stat(string(bytes.TrimSpace(file)))
+	}
+	return err
+}
+
+// Binary returns the path of twinfs, built once, with the race detector if the
+// test has it.
+func Binary(t testing.TB) string {
+	t.Helper()
+	path, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var checkFUSE = sync.OnceValue(func() error { return lab.CheckFUSE(scratch) })
+
+// NeedFUSE skips the test unless this user can mount.
+func NeedFUSE(t testing.TB) {
+	t.Helper()
+	if err := checkFUSE(); err != nil {
+		Skip(t, "it needs FUSE: %v", err)
+	}
+}
+
+// Need skips the test unless the programs are installed.
+func Need(t testing.TB, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			Skip(t, "it needs %s, which is not installed", program)
+		}
+	}
+}
+
+// Long skips the test unless TWINFS_TEST_LONG=1.
+func Long(t testing.TB) {
+	t.Helper()
+	if os.Getenv("TWINFS_TEST_LONG") != "1" {
+		t.Skip("it is long; TWINFS_TEST_LONG=1 runs it")
+	}
+}
+
+// Skip skips the test for want of something, or fails it if TWINFS_TEST_NO_SKIP=1.
+func Skip(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("TWINFS_TEST_NO_SKIP") == "1" {
+		t.Fatalf("this test may not be skipped, but "+format, args...)
+	}
+	t.Skipf(format, args...)
+}
+
+// Eventually calls check until it returns nil, and fails the test with its last
+// error if that takes longer than Patience.
+func Eventually(t testing.TB, what string, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited %v for %s: %v", Patience, what, err)
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}

@@ -1,0 +1,52 @@
+package gridtest
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/transport"
+)
+
+// Dialer returns the administrator's dialer at a site.
+func (g *Grid) Dialer(site string) *transport.Dialer {
+	g.t.Helper()
+	grid := g.Config()
+	d, err := transport.NewDialer(grid, grid.Credential(config.Admin), site)
+	g.check(err)
+	return d
+}
+
+// Status asks the servers how the grid is. No cut hides any of them.
+func (g *Grid) Status() *status.Report {
+	g.t.Helper()
+	return g.WaitFor("a status", func(*status.Report) bool { return true })
+}
+
+// WaitFor returns the first status that meets a condition.
+func (g *Grid) WaitFor(what string, condition func(*status.Report) bool) *status.Report {
+	g.t.Helper()
+	d := g.Dialer(North)
+	d.Grid.Link = ""
+	router := route.New(route.Options{Dialer: d})
+	defer router.Close()
+	var report *status.Report
+	Eventually(g.t, what, func() error {
+		if report = status.Collect(context.Background(), d.Grid, router); condition(report) {
+			return nil
+		}
+		var text strings.Builder
+		report.WriteText(&text)
+		return errors.New("the last status was:\n" + text.String())
+	})
+	return report
+}
+
+// WaitHealthy waits until every node is up and every file is at both sites.
+func (g *Grid) WaitHealthy() {
+	g.t.Helper()
+	g.WaitFor("a healthy grid", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == 0 })
+}

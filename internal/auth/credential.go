@@ -57,7 +57,7 @@ func Load(path string) (*Credential, error) {
 	}
 	c, err := decodeCredential(text)
 	if err == nil {
-		err = checkExpiry(c.Identity())
+		err = c.Identity().CheckExpiry()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("credential %s: %w", path, err)
@@ -87,10 +87,11 @@ func decodeCredential(text []byte) (*Credential, error) {
 	return newCredential(b)
 }
 
-func checkExpiry(id Identity) error {
-	if time.Now().After(id.Expires) {
+// CheckExpiry fails if the certificate has expired.
+func (i Identity) CheckExpiry() error {
+	if time.Now().After(i.Expires) {
 		return wire.Errorf(wire.Unauthorized, "the credential of %s expired at %s; have it renewed",
-			id.Holder(), id.Expires.Format(time.RFC3339))
+			i.Holder(), i.Expires.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -109,13 +110,10 @@ func (c *Credential) Grid() string { return gridOf(c.held.Load().root) }
 func (c *Credential) Seal() *Seal { return c.seal }
 
 // Certificate returns what to present on a new connection.
-func (c *Credential) Certificate() (*tls.Certificate, error) {
+func (c *Credential) Certificate() tls.Certificate {
 	c.reload()
 	h := c.held.Load()
-	if err := checkExpiry(h.identity); err != nil {
-		return nil, err
-	}
-	return &tls.Certificate{Certificate: [][]byte{h.cert.Raw}, PrivateKey: h.key, Leaf: h.cert}, nil
+	return tls.Certificate{Certificate: [][]byte{h.cert.Raw}, PrivateKey: h.key, Leaf: h.cert}
 }
 
 // reload takes up a renewed certificate. A file that is missing, half written
@@ -148,7 +146,7 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "%v", err)
 	}
-	if err := checkExpiry(id); err != nil {
+	if err := id.CheckExpiry(); err != nil {
 		return Identity{}, err
 	}
 	_, err = cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{use}})

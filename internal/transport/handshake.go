@@ -44,16 +44,12 @@ func (h *handshaker) OverrideServerName(string) error { return errors.ErrUnsuppo
 
 // tlsConfig returns one connection's configuration. The handshake records the
 // peer in info, unless accept refuses it.
-func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept func(auth.Identity) error) (*tls.Config, error) {
-	cert, err := h.cred.Certificate()
-	if err != nil {
-		return nil, err
-	}
+func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept func(auth.Identity) error) *tls.Config {
 	info.SecurityLevel = credentials.PrivacyAndIntegrity
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		NextProtos:                  []string{"h2"},
-		Certificates:                []tls.Certificate{*cert},
+		Certificates:                []tls.Certificate{h.cred.Certificate()},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		// Certificates name roles and nodes, not hosts, so VerifyConnection
@@ -66,15 +62,12 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 			}
 			return accept(info.identity)
 		},
-	}, nil
+	}
 }
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	var info peerInfo
-	settings, err := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, func(auth.Identity) error { return nil })
-	if err != nil {
-		return nil, nil, err
-	}
+	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, func(auth.Identity) error { return nil })
 	socket := newSocket(raw)
 	secure := tls.Server(socket, settings)
 	if err := secure.Handshake(); err != nil {
@@ -85,8 +78,9 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	var info peerInfo
-	settings, err := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
-	if err != nil {
+	settings := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
+	// The server would refuse it too, but TLS could not tell us why.
+	if err := h.cred.Identity().CheckExpiry(); err != nil {
 		return nil, nil, err
 	}
 	socket := newSocket(raw)

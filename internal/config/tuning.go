@@ -26,6 +26,11 @@ type Tuning struct {
 	CacheBytes int64 `key:"cache_bytes"`
 	// StoreCapacity bounds what one store holds. Zero is its whole file system.
 	StoreCapacity int64 `key:"store_capacity"`
+	// ScrubRate is how many bytes a second a store reads in search of rot. Zero
+	// turns that off.
+	ScrubRate int64 `key:"scrub_rate"`
+	// ScrubRest is how long a store waits before each pass over its copies.
+	ScrubRest time.Duration `key:"scrub_rest"`
 }
 
 // DefaultTuning returns the values that hold where the file gives none.
@@ -35,6 +40,8 @@ func DefaultTuning() Tuning {
 		SessionTimeout: 30 * time.Second,
 		StoreGoneAfter: time.Minute,
 		JournalBytes:   256 << 20,
+		ScrubRate:      16 << 20,
+		ScrubRest:      time.Hour,
 		CacheBytes:     256 << 20,
 	}
 }

@@ -657,9 +657,7 @@ func (x *UploadPart) GetChecksum() uint32 {
 	return 0
 }
 
-// UploadProgress is sent empty once the upload is admitted. Then each hop's
-// outcome is sent as soon as it is known.
-type UploadProgress struct {
+type UploadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Forwarded     *Placed                `protobuf:"bytes,2,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
@@ -667,20 +665,20 @@ type UploadProgress struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UploadProgress) Reset() {
-	*x = UploadProgress{}
+func (x *UploadReply) Reset() {
+	*x = UploadReply{}
 	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UploadProgress) String() string {
+func (x *UploadReply) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UploadProgress) ProtoMessage() {}
+func (*UploadReply) ProtoMessage() {}
 
-func (x *UploadProgress) ProtoReflect() protoreflect.Message {
+func (x *UploadReply) ProtoReflect() protoreflect.Message {
 	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -692,19 +690,19 @@ func (x *UploadProgress) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UploadProgress.ProtoReflect.Descriptor instead.
-func (*UploadProgress) Descriptor() ([]byte, []int) {
+// Deprecated: Use UploadReply.ProtoReflect.Descriptor instead.
+func (*UploadReply) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *UploadProgress) GetReceipt() *Receipt {
+func (x *UploadReply) GetReceipt() *Receipt {
 	if x != nil {
 		return x.Receipt
 	}
 	return nil
 }
 
-func (x *UploadProgress) GetForwarded() *Placed {
+func (x *UploadReply) GetForwarded() *Placed {
 	if x != nil {
 		return x.Forwarded
 	}
@@ -719,6 +717,7 @@ type ReadCopy struct {
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        uint64                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	Repair        bool                   `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"` // between stores: nobody's save or read waits for it
+	Far           bool                   `protobuf:"varint,6,opt,name=far,proto3" json:"far,omitempty"`       // the reply crosses the link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +783,13 @@ func (x *ReadCopy) GetLength() uint64 {
 func (x *ReadCopy) GetRepair() bool {
 	if x != nil {
 		return x.Repair
+	}
+	return false
+}
+
+func (x *ReadCopy) GetFar() bool {
+	if x != nil {
+		return x.Far
 	}
 	return false
 }
@@ -1322,16 +1328,17 @@ const file_store_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"o\n" +
-	"\x0eUploadProgress\x12,\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"l\n" +
+	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
-	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\"\xa3\x01\n" +
+	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\"\xb5\x01\n" +
 	"\bReadCopy\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
 	"\x04copy\x18\x02 \x01(\v2\x13.twinfs.v1.CopyNameR\x04copy\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x16\n" +
-	"\x06repair\x18\x05 \x01(\bR\x06repair\"^\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x10\n" +
+	"\x03far\x18\x06 \x01(\bR\x03far\"^\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
 	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xfa\x02\n" +
@@ -1371,11 +1378,11 @@ const file_store_proto_rawDesc = "" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
-	"lastSerial2\xe3\x02\n" +
+	"lastSerial2\xde\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
-	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12>\n" +
-	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x19.twinfs.v1.UploadProgress(\x010\x01\x12/\n" +
+	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x129\n" +
+	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x01\x12/\n" +
 	"\x04Read\x12\x13.twinfs.v1.ReadCopy\x1a\x10.twinfs.v1.Chunk0\x01\x123\n" +
 	"\x05TopUp\x12\x17.twinfs.v1.TopUpRequest\x1a\x11.twinfs.v1.Placed\x12@\n" +
 	"\aCommand\x12\x17.twinfs.v1.StoreCommand\x1a\x1c.twinfs.v1.StoreCommandReplyB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
@@ -1405,7 +1412,7 @@ var file_store_proto_goTypes = []any{
 	(*UploadHeader)(nil),      // 8: twinfs.v1.UploadHeader
 	(*PutBlob)(nil),           // 9: twinfs.v1.PutBlob
 	(*UploadPart)(nil),        // 10: twinfs.v1.UploadPart
-	(*UploadProgress)(nil),    // 11: twinfs.v1.UploadProgress
+	(*UploadReply)(nil),       // 11: twinfs.v1.UploadReply
 	(*ReadCopy)(nil),          // 12: twinfs.v1.ReadCopy
 	(*TopUpRequest)(nil),      // 13: twinfs.v1.TopUpRequest
 	(*StoreCommand)(nil),      // 14: twinfs.v1.StoreCommand
@@ -1438,8 +1445,8 @@ var file_store_proto_depIdxs = []int32{
 	8,  // 13: twinfs.v1.PutBlob.header:type_name -> twinfs.v1.UploadHeader
 	3,  // 14: twinfs.v1.PutBlob.chunk:type_name -> twinfs.v1.Chunk
 	8,  // 15: twinfs.v1.UploadPart.header:type_name -> twinfs.v1.UploadHeader
-	21, // 16: twinfs.v1.UploadProgress.receipt:type_name -> twinfs.v1.Receipt
-	2,  // 17: twinfs.v1.UploadProgress.forwarded:type_name -> twinfs.v1.Placed
+	21, // 16: twinfs.v1.UploadReply.receipt:type_name -> twinfs.v1.Receipt
+	2,  // 17: twinfs.v1.UploadReply.forwarded:type_name -> twinfs.v1.Placed
 	23, // 18: twinfs.v1.ReadCopy.grant:type_name -> twinfs.v1.Grant
 	1,  // 19: twinfs.v1.ReadCopy.copy:type_name -> twinfs.v1.CopyName
 	23, // 20: twinfs.v1.TopUpRequest.grant:type_name -> twinfs.v1.Grant
@@ -1466,7 +1473,7 @@ var file_store_proto_depIdxs = []int32{
 	14, // 41: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
 	0,  // 42: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
 	6,  // 43: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 44: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadProgress
+	11, // 44: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
 	3,  // 45: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
 	2,  // 46: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
 	19, // 47: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply

@@ -39,11 +39,13 @@ type StoreClient interface {
 	Ping(ctx context.Context, in *StorePing, opts ...grpc.CallOption) (*StorePing, error)
 	// Calls carries any number of small requests at once, answered in any order.
 	Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StoreRequests, StoreReplies], error)
-	// Upload takes one large blob, and forwards it as it arrives.
-	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPart, UploadProgress], error)
+	// Upload takes one large blob, and forwards it as it arrives. OverLimit means
+	// that it is not this upload's turn yet.
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error)
 	// Read streams a range of a copy.
 	Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
-	// TopUp makes one more copy of an upload, from a store that has it.
+	// TopUp makes one more copy of an upload, from a store that has it. A failure
+	// in the reply is the other store's; an error is this one's.
 	TopUp(ctx context.Context, in *TopUpRequest, opts ...grpc.CallOption) (*Placed, error)
 	// Command is for the primary.
 	Command(ctx context.Context, in *StoreCommand, opts ...grpc.CallOption) (*StoreCommandReply, error)
@@ -80,18 +82,18 @@ func (c *storeClient) Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_CallsClient = grpc.BidiStreamingClient[StoreRequests, StoreReplies]
 
-func (c *storeClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPart, UploadProgress], error) {
+func (c *storeClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_Upload_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[UploadPart, UploadProgress]{ClientStream: stream}
+	x := &grpc.GenericClientStream[UploadPart, UploadReply]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Store_UploadClient = grpc.BidiStreamingClient[UploadPart, UploadProgress]
+type Store_UploadClient = grpc.ClientStreamingClient[UploadPart, UploadReply]
 
 func (c *storeClient) Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -144,11 +146,13 @@ type StoreServer interface {
 	Ping(context.Context, *StorePing) (*StorePing, error)
 	// Calls carries any number of small requests at once, answered in any order.
 	Calls(grpc.BidiStreamingServer[StoreRequests, StoreReplies]) error
-	// Upload takes one large blob, and forwards it as it arrives.
-	Upload(grpc.BidiStreamingServer[UploadPart, UploadProgress]) error
+	// Upload takes one large blob, and forwards it as it arrives. OverLimit means
+	// that it is not this upload's turn yet.
+	Upload(grpc.ClientStreamingServer[UploadPart, UploadReply]) error
 	// Read streams a range of a copy.
 	Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error
-	// TopUp makes one more copy of an upload, from a store that has it.
+	// TopUp makes one more copy of an upload, from a store that has it. A failure
+	// in the reply is the other store's; an error is this one's.
 	TopUp(context.Context, *TopUpRequest) (*Placed, error)
 	// Command is for the primary.
 	Command(context.Context, *StoreCommand) (*StoreCommandReply, error)
@@ -168,7 +172,7 @@ func (UnimplementedStoreServer) Ping(context.Context, *StorePing) (*StorePing, e
 func (UnimplementedStoreServer) Calls(grpc.BidiStreamingServer[StoreRequests, StoreReplies]) error {
 	return status.Error(codes.Unimplemented, "method Calls not implemented")
 }
-func (UnimplementedStoreServer) Upload(grpc.BidiStreamingServer[UploadPart, UploadProgress]) error {
+func (UnimplementedStoreServer) Upload(grpc.ClientStreamingServer[UploadPart, UploadReply]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedStoreServer) Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error {
@@ -227,11 +231,11 @@ func _Store_Calls_Handler(srv interface{}, stream grpc.ServerStream) error {
 type Store_CallsServer = grpc.BidiStreamingServer[StoreRequests, StoreReplies]
 
 func _Store_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(StoreServer).Upload(&grpc.GenericServerStream[UploadPart, UploadProgress]{ServerStream: stream})
+	return srv.(StoreServer).Upload(&grpc.GenericServerStream[UploadPart, UploadReply]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Store_UploadServer = grpc.BidiStreamingServer[UploadPart, UploadProgress]
+type Store_UploadServer = grpc.ClientStreamingServer[UploadPart, UploadReply]
 
 func _Store_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadCopy)
@@ -310,7 +314,6 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Upload",
 			Handler:       _Store_Upload_Handler,
-			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{

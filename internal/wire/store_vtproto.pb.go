@@ -248,11 +248,11 @@ func (m *UploadPart) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UploadProgress) CloneVT() *UploadProgress {
+func (m *UploadReply) CloneVT() *UploadReply {
 	if m == nil {
-		return (*UploadProgress)(nil)
+		return (*UploadReply)(nil)
 	}
-	r := new(UploadProgress)
+	r := new(UploadReply)
 	r.Receipt = m.Receipt.CloneVT()
 	r.Forwarded = m.Forwarded.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -262,7 +262,7 @@ func (m *UploadProgress) CloneVT() *UploadProgress {
 	return r
 }
 
-func (m *UploadProgress) CloneMessageVT() proto.Message {
+func (m *UploadReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -276,6 +276,7 @@ func (m *ReadCopy) CloneVT() *ReadCopy {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.Repair = m.Repair
+	r.Far = m.Far
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -775,7 +776,7 @@ func (this *UploadPart) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *UploadProgress) EqualVT(that *UploadProgress) bool {
+func (this *UploadReply) EqualVT(that *UploadReply) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -790,8 +791,8 @@ func (this *UploadProgress) EqualVT(that *UploadProgress) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *UploadProgress) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*UploadProgress)
+func (this *UploadReply) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UploadReply)
 	if !ok {
 		return false
 	}
@@ -816,6 +817,9 @@ func (this *ReadCopy) EqualVT(that *ReadCopy) bool {
 		return false
 	}
 	if this.Repair != that.Repair {
+		return false
+	}
+	if this.Far != that.Far {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1758,7 +1762,7 @@ func (m *UploadPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UploadProgress) MarshalVT() (dAtA []byte, err error) {
+func (m *UploadReply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1771,12 +1775,12 @@ func (m *UploadProgress) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UploadProgress) MarshalToVT(dAtA []byte) (int, error) {
+func (m *UploadReply) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UploadProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *UploadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1840,6 +1844,16 @@ func (m *ReadCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Far {
+		i--
+		if m.Far {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Repair {
 		i--
@@ -2583,7 +2597,7 @@ func (m *UploadPart) SizeVT() (n int) {
 	return n
 }
 
-func (m *UploadProgress) SizeVT() (n int) {
+func (m *UploadReply) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2622,6 +2636,9 @@ func (m *ReadCopy) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Length))
 	}
 	if m.Repair {
+		n += 2
+	}
+	if m.Far {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4211,7 +4228,7 @@ func (m *UploadPart) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UploadProgress) UnmarshalVT(dAtA []byte) error {
+func (m *UploadReply) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4234,10 +4251,10 @@ func (m *UploadProgress) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UploadProgress: wiretype end group for non-group")
+			return fmt.Errorf("proto: UploadReply: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UploadProgress: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: UploadReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4493,6 +4510,26 @@ func (m *ReadCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Far", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Far = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,156 @@
+package blobio
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// A listing is refreshed when it is used after this age. The age grows with the
+	// grid, so that the servers' work does not grow with its square.
+	minListingAge      = 2 * time.Second
+	listingAgePerStore = 60 * time.Millisecond
+
+	listingGap     = 50 * time.Millisecond
+	listingTimeout = 10 * time.Second
+)
+
+// A listing is the grid's stores at one moment. It never changes.
+type listing struct {
+	byID    map[uint32]*wire.StoreInfo
+	bySite  [2][]*wire.StoreInfo // those that may take new copies
+	staleAt time.Time
+}
+
+// A directory keeps the latest listing. An old one stays in use for as long as no
+// newer can be had.
+type directory struct {
+	list    func(context.Context) ([]*wire.StoreInfo, error)
+	current atomic.Pointer[listing]
+	wanted  chan struct{}
+
+	mu   sync.Mutex
+	next *refresh // the one that has not begun yet
+}
+
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+func newDirectory(list func(context.Context) ([]*wire.StoreInfo, error)) *directory {
+	return &directory{list: list, wanted: make(chan struct{}, 1), next: &refresh{done: make(chan struct{})}}
+}
+
+func (d *directory) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-d.wanted:
+		case <-ctx.Done():
+			return
+		}
+		d.mu.Lock()
+		r := d.next
+		d.next = &refresh{done: make(chan struct{})}
+		d.mu.Unlock()
+		r.err = d.fetch(ctx)
+		close(r.done)
+		select {
+		case <-time.After(listingGap + time.Duration(d.size())*time.Millisecond):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (d *directory) size() int {
+	if l := d.current.Load(); l != nil {
+		return len(l.byID)
+	}
+	return 0
+}
+
+func (d *directory) fetch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	stores, err := d.list(ctx)
+	if err != nil {
+		return wire.Errorf(wire.Unreachable, "the stores cannot be listed: %v", err)
+	}
+	l := &listing{
+		byID:    make(map[uint32]*wire.StoreInfo, len(stores)),
+		staleAt: time.Now().Add(max(minListingAge, time.Duration(len(stores))*listingAgePerStore)),
+	}
+	for _, s := range stores {
+		if int(s.Site) >= len(l.bySite) {
+			continue
+		}
+		l.byID[s.Id] = s
+		if s.State == wire.StoreInfo_UP || s.State == wire.StoreInfo_DOWN {
+			l.bySite[s.Site] = append(l.bySite[s.Site], s)
+		}
+	}
+	d.current.Store(l)
+	return nil
+}
+
+// want asks for a refresh, without waiting for it.
+func (d *directory) want() {
+	select {
+	case d.wanted <- struct{}{}:
+	default:
+	}
+}
+
+// listing returns the cached listing, unless there is none or it lacks one of the
+// stores. Then it waits for a new one, which may lack them too.
+func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error) {
+	d := c.directory
+	l := d.current.Load()
+	complete := l != nil
+	for _, id := range stores {
+		complete = complete && l.byID[id] != nil
+	}
+	if complete {
+		if time.Now().After(l.staleAt) {
+			d.want()
+		}
+		return l, nil
+	}
+	d.mu.Lock()
+	r := d.next
+	d.mu.Unlock()
+	d.want()
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+		return nil, ended(ctx)
+	case <-c.ctx.Done():
+		return nil, errClosed
+	}
+	if l := d.current.Load(); l != nil {
+		return l, nil
+	}
+	return nil, r.err
+}
+
+// forwardee returns the store that a copy is to be passed on to. Only a store that
+// the metadata servers list will do, and one that is known to be failing is
+// refused at once, so that the uploader can choose again.
+func (c *Client) forwardee(ctx context.Context, id uint32) (*wire.StoreInfo, error) {
+	l, err := c.listing(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	store := l.byID[id]
+	if store == nil {
+		return nil, wire.Errorf(wire.Unreachable, "there is no store %d", id)
+	}
+	if c.health(store).failing {
+		return nil, wire.Errorf(wire.Unreachable, "%s does not answer", store.Name)
+	}
+	return store, nil
+}

@@ -1,0 +1,268 @@
+package blobio
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Time is counted in ticks and not by the clock, so that a pause of this process
+// is not held against a store.
+const (
+	tick        = 100 * time.Millisecond
+	quietTicks  = 2   // of silence from a store that is in use, before it is pinged
+	checkTicks  = 20  // between pings in any case, since a store's disk can hang alone
+	silentTicks = 15  // of silence, before it is given up
+	shunTicks   = 20  // for which a store that refused a copy is the last choice
+	idleTicks   = 600 // without use, before its connections are closed
+)
+
+type peerKey struct {
+	id      uint32
+	address string
+}
+
+// A peer is the connections to one store, and what is known of its health.
+type peer struct {
+	client      *Client
+	name        string
+	far         bool
+	conns       [2]*grpc.ClientConn
+	quick, bulk wire.StoreClient
+
+	load  atomic.Int32 // operations in progress
+	heard atomic.Bool  // since the last tick
+
+	mu      sync.Mutex
+	alive   lifetime // ends, and is replaced, when the store is given up
+	lanes   [2]*lane // on quick, and on bulk
+	failing bool     // until it answers a ping
+	pinging bool
+	closed  bool
+
+	silent, sincePing, idle, shunned int // in ticks
+}
+
+// acquire returns a store's peer with its load raised, which keeps it open.
+func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peers == nil {
+		return nil, errClosed
+	}
+	key := peerKey{store.Id, store.Address}
+	p := c.peers[key]
+	if p == nil {
+		var err error
+		if p, err = c.newPeer(store); err != nil {
+			return nil, err
+		}
+		c.peers[key] = p
+	}
+	p.load.Add(1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = 0
+	return p, nil
+}
+
+func (p *peer) release() { p.load.Add(-1) }
+
+func (c *Client) newPeer(store *wire.StoreInfo) (p *peer, err error) {
+	sites := c.opts.Dialer.Grid.Sites
+	if int(store.Site) >= len(sites) {
+		return nil, wire.Errorf(wire.Invalid, "%s is at no known site", store.Name)
+	}
+	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
+	p = &peer{client: c, name: store.Name, far: int(store.Site) != c.site}
+	if p.conns[0], err = c.opts.Dialer.Dial(node); err != nil {
+		return nil, err
+	}
+	if p.conns[1], err = c.opts.Dialer.Dial(node); err != nil {
+		return nil, errors.Join(err, p.conns[0].Close())
+	}
+	p.quick, p.bulk = wire.NewStoreClient(p.conns[0]), wire.NewStoreClient(p.conns[1])
+	p.alive = newLifetime(c.ctx)
+	return p, nil
+}
+
+func (p *peer) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.alive.end(errClosed)
+	p.mu.Unlock()
+	for _, conn := range p.conns {
+		_ = conn.Close() // it fails only if closed twice
+	}
+}
+
+type health struct {
+	failing, shunned bool
+	load             int
+}
+
+func (c *Client) health(store *wire.StoreInfo) health {
+	c.mu.Lock()
+	p := c.peers[peerKey{store.Id, store.Address}]
+	c.mu.Unlock()
+	if p == nil {
+		return health{}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return health{p.failing, p.shunned > 0, int(p.load.Load())}
+}
+
+// shun makes a store the last choice for new copies for a while.
+func (c *Client) shun(store *wire.StoreInfo) {
+	c.directory.want()
+	if p, err := c.acquire(store); err == nil {
+		defer p.release()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.shunned = shunTicks
+	}
+}
+
+// watch is the client's clock.
+func (c *Client) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-c.ctx.Done():
+			return
+		}
+		var sites wire.Sites
+		if c.opts.Sites != nil {
+			sites = c.opts.Sites()
+		}
+		var unused []*peer
+		c.mu.Lock()
+		for site, l := range c.required {
+			if l.end != nil && sites != 0 && !sites.Has(site) {
+				l.end(errSiteDropped)
+				c.required[site] = lifetime{}
+			}
+		}
+		for key, p := range c.peers {
+			if p.tick() {
+				unused = append(unused, p)
+				delete(c.peers, key)
+			}
+		}
+		c.mu.Unlock()
+		for _, p := range unused {
+			p.close()
+		}
+	}
+}
+
+func (p *peer) tick() (unused bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	busy := p.load.Load() > 0
+	p.shunned = max(p.shunned-1, 0)
+	p.sincePing++
+	if p.idle++; busy {
+		p.idle = 0
+	}
+	if p.silent++; p.heard.Swap(false) || !busy {
+		p.silent = 0
+	}
+	if p.silent >= silentTicks {
+		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
+	}
+	due := p.silent >= quietTicks || busy && p.sincePing >= checkTicks || p.failing && p.sincePing >= quietTicks
+	if due && !p.pinging {
+		p.pinging, p.sincePing = true, 0
+		alive := p.alive
+		p.client.tasks.Go(func() { p.ping(alive) })
+	}
+	return p.idle >= idleTicks
+}
+
+// ping has no deadline of its own. It ends when the store is given up, or when the
+// transport closes a silent connection.
+func (p *peer) ping(alive context.Context) {
+	_, err := p.quick.Ping(alive, &wire.StorePing{})
+	err = transport.FromError(err)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pinging = false
+	switch {
+	case alive.Err() != nil:
+	case err == nil:
+		p.failing = false
+		p.heard.Store(true)
+	case wire.KindOf(err) == wire.Damaged: // the store's own word that its disk hangs
+		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s: %v", p.name, err))
+	}
+}
+
+// giveUpLocked fails every operation in progress.
+func (p *peer) giveUpLocked(cause error) {
+	p.alive.end(cause)
+	p.alive, p.silent = newLifetime(p.client.ctx), 0
+	p.lanes = [2]*lane{}
+	p.failLocked(cause)
+}
+
+func (p *peer) failLocked(cause error) {
+	if !p.failing {
+		p.client.opts.Log.Debug("a store is out of reach", "store", p.name, "error", cause)
+		p.client.directory.want()
+	}
+	p.failing = true
+}
+
+// outcome turns the result of a call made under ctx into a wire error, and notes
+// what it shows of the store's health.
+func (p *peer) outcome(ctx context.Context, err error) error {
+	switch err = transport.FromError(err); {
+	case err == nil:
+		p.heard.Store(true)
+	case ctx.Err() != nil:
+		return ended(ctx)
+	case errors.Is(err, wire.Unreachable):
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.failLocked(err)
+	}
+	return err
+}
+
+// An operation is one call or stream. As a context, it ends when its caller gives
+// up or its store is given up.
+type operation struct {
+	context.Context
+	peer   *peer
+	cancel context.CancelFunc
+}
+
+func (c *Client) begin(ctx context.Context, store *wire.StoreInfo) (*operation, error) {
+	p, err := c.acquire(store)
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ctx, cancel := p.alive.within(ctx)
+	return &operation{ctx, p, cancel}, nil
+}
+
+func (op *operation) outcome(err error) error { return op.peer.outcome(op, err) }
+
+func (op *operation) end() {
+	op.cancel()
+	op.peer.release()
+}

@@ -1,0 +1,174 @@
+package blobio
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// stillHereEvery is how often a paused upload tells its store that it is not abandoned.
+const stillHereEvery = 10 * time.Second
+
+// put sends the whole of a small source in one request.
+func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
+	if u.small == nil {
+		data, ok := u.Source.(byteSource)
+		if !ok {
+			data = make([]byte, u.size)
+			if err := readSource(u.Source, data, 0); err != nil {
+				return nil, err
+			}
+		}
+		u.small = &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
+	}
+	reply, err := u.client.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: header, Chunk: u.small}})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.UploadReply{Receipt: reply.Receipt, Forwarded: reply.Forwarded}, reply.Failure.Err()
+}
+
+var parts = sync.Pool{New: func() any { return new([PartSize]byte) }}
+
+// stream sends the source from its start, following it as it grows.
+func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
+	if err := u.awaitSource(ctx, 0); err != nil {
+		return nil, sourceFailure(ctx, err)
+	}
+	header.Growing = !u.final
+	s, err := u.client.openStream(ctx, to, header)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	var sent int64
+	var sum uint32
+	for last := false; !last; {
+		if err := u.awaitPart(s.op, sent); err != nil {
+			return nil, err
+		}
+		buffer := parts.Get().(*[PartSize]byte)
+		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, PartSize)]}
+		if err = readSource(u.Source, part.Data, sent); err == nil {
+			sent, sum = sent+int64(len(part.Data)), wire.Checksum(sum, part.Data)
+			if last = u.final && sent == u.size; last {
+				part.Last, part.Size, part.Checksum = true, uint64(sent), sum
+			}
+			err = s.Send(part)
+		}
+		parts.Put(buffer)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.finish()
+}
+
+// awaitPart waits until there is something to send, or it is time to send nothing.
+func (u *uploader) awaitPart(ctx context.Context, sent int64) error {
+	if u.final || u.size-sent >= PartSize {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, stillHereEvery)
+	defer cancel()
+	err := u.awaitSource(brief, sent)
+	if err == nil || brief.Err() != nil && ctx.Err() == nil {
+		return nil
+	}
+	return sourceFailure(ctx, err)
+}
+
+func sourceFailure(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ended(ctx)
+	}
+	return sourceError{err}
+}
+
+// A Stream is one large upload to one store. It must be closed.
+type Stream struct {
+	op    *operation
+	flow  Flow
+	parts wire.Store_UploadClient
+}
+
+func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
+	op, err := c.begin(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stream{op: op, flow: Flow{User: header.Grant.GetUid()}}
+	if s.parts, err = op.peer.bulk.Upload(op); err != nil {
+		err = op.outcome(err)
+	} else {
+		err = s.Send(&wire.UploadPart{Header: header})
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Send passes on one part, and blocks while the store or the link is behind.
+func (s *Stream) Send(part *wire.UploadPart) error {
+	if p := s.op.peer; p.far && len(part.Data) > 0 {
+		if err := p.client.Pace(s.op, s.flow, len(part.Data)); err != nil {
+			return s.op.outcome(err)
+		}
+	}
+	err := s.parts.Send(part)
+	if errors.Is(err, io.EOF) { // the store has ended the stream, and the reply says why
+		if _, err = s.parts.CloseAndRecv(); err == nil {
+			err = wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name)
+		}
+	}
+	if err != nil {
+		return s.op.outcome(err)
+	}
+	return nil
+}
+
+func (s *Stream) finish() (*wire.UploadReply, error) {
+	reply, err := s.parts.CloseAndRecv()
+	return reply, s.op.outcome(err)
+}
+
+// Receipt waits for the store's answer to the last part.
+func (s *Stream) Receipt() (*wire.Receipt, error) {
+	reply, err := s.finish()
+	return reply.GetReceipt(), err
+}
+
+// Close abandons the upload, unless it has ended.
+func (s *Stream) Close() { s.op.end() }
+
+func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
+	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing}
+}
+
+// ForwardStream is for a store: it starts the second hop of a large upload.
+func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (*Stream, error) {
+	to, err := c.forwardee(ctx, header.GetForward())
+	if err != nil {
+		return nil, err
+	}
+	return c.openStream(ctx, to, forwardedHeader(header))
+}
+
+// ForwardPut is for a store: it makes the second hop of a small upload.
+func (c *Client) ForwardPut(ctx context.Context, put *wire.PutBlob) (*wire.Receipt, error) {
+	to, err := c.forwardee(ctx, put.Header.GetForward())
+	if err != nil {
+		return nil, err
+	}
+	reply, err := c.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: forwardedHeader(put.Header), Chunk: put.Chunk}})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Receipt, reply.Failure.Err()
+}

@@ -1,0 +1,215 @@
+package depot
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	folderShift = 12 // a folder holds 4,096 consecutive file numbers
+
+	// writebackBytes bounds an upload's dirty pages, so that neither its own sync
+	// nor anyone else's on the same disk has much to wait for.
+	writebackBytes = 2 << 20
+)
+
+// A Writer builds one copy of any size. Nothing of it counts before Commit.
+type Writer struct {
+	depot    *Depot
+	blob     Blob
+	size     int64
+	checksum uint32
+
+	small []byte // the bytes, while they would still fit in a pack
+
+	number   uint64 // of the file, until it is logged or removed
+	file     vfs.File
+	sums     blockSums
+	reserved int64
+	started  int64 // writeback has been started up to here
+}
+
+// Create starts a copy. The caller must Close the Writer.
+func (d *Depot) Create(blob Blob) *Writer {
+	return &Writer{depot: d, blob: blob, sums: blockSums{blob: blob}}
+}
+
+// Write adds bytes to the copy. After an error, only Close may be called.
+func (w *Writer) Write(p []byte) (int, error) {
+	size := w.size + int64(len(p))
+	if size > MaxSize {
+		return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", MaxSize)
+	}
+	w.size, w.checksum = size, wire.Checksum(w.checksum, p)
+	if size <= MaxPacked {
+		w.small = append(w.small, p...)
+		return len(p), nil
+	}
+	if err := w.depot.reserve(size - w.reserved); err != nil {
+		return 0, err
+	}
+	w.reserved = size
+	defer w.depot.waits.end(w.depot.waits.begin())
+	if w.file == nil {
+		if err := w.createFile(); err != nil {
+			return 0, err
+		}
+	}
+	w.sums.write(p)
+	n, err := w.file.Write(p)
+	if err == nil && size-w.started >= writebackBytes {
+		w.started = size &^ (blockSize - 1) // not the page that the next write will change
+		_, err = w.file.SyncTo(w.started)
+	}
+	return n, err
+}
+
+func (w *Writer) createFile() (err error) {
+	d := w.depot
+	d.mu.Lock()
+	w.number = d.nextFile
+	d.nextFile++
+	d.unlogged[w.number] = struct{}{}
+	d.mu.Unlock()
+
+	if err := d.makeFolder(w.number >> folderShift); err != nil {
+		return err
+	}
+	if w.file, err = d.fs.Create(d.filePath(w.number), writeCategory); err != nil {
+		return err
+	}
+	w.sums.write(w.small)
+	_, err = w.file.Write(w.small)
+	w.small = nil
+	return err
+}
+
+// Sum returns the size and checksum of what has been written.
+func (w *Writer) Sum() (int64, uint32) { return w.size, w.checksum }
+
+// Commit returns once the copy is durable.
+func (w *Writer) Commit() (Copy, error) {
+	d := w.depot
+	if w.size <= MaxPacked {
+		return d.Put(w.blob, w.small, w.checksum)
+	}
+	defer d.waits.end(d.waits.begin())
+	if _, err := w.file.Write(w.sums.finish()); err != nil {
+		return Copy{}, err
+	}
+	if err := w.file.Sync(); err != nil {
+		return Copy{}, err
+	}
+	if err := d.syncDir(d.folderPath(w.number >> folderShift)); err != nil {
+		return Copy{}, err
+	}
+	j := &job{entries: []entry{{op: opFile, Copy: Copy{Name{Blob: w.blob}, w.size, w.checksum}, file: w.number}}}
+	if err := d.submit(j); err != nil {
+		return Copy{}, err
+	}
+	w.settle()
+	return j.entries[0].Copy, nil
+}
+
+// settle lets the file floor pass the file, which is now logged or removed.
+func (w *Writer) settle() {
+	w.depot.mu.Lock()
+	defer w.depot.mu.Unlock()
+	delete(w.depot.unlogged, w.number)
+	w.number = 0
+}
+
+// Close removes what was written, unless it was committed.
+func (w *Writer) Close() {
+	if w.file != nil {
+		_ = w.file.Close() // it is either synced or unwanted
+		w.file = nil
+	}
+	if w.number != 0 {
+		if err := w.depot.removeFiles([]uint64{w.number}); err != nil {
+			w.depot.opts.Log.Warn("a partial copy stays until the next start", "error", err)
+		} else {
+			w.settle()
+		}
+	}
+	w.depot.release(w.reserved)
+	w.reserved = 0
+}
+
+func (d *Depot) filesDir() string { return d.fs.PathJoin(d.dir, "blobs") }
+
+func (d *Depot) folderPath(folder uint64) string {
+	return d.fs.PathJoin(d.filesDir(), fmt.Sprintf("%07x", folder))
+}
+
+func (d *Depot) filePath(number uint64) string {
+	return d.fs.PathJoin(d.folderPath(number>>folderShift), fmt.Sprintf("%010x", number))
+}
+
+// makeFolder returns once the folder durably exists.
+func (d *Depot) makeFolder(folder uint64) error {
+	if d.folderMade.Load() == folder+1 {
+		return nil
+	}
+	if err := d.fs.MkdirAll(d.folderPath(folder), 0o700); err != nil {
+		return err
+	}
+	if err := d.syncDir(d.filesDir()); err != nil {
+		return err
+	}
+	d.folderMade.Store(folder + 1)
+	return nil
+}
+
+// removeFiles durably removes those of the files that exist.
+func (d *Depot) removeFiles(numbers []uint64) error {
+	folders := map[uint64]bool{}
+	for _, number := range numbers {
+		if err := d.fs.Remove(d.filePath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		folders[number>>folderShift] = true
+	}
+	for folder := range folders {
+		if err := d.syncDir(d.folderPath(folder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if folder < d.checkpoint().fileFloor>>folderShift {
+			_ = d.fs.Remove(d.folderPath(folder)) // succeeds only if it is empty
+		}
+	}
+	return nil
+}
+
+// removeUnloggedFiles clears away the uploads that a crash interrupted. It looks
+// only above the file floor, so its cost does not grow with the depot.
+func (d *Depot) removeUnloggedFiles() error {
+	d.nextFile = max(d.head.nextFile, 1)
+	folders, err := d.numbered(d.filesDir(), "")
+	if err != nil {
+		return err
+	}
+	var partial []uint64
+	for _, folder := range folders {
+		if folder < d.head.fileFloor>>folderShift {
+			continue
+		}
+		numbers, err := d.numbered(d.folderPath(folder), "")
+		if err != nil {
+			return err
+		}
+		for _, number := range numbers {
+			if logged, err := load(d.index, key(keyFile, number)); err != nil {
+				return err
+			} else if !logged {
+				partial = append(partial, number)
+			}
+		}
+	}
+	return d.removeFiles(partial)
+}

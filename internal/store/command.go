@@ -1,0 +1,162 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	maxItems = 4096
+
+	// The items of all commands run together as far as this memory allows: about
+	// a thousand small ones, or eight large.
+	commandMemory = 64 << 20
+	itemCost      = 64 << 10
+	largeItemCost = 8 << 20
+)
+
+// screenCommands refuses anyone else's command before its message is even read.
+func screenCommands(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if call.FullMethodName == wire.Store_Command_FullMethodName {
+		if err := mayCommand(transport.Peer(ctx)); err != nil {
+			return nil, status.Error(codes.PermissionDenied, wire.FailureOf(err).Detail)
+		}
+	}
+	return ctx, nil
+}
+
+func mayCommand(peer auth.Identity) error {
+	if peer.Role != auth.RoleMeta {
+		return wire.Errorf(wire.Unauthorized, "%s may not command a store", peer.Holder())
+	}
+	return nil
+}
+
+// Command implements wire.StoreServer.
+func (s *server) Command(ctx context.Context, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	reply, err := s.command(ctx, cmd)
+	return reply, transport.Error(err)
+}
+
+func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wire.StoreCommandReply, err error) {
+	if err := mayCommand(transport.Peer(ctx)); err != nil {
+		return nil, err
+	}
+	if n := max(len(cmd.Replicate), len(cmd.Put), len(cmd.Delete), len(cmd.Verify)); n > maxItems {
+		return nil, wire.Errorf(wire.TooLarge, "a command of %d items", n)
+	}
+	if err := s.depot.Fence(cmd.Epoch); err != nil {
+		return nil, err
+	}
+	memory := s.repair
+	if cmd.Urgent {
+		memory = s.urgent
+	}
+	reply = &wire.StoreCommandReply{LastSerial: s.depot.LastSerial()}
+	switch {
+	case len(cmd.Replicate) > 0:
+		reply.Results = s.replicate(ctx, memory, cmd)
+	case len(cmd.Put) > 0:
+		reply.Results, reply.Forwarded = s.settle(ctx, memory, cmd)
+	case cmd.Compose != nil:
+		reply.Results = eachItem(ctx, memory, 1, fixedCost(largeItemCost), func(int) (*wire.Receipt, error) {
+			return s.compose(ctx, cmd.Compose, !cmd.Urgent)
+		})
+	case len(cmd.Verify) > 0:
+		// Verifying says whether a copy is to be given up, so it does not queue behind repair.
+		reply.Results = eachItem(ctx, s.urgent, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (*wire.Receipt, error) {
+			return nil, s.depot.Verify(ctx, nameOf(cmd.Verify[i]))
+		})
+	case len(cmd.Delete) > 0:
+		reply.Results, err = s.delete(cmd)
+	case cmd.List != nil:
+		reply.Copies, reply.More, err = s.list(cmd.List)
+	}
+	return reply, err
+}
+
+func fixedCost(cost int64) func(int) int64 { return func(int) int64 { return cost } }
+
+func costOf(items []*wire.InodeBlob) func(int) int64 {
+	return func(i int) int64 { return itemCost + int64(min(items[i].Blob.GetSize(), largeItemCost-itemCost)) }
+}
+
+// eachItem does n items at once, within memory, so that they share syncs and round trips.
+func eachItem(ctx context.Context, memory *semaphore.Weighted, n int, cost func(int) int64, do func(int) (*wire.Receipt, error)) []*wire.Placed {
+	results := make([]*wire.Placed, n)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	for i := range n {
+		if err := memory.Acquire(ctx, cost(i)); err != nil {
+			results[i] = placed(nil, err)
+			continue
+		}
+		workers.Go(func() {
+			defer memory.Release(cost(i))
+			results[i] = placed(do(i))
+		})
+	}
+	return results
+}
+
+func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd *wire.StoreCommand) []*wire.Placed {
+	items := cmd.Replicate
+	return eachItem(ctx, memory, len(items), costOf(items), func(i int) (*wire.Receipt, error) {
+		return s.fetch(ctx, blobio.Range{Ino: items[i].Ino, Blob: items[i].Blob, Repair: !cmd.Urgent})
+	})
+}
+
+// settle keeps blobs that have been riding in the journal.
+func (s *server) settle(ctx context.Context, memory *semaphore.Weighted, cmd *wire.StoreCommand) (here, forwarded []*wire.Placed) {
+	items := cmd.Put
+	forwarded = make([]*wire.Placed, len(items))
+	here = eachItem(ctx, memory, len(items), costOf(items), func(i int) (r *wire.Receipt, err error) {
+		blob := items[i].Blob
+		if size := len(blob.GetInline()); size > blobio.SmallBlob || uint64(size) != blob.GetSize() {
+			return nil, wire.Errorf(wire.Invalid, "a blob of %d bytes with %d inline", blob.GetSize(), size)
+		}
+		r, forwarded[i], err = s.put(ctx, &wire.PutBlob{
+			Header: &wire.UploadHeader{Ino: items[i].Ino, Blob: blob.GetId(), Forward: cmd.Forward},
+			Chunk:  &wire.Chunk{Data: blob.GetInline(), Checksum: blob.GetChecksum()},
+		})
+		return r, err
+	})
+	if cmd.Forward == nil {
+		return here, nil
+	}
+	for i := range forwarded {
+		forwarded[i] = cmp.Or(forwarded[i], here[i]) // it failed before it could be forwarded
+	}
+	return here, forwarded
+}
+
+func (s *server) delete(cmd *wire.StoreCommand) ([]*wire.Placed, error) {
+	names, results := make([]depot.Name, len(cmd.Delete)), make([]*wire.Placed, len(cmd.Delete))
+	for i, name := range cmd.Delete {
+		names[i], results[i] = nameOf(name), &wire.Placed{}
+	}
+	return results, s.depot.Delete(cmd.Epoch, names)
+}
+
+func (s *server) list(req *wire.ListCopies) ([]*wire.ListedCopy, bool, error) {
+	copies, more, err := s.depot.List(req.After, cmp.Or(req.Through, math.MaxUint64), int(min(cmp.Or(req.Limit, maxItems), maxItems)))
+	listed := make([]*wire.ListedCopy, len(copies))
+	for i, c := range copies {
+		name := &wire.CopyName{Ino: c.Ino, Blob: idOf(c.Blob), Serial: c.Serial}
+		listed[i] = &wire.ListedCopy{Name: name, Size: uint64(c.Size), Checksum: c.Checksum}
+	}
+	return listed, more, err
+}

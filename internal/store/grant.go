@@ -1,0 +1,74 @@
+package store
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// primaryClock is a reading of the primary's clock, and when it arrived.
+type primaryClock struct {
+	now int64
+	at  time.Time // only its monotonic part is used
+}
+
+// expired reports whether a time has passed by both this machine's clock and the
+// primary's, so that a step in either one does not stop reads and saves.
+func (s *server) expired(expires int64) bool {
+	if expires > time.Now().UnixNano() {
+		return false
+	}
+	primary := s.clock.Load()
+	return primary == nil || expires <= primary.now+int64(time.Since(primary.at))
+}
+
+// isServer reports whether a peer holds the seal, and so could grant itself anything.
+func isServer(peer auth.Identity) bool {
+	return peer.Role == auth.RoleMeta || peer.Role == auth.RoleStore
+}
+
+func (s *server) checkGrant(peer auth.Identity, g *wire.Grant) error {
+	switch {
+	case g == nil || !s.seal.CheckGrant(g):
+		return wire.Errorf(wire.Unauthorized, "the grant is not from this grid's servers")
+	case g.Holder != peer.Holder():
+		return wire.Errorf(wire.Unauthorized, "the grant is for %s, not %s", g.Holder, peer.Holder())
+	case s.expired(g.Expires):
+		return wire.Errorf(wire.Unauthorized, "the grant has expired")
+	}
+	return nil
+}
+
+func coversUpload(g *wire.Grant, ino uint64, blob *wire.BlobID) bool {
+	inode := g.Ino == ino || g.Ino == 0 && wire.SessionOf(ino) == g.Session
+	return g.Write && inode && ino != 0 && g.Session != 0 && blob.GetSession() == g.Session
+}
+
+func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *wire.BlobID) error {
+	if isServer(peer) {
+		return nil
+	}
+	if err := s.checkGrant(peer, g); err != nil {
+		return err
+	}
+	if !coversUpload(g, ino, blob) {
+		return wire.Errorf(wire.Unauthorized, "the grant does not cover this upload to inode %d", ino)
+	}
+	return nil
+}
+
+// mayRead also lets a writer read back what its own session uploaded.
+func (s *server) mayRead(peer auth.Identity, req *wire.ReadCopy) error {
+	if isServer(peer) {
+		return nil
+	}
+	g, ino := req.Grant, req.Copy.GetIno()
+	if err := s.checkGrant(peer, g); err != nil {
+		return err
+	}
+	if !(g.Read && g.Ino == ino) && !coversUpload(g, ino, req.Copy.GetBlob()) {
+		return wire.Errorf(wire.Unauthorized, "the grant does not cover reading inode %d", ino)
+	}
+	return nil
+}

@@ -1,0 +1,382 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	session = 7
+	ino     = session<<32 | 1
+	small   = 5000
+	large   = 1<<20 + 12345
+)
+
+// A rig is real stores on disks in memory, a client at site 0, and a stand-in for
+// the metadata servers that only registers and lists.
+type rig struct {
+	t       *testing.T
+	grid    *testgrid.Grid
+	seal    *auth.Seal
+	nodes   []*node // by store id
+	user    *transport.Dialer
+	client  *blobio.Client
+	primary *blobio.Client
+
+	sites    atomic.Uint32
+	blobs    atomic.Uint64
+	metaDown atomic.Bool
+	skew     atomic.Int64 // of the primary's clock
+	crossed  atomic.Int64 // bulk bytes sent between the sites
+
+	mu      sync.Mutex
+	reports []*wire.ReportCopy
+}
+
+type node struct {
+	rig      *rig
+	info     *wire.StoreInfo
+	fs       *vfs.MemFS
+	capacity int64
+	timeout  time.Duration
+	stop     func()
+	life     atomic.Uint64
+	forget   atomic.Bool // the next heartbeat is told to register again
+	frozen   atomic.Bool
+	received atomic.Int64
+}
+
+// newRig starts a store at each of the given sites.
+func newRig(t *testing.T, sites ...uint32) *rig {
+	t.Parallel()
+	r := &rig{t: t, grid: testgrid.New(t)}
+	r.seal = r.grid.Seal()
+	r.sites.Store(uint32(wire.BothSites))
+	unused := r.grid.Stores()
+	for id, site := range sites {
+		i := slices.IndexFunc(unused, func(n config.Node) bool { return n.Site == r.grid.Sites[site] })
+		info := &wire.StoreInfo{Id: uint32(id), Name: unused[i].Name, Site: site, Address: unused[i].Address, Free: 1 << 40}
+		r.nodes = append(r.nodes, &node{rig: r, info: info, fs: vfs.NewCrashableMem()})
+		unused = slices.Delete(unused, i, i+1)
+	}
+	r.grid.Issue(auth.RoleUser, "ada")
+	r.user = r.grid.Dialer("ada")
+	r.client = r.newClient(r.user, time.Minute)
+	r.primary = r.newClient(r.grid.Dialer(r.grid.Metas()[0].Name), time.Minute)
+	for _, n := range r.nodes {
+		n.start()
+		t.Cleanup(func() { n.stop() })
+	}
+	return r
+}
+
+func (r *rig) newClient(d *transport.Dialer, patience time.Duration) *blobio.Client {
+	c := blobio.New(blobio.Options{
+		Dialer: d, Patience: patience, Pacer: r,
+		Stores: func(context.Context) ([]*wire.StoreInfo, error) { return r.stores(), nil },
+		Sites:  func() wire.Sites { return wire.Sites(r.sites.Load()) },
+		Report: func(_ context.Context, report *wire.ReportCopy) { r.report(report) },
+	})
+	r.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (r *rig) Wait(_ context.Context, _ blobio.Flow, bytes int) error {
+	r.crossed.Add(int64(bytes))
+	return nil
+}
+
+func (r *rig) stores() (stores []*wire.StoreInfo) {
+	for _, n := range r.nodes {
+		stores = append(stores, n.info)
+	}
+	return stores
+}
+
+func (r *rig) report(report *wire.ReportCopy) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reports = append(r.reports, report)
+}
+
+func (r *rig) awaitReport(c *wire.Copy) {
+	r.eventually("the copy is reported", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return slices.ContainsFunc(r.reports, func(report *wire.ReportCopy) bool { return report.Copy.EqualVT(c) })
+	})
+}
+
+func (n *node) Do(_ context.Context, req *wire.Request) (*wire.Reply, error) {
+	r := n.rig
+	reply := &wire.UpkeepReply{Store: n.info.Id, Epoch: 1, Now: time.Now().UnixNano() + r.skew.Load()}
+	switch upkeep := req.GetUpkeep(); {
+	case r.metaDown.Load():
+		return nil, wire.ReadOnly
+	case upkeep.GetRegister() != nil:
+		reply.Life = n.life.Add(1)
+	case upkeep.GetHeartbeat() != nil:
+		reply.Register = n.forget.Swap(false)
+	case upkeep.GetReport() != nil:
+		r.report(upkeep.GetReport())
+	}
+	return &wire.Reply{Upkeep: reply, Stores: r.stores()}, nil
+}
+
+func (n *node) start() {
+	r := n.rig
+	l, err := net.Listen("tcp", n.info.Address)
+	r.check(err)
+	ctx, cancel := context.WithCancel(context.Background())
+	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: n.fs, Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
+	done := make(chan error, 1)
+	go func() { done <- Serve(ctx, listener{l, n}, o) }()
+	n.stop = sync.OnceFunc(func() {
+		n.frozen.Store(false)
+		cancel()
+		if err := <-done; err != nil {
+			r.t.Error(err)
+		}
+	})
+	// A command with a put shows both that it serves and, by its result, that it is registered.
+	r.eventually("the store serves", func() bool {
+		reply, err := r.primary.Command(r.t.Context(), n.info, &wire.StoreCommand{Epoch: 1, Put: []*wire.InodeBlob{{Blob: &wire.Blob{}}}})
+		if err != nil {
+			return errors.Is(err, wire.OldEpoch)
+		}
+		return r.metaDown.Load() || reply.Results[0].Receipt != nil
+	})
+}
+
+// powerCycle restarts the store with only what it had synced.
+func (n *node) powerCycle() {
+	synced := n.fs.CrashClone(vfs.CrashCloneCfg{})
+	n.stop()
+	n.fs = synced
+	n.start()
+}
+
+func (n *node) files(dir string) (paths []string) {
+	names, _ := n.fs.List(dir)
+	for _, name := range names {
+		if info, err := n.fs.Stat(dir + "/" + name); err == nil && info.IsDir() {
+			paths = append(paths, n.files(dir+"/"+name)...)
+		} else {
+			paths = append(paths, dir+"/"+name)
+		}
+	}
+	return paths
+}
+
+// rot flips a bit near the end of data, wherever it is on the store's disk.
+func (n *node) rot(data []byte) {
+	for _, path := range append(n.files("/data/packs"), n.files("/data/blobs")...) {
+		stored, err := n.fs.UnsafeGetFileDataBuffer(path)
+		n.rig.check(err)
+		if at := bytes.Index(stored, data); at >= 0 {
+			at += len(data) - 10
+			file, err := n.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			n.rig.check(err)
+			_, err = file.WriteAt([]byte{stored[at] ^ 1}, int64(at))
+			n.rig.check(errors.Join(err, file.Close()))
+		}
+	}
+}
+
+type listener struct {
+	net.Listener
+	node *node
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return conn{c, l.node}, err
+}
+
+// While its node is frozen, a conn behaves as it would under SIGSTOP.
+type conn struct {
+	net.Conn
+	node *node
+}
+
+func (c conn) thaw() {
+	for c.node.frozen.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (c conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.thaw()
+	c.node.received.Add(int64(n))
+	return n, err
+}
+
+func (c conn) Write(p []byte) (int, error) {
+	c.thaw()
+	return c.Conn.Write(p)
+}
+
+func (r *rig) grant(change func(*wire.Grant)) *wire.Grant {
+	g := &wire.Grant{Holder: r.user.Cred.Identity().Holder(), Session: session, Write: true, Expires: time.Now().Add(time.Hour).UnixNano()}
+	if change != nil {
+		change(g)
+	}
+	r.seal.SealGrant(g)
+	return g
+}
+
+func (r *rig) upload(source blobio.Source) blobio.Upload {
+	id := &wire.BlobID{Session: session, Number: r.blobs.Add(1)}
+	return blobio.Upload{Ino: ino, ID: id, Grant: func() *wire.Grant { return r.grant(nil) }, Source: source}
+}
+
+func (r *rig) save(data []byte) *wire.Upload {
+	r.t.Helper()
+	u, err := r.client.Upload(r.t.Context(), r.upload(blobio.Bytes(data)))
+	r.check(err)
+	return u
+}
+
+// saving starts an upload, and returns a way to wait for it.
+func (r *rig) saving(source blobio.Source) func() *wire.Upload {
+	var u *wire.Upload
+	var err error
+	var done sync.WaitGroup
+	done.Go(func() { u, err = r.client.Upload(r.t.Context(), r.upload(source)) })
+	return func() *wire.Upload {
+		r.t.Helper()
+		done.Wait()
+		r.check(err)
+		return u
+	}
+}
+
+func (r *rig) read(blob *wire.Blob) ([]byte, error) {
+	p := make([]byte, blob.Size)
+	return p, r.client.ReadAt(r.t.Context(), r.grant(nil), ino, blob, p, 0)
+}
+
+func (r *rig) expectBytes(blob *wire.Blob, want []byte) {
+	r.t.Helper()
+	if got, err := r.read(blob); err != nil || !bytes.Equal(got, want) {
+		r.t.Fatalf("reading copies %v: wrong bytes, or %v", blob.Copies, err)
+	}
+}
+
+func blobIn(receipt *wire.Receipt) *wire.Blob {
+	return &wire.Blob{Id: receipt.GetBlob(), Size: receipt.GetSize(), Checksum: receipt.GetChecksum(), Copies: []*wire.Copy{receipt.GetCopy()}}
+}
+
+func nameIn(receipt *wire.Receipt) *wire.CopyName {
+	return &wire.CopyName{Ino: receipt.Ino, Blob: receipt.Blob, Serial: receipt.Copy.Serial}
+}
+
+// expectCopies checks that the upload is on exactly these stores, and whole on each.
+func (r *rig) expectCopies(u *wire.Upload, want []byte, stores ...uint32) {
+	r.t.Helper()
+	var got []uint32
+	for _, receipt := range u.Receipts {
+		if !r.seal.CheckReceipt(receipt) {
+			r.t.Fatalf("receipt %v is not sealed", receipt)
+		}
+		r.expectBytes(blobIn(receipt), want)
+		got = append(got, receipt.Copy.Store)
+	}
+	if slices.Sort(got); !slices.Equal(got, stores) {
+		r.t.Fatalf("the copies are on stores %v, want %v", got, stores)
+	}
+}
+
+func (r *rig) command(store int, cmd *wire.StoreCommand) *wire.StoreCommandReply {
+	r.t.Helper()
+	cmd.Epoch = max(cmd.Epoch, 1)
+	reply, err := r.primary.Command(r.t.Context(), r.nodes[store].info, cmd)
+	r.check(err)
+	return reply
+}
+
+// raw returns a way to speak to a store as a modified client would.
+func (r *rig) raw(store int) wire.StoreClient {
+	to, _ := r.grid.Node(r.nodes[store].info.Name)
+	channel, err := r.user.Dial(to)
+	r.check(err)
+	r.t.Cleanup(func() { channel.Close() })
+	return wire.NewStoreClient(channel)
+}
+
+func (r *rig) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) expectError(what string, err error, want wire.Kind) {
+	r.t.Helper()
+	if !errors.Is(transport.FromError(err), want) {
+		r.t.Errorf("%s: got %v, want %v", what, err, want)
+	}
+}
+
+func (r *rig) eventually(what string, done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func random(size int) []byte {
+	p := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(size), byte(size >> 8), byte(size >> 16)}).Read(p)
+	return p
+}
+
+// A spool is a source of which only a part has been written, until finish.
+type spool struct {
+	*bytes.Reader
+	written int64
+	final   chan struct{}
+}
+
+func newSpool(data []byte, written int) *spool {
+	return &spool{bytes.NewReader(data), int64(written), make(chan struct{})}
+}
+
+func (s *spool) finish() { close(s.final) }
+
+func (s *spool) Wait(ctx context.Context, have int64) (int64, bool, error) {
+	select {
+	case <-s.final:
+		return s.Size(), true, nil
+	default:
+		if have < s.written {
+			return s.written, false, nil
+		}
+	}
+	select {
+	case <-s.final:
+		return s.Size(), true, nil
+	case <-ctx.Done():
+		return 0, false, ctx.Err()
+	}
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestUploadsNeedAGrantThatCoversThem(t *testing.T) {
+	r := newRig(t, 0, 1)
+	forged := r.grant(nil)
+	forged.Uid++
+	for what, grant := range map[string]*wire.Grant{
+		"no grant":                 nil,
+		"a forged grant":           forged,
+		"someone else's grant":     r.grant(func(g *wire.Grant) { g.Holder = "user/eve" }),
+		"an expired grant":         r.grant(func(g *wire.Grant) { g.Expires = time.Now().Add(-time.Minute).UnixNano() }),
+		"a read grant":             r.grant(func(g *wire.Grant) { g.Ino, g.Read, g.Write = ino, true, false }),
+		"another inode's grant":    r.grant(func(g *wire.Grant) { g.Ino = ino + 1 }),
+		"another session's inodes": r.grant(func(g *wire.Grant) { g.Session++ }),
+		"another session's blob":   r.grant(func(g *wire.Grant) { g.Ino, g.Session = ino, session+1 }),
+	} {
+		for _, size := range []int{small, large} {
+			u := r.upload(blobio.Bytes(random(size)))
+			u.Grant = func() *wire.Grant { return grant }
+			_, err := r.client.Upload(t.Context(), u)
+			r.expectError("uploading with "+what, err, wire.Unauthorized)
+		}
+	}
+}
+
+func TestReadsNeedAGrantThatCoversThem(t *testing.T) {
+	r := newRig(t, 0, 1)
+	blob := blobio.BlobOf(r.save(random(small)))
+	read := func(as uint64, change func(*wire.Grant)) error {
+		return r.client.ReadAt(t.Context(), r.grant(change), as, blob, make([]byte, small), 0)
+	}
+	reader := func(of uint64) func(*wire.Grant) {
+		return func(g *wire.Grant) { g.Ino, g.Session, g.Read, g.Write = of, 0, true, false }
+	}
+	r.check(read(ino, reader(ino)))
+	r.expectError("another inode's grant", read(ino, reader(ino+1)), wire.Unauthorized)
+	r.expectError("passing the copy off as another inode's", read(ino+1, reader(ino+1)), wire.Damaged)
+	r.expectError("another writer of the file", read(ino, func(g *wire.Grant) { g.Ino, g.Session = ino, session+1 }), wire.Unauthorized)
+}
+
+func TestGrantsOutliveAStepOfTheStoresClock(t *testing.T) {
+	r := newRig(t, 0, 1)
+	blob := blobIn(r.save(random(small)).Receipts[0])
+	r.skew.Store(int64(-48 * time.Hour))
+	r.nodes[0].powerCycle()
+	grant := r.grant(func(g *wire.Grant) { g.Expires += r.skew.Load() })
+	r.check(r.client.ReadAt(t.Context(), grant, ino, blob, make([]byte, small), 0))
+}
+
+func TestClientCannotCommandOrForgeAReceipt(t *testing.T) {
+	r := newRig(t, 0, 1)
+	_, err := r.client.Command(t.Context(), r.nodes[0].info, &wire.StoreCommand{Epoch: 9})
+	r.expectError("a client's command", err, wire.Unauthorized)
+
+	receipt := r.save(random(small)).Receipts[0]
+	receipt.Copy.Serial--
+	_, err = r.raw(1).TopUp(t.Context(), &wire.TopUpRequest{Grant: r.grant(nil), From: receipt})
+	r.expectError("a forged receipt", err, wire.Unauthorized)
+}
+
+func TestBadStreamsGetNoReceipt(t *testing.T) {
+	r := newRig(t, 0)
+	r.nodes[0].timeout = 500 * time.Millisecond
+	r.nodes[0].powerCycle()
+	store, data := r.raw(0), random(large)
+	header := &wire.UploadHeader{Grant: r.grant(nil), Ino: ino, Blob: &wire.BlobID{Session: session}, Forward: new(uint32(99))}
+	start := func(parts ...*wire.UploadPart) wire.Store_UploadClient {
+		stream, err := store.Upload(t.Context())
+		r.check(err)
+		for _, part := range parts {
+			_ = stream.Send(part) // the reply has the reason for any failure
+		}
+		return stream
+	}
+	head := &wire.UploadPart{Header: header}
+
+	_, err := start(&wire.UploadPart{Data: data}).CloseAndRecv()
+	r.expectError("no header", err, wire.Invalid)
+	_, err = start(head, &wire.UploadPart{Data: data}).CloseAndRecv()
+	r.expectError("no last part", err, wire.Invalid)
+	_, err = start(head, &wire.UploadPart{Data: data, Last: true, Size: large}).CloseAndRecv()
+	r.expectError("the wrong checksum", err, wire.Damaged)
+	r.expectError("silence", start(head, &wire.UploadPart{Data: data}).RecvMsg(&wire.UploadReply{}), wire.Unreachable)
+	r.eventually("the partial copies are gone", func() bool { return len(r.nodes[0].files("/data/blobs")) == 0 })
+
+	reply, err := start(head, &wire.UploadPart{Last: true}).CloseAndRecv()
+	r.check(err)
+	r.expectError("forwarding to an unlisted store", reply.Forwarded.Failure.Err(), wire.Unreachable)
+}
+
+func TestOversizedSmallRequestsEndTheStream(t *testing.T) {
+	r := newRig(t, 0)
+	for what, requests := range map[string][]*wire.StoreRequest{
+		"a huge read":  {{Read: &wire.ReadCopy{Length: 1 << 62}}},
+		"a huge batch": make([]*wire.StoreRequest, maxBatchRequests+1),
+	} {
+		stream, err := r.raw(0).Calls(t.Context())
+		r.check(err)
+		r.check(stream.Send(&wire.StoreRequests{Requests: requests}))
+		if reply, err := stream.Recv(); err == nil {
+			t.Errorf("%s was answered with %v", what, reply)
+		}
+	}
+}
+
+func FuzzRequestBatch(f *testing.F) {
+	seed, _ := (&wire.StoreRequests{Requests: []*wire.StoreRequest{{Id: 1, Read: &wire.ReadCopy{Length: 5}}}}).MarshalVT()
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var batch boundedRequests
+		if batch.UnmarshalVT(data) == nil && len(batch.Requests) > maxBatchRequests {
+			t.Errorf("decoded %d requests", len(batch.Requests))
+		}
+	})
+}

@@ -1,0 +1,196 @@
+// Package store is the server that keeps copies of blobs. It knows nothing of
+// files or commits: clients upload and read on the authority of grants, and the
+// primary tells it what to copy and delete.
+//
+// Invariants:
+//   - A receipt is given only for a copy that is durable, and only while the store
+//     is registered.
+//   - Reads depend on nothing but the store's own disk.
+//   - A command from an older epoch than one already seen does nothing.
+//   - What a peer can make the store hold is bounded, for each credential and in
+//     all. A forwarded request never waits for the budget that its first hop holds,
+//     so stores that forward to one another cannot deadlock.
+//
+// No lock is held while another is taken.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// stallLimit is how long the disk may keep one operation waiting before the
+	// store tells its clients to go elsewhere.
+	stallLimit = 20 * time.Second
+
+	defaultPeerTimeout = time.Minute
+)
+
+// Meta is the way to the metadata servers.
+type Meta interface {
+	Do(context.Context, *wire.Request) (*wire.Reply, error)
+}
+
+// Options configures Serve.
+type Options struct {
+	// Dialer has the store's credential and, in its grid, the tuning.
+	Dialer *transport.Dialer
+	Meta   Meta
+	// FS is the real file system if nil.
+	FS  vfs.FS
+	Dir string
+	// Address is where others reach the store. The default is the listener's.
+	Address string
+	// Capacity limits the bytes held. Zero leaves only the disk's limit.
+	Capacity int64
+	// PeerTimeout is how long a stream may wait for a peer that neither sends nor reads.
+	PeerTimeout time.Duration
+	Pacer       blobio.Pacer
+	Log         *slog.Logger
+}
+
+// Run serves as the named store until ctx ends.
+func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
+	node, dialer, err := transport.NodeDialer(grid, name, config.RoleStore)
+	if err != nil {
+		return err
+	}
+	claim, err := config.ClaimDataDir(node.Data, grid.ID, name)
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
+	l, err := transport.Listen(node)
+	if err != nil {
+		return err
+	}
+	router := route.New(route.Options{Dialer: dialer, Log: log})
+	defer router.Close()
+	return Serve(ctx, l, Options{
+		Dialer: dialer, Meta: router, Dir: node.Data, Address: node.Address,
+		Capacity: grid.Tuning.StoreCapacity, Log: log,
+	})
+}
+
+type server struct {
+	wire.UnimplementedStoreServer
+	Options
+	seal   *auth.Seal
+	depot  *depot.Depot
+	others *blobio.Client
+	tasks  sync.WaitGroup
+
+	identity atomic.Pointer[identity] // nil until the first registration
+	clock    atomic.Pointer[primaryClock]
+	damage   chan depot.Name
+
+	limits         limits
+	repair, urgent *semaphore.Weighted // memory for commands
+}
+
+// Serve runs a store until ctx ends, and closes the listener.
+func Serve(ctx context.Context, l net.Listener, o Options) error {
+	defer l.Close()
+	o.Address = cmp.Or(o.Address, l.Addr().String())
+	o.PeerTimeout = cmp.Or(o.PeerTimeout, defaultPeerTimeout)
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
+	}
+	s := &server{
+		Options: o,
+		seal:    o.Dialer.Cred.Seal(),
+		damage:  make(chan depot.Name, damageQueue),
+		limits:  newLimits(),
+		repair:  semaphore.NewWeighted(commandMemory),
+		urgent:  semaphore.NewWeighted(commandMemory),
+	}
+	var err error
+	if s.depot, err = depot.Open(o.FS, o.Dir, depot.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
+		return err
+	}
+	s.loadCapacity()
+	s.others = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
+	return errors.Join(s.serve(ctx, l), s.others.Close(), s.depot.Close())
+}
+
+func (s *server) serve(ctx context.Context, l net.Listener) error {
+	defer s.tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.tend, s.scrub} {
+		s.tasks.Go(func() { task(ctx) })
+	}
+	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.InTapHandle(screenCommands))
+	wire.RegisterStoreServer(rpc, s)
+	s.tasks.Go(func() {
+		<-ctx.Done()
+		rpc.Stop()
+	})
+	s.Log.Info("serving", "address", s.Address)
+	if err := rpc.Serve(l); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Ping implements wire.StoreServer.
+func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error) {
+	return &wire.StorePing{}, transport.Error(s.checkDisk())
+}
+
+func (s *server) checkDisk() error {
+	if stalled := s.depot.Stalled(); stalled > stallLimit {
+		return wire.Errorf(wire.Damaged, "the disk has not answered for %v", stalled.Round(time.Second))
+	}
+	return nil
+}
+
+func blobOf(ino uint64, id *wire.BlobID) depot.Blob {
+	return depot.Blob{Ino: ino, Session: id.GetSession(), Number: id.GetNumber()}
+}
+
+func nameOf(n *wire.CopyName) depot.Name {
+	return depot.Name{Blob: blobOf(n.GetIno(), n.GetBlob()), Serial: n.GetSerial()}
+}
+
+func idOf(b depot.Blob) *wire.BlobID { return &wire.BlobID{Session: b.Session, Number: b.Number} }
+
+// receipt seals the outcome of a write to the depot, which takes copies only once
+// the store has an identity.
+func (s *server) receipt(c depot.Copy, err error) (*wire.Receipt, error) {
+	if err != nil {
+		return nil, err
+	}
+	r := &wire.Receipt{
+		Ino: c.Ino, Blob: idOf(c.Blob), Size: uint64(c.Size), Checksum: c.Checksum,
+		Copy: &wire.Copy{Store: s.identity.Load().store, Serial: c.Serial},
+	}
+	s.seal.SealReceipt(r)
+	return r, nil
+}
+
+func placed(r *wire.Receipt, err error) *wire.Placed {
+	return &wire.Placed{Receipt: r, Failure: wire.FailureOf(err)}
+}

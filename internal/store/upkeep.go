@@ -1,0 +1,196 @@
+package store
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	heartbeatEvery = time.Second
+	retryEvery     = 200 * time.Millisecond
+	upkeepTimeout  = 10 * time.Second
+	tendEvery      = time.Second
+
+	damageQueue  = 16 << 10
+	damageMemory = 5 * time.Second // for which a copy is not reported again
+
+	// capacityFile, in the data folder, overrides the capacity while it exists.
+	capacityFile = "capacity"
+)
+
+type identity struct {
+	store uint32
+	life  uint64
+}
+
+// sleep reports whether about d went by before ctx ended. The jitter keeps a
+// thousand stores from acting in step.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d*3/4 + rand.N(d/2+1)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, upkeepTimeout)
+	defer cancel()
+	reply, err := s.Meta.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: req}})
+	if err != nil {
+		return nil, err
+	}
+	if now := reply.GetUpkeep().GetNow(); now != 0 {
+		s.clock.Store(&primaryClock{now, time.Now()})
+	}
+	// Learning the epoch early shortens a deposed primary's reach.
+	if err := s.depot.Fence(reply.GetUpkeep().GetEpoch()); err != nil && wire.KindOf(err) != wire.OldEpoch {
+		s.Log.Warn("the epoch could not be recorded", "error", err)
+	}
+	return reply.GetUpkeep(), nil
+}
+
+func (s *server) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
+	reply, err := s.Meta.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: &wire.ListStores{}}})
+	return reply.GetStores(), err
+}
+
+func (s *server) stayRegistered(ctx context.Context) {
+	for s.register(ctx) {
+		for again := false; !again && sleep(ctx, heartbeatEvery); {
+			again = s.heartbeat(ctx)
+		}
+	}
+}
+
+// register begins a new life, and reports false if ctx ended first.
+func (s *server) register(ctx context.Context) bool {
+	// The primary gives up every serial above this one, so it must hold still.
+	last, boot := s.depot.Suspend(), rand.Uint64()
+	for complaint := ""; ctx.Err() == nil; sleep(ctx, retryEvery) {
+		space := s.depot.Space()
+		reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{
+			Boot: boot, Address: s.Address, LastSerial: last,
+			Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
+		}}})
+		if err == nil {
+			s.identity.Store(&identity{reply.GetStore(), reply.GetLife()})
+			if err = s.depot.Begin(reply.GetLife()); err == nil {
+				s.Log.Info("registered", "store", reply.GetStore(), "life", reply.GetLife())
+				return true
+			}
+			boot = rand.Uint64()
+		}
+		if err.Error() != complaint && ctx.Err() == nil {
+			complaint = err.Error()
+			s.Log.Warn("not registered yet, so serving only reads", "error", err)
+		}
+	}
+	return false
+}
+
+// heartbeat reports whether the store must register again.
+func (s *server) heartbeat(ctx context.Context) bool {
+	if err := s.checkDisk(); err != nil {
+		s.Log.Error("keeping silent, so that the copies here are made again elsewhere", "error", err)
+		return false
+	}
+	space := s.depot.Space()
+	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
+		Life: s.identity.Load().life, Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
+	}}})
+	if err != nil {
+		s.Log.Debug("a heartbeat failed", "error", err)
+	}
+	return reply.GetRegister()
+}
+
+// noteDamage drops what does not fit: the next read or scrub finds it again.
+func (s *server) noteDamage(name depot.Name) {
+	select {
+	case s.damage <- name:
+	default:
+	}
+}
+
+func (s *server) reportDamage(ctx context.Context) {
+	recent, since := map[depot.Name]bool{}, time.Now()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case name := <-s.damage:
+			if time.Since(since) > damageMemory {
+				recent, since = map[depot.Name]bool{}, time.Now()
+			}
+			if recent[name] {
+				continue
+			}
+			recent[name] = true
+			s.Log.Warn("a copy is damaged", "inode", name.Ino, "serial", name.Serial)
+			for !s.reportOwn(ctx, name) && sleep(ctx, heartbeatEvery) {
+			}
+		}
+	}
+}
+
+// reportOwn reports whether the primary heard.
+func (s *server) reportOwn(ctx context.Context, name depot.Name) bool {
+	id := s.identity.Load()
+	if id == nil {
+		return false
+	}
+	report := &wire.ReportCopy{Ino: name.Ino, Blob: idOf(name.Blob), Copy: &wire.Copy{Store: id.store, Serial: name.Serial}}
+	_, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Report{Report: report}})
+	return err == nil || wire.KindOf(err) == wire.Invalid || wire.KindOf(err) == wire.NotFound
+}
+
+// reportOther passes on what a fetch found. A store is believed about its own
+// copies, so only the depot's word on those is passed on.
+func (s *server) reportOther(ctx context.Context, report *wire.ReportCopy) {
+	if id := s.identity.Load(); id == nil || id.store == report.Copy.GetStore() {
+		return
+	}
+	if _, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Report{Report: report}}); err != nil {
+		s.Log.Debug("a bad copy could not be reported", "error", err)
+	}
+}
+
+func (s *server) tend(ctx context.Context) {
+	for sleep(ctx, tendEvery) {
+		s.loadCapacity()
+		if err := s.depot.Tend(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Warn("dead space could not be reclaimed", "error", err)
+		}
+	}
+}
+
+func (s *server) loadCapacity() {
+	capacity := s.Capacity
+	if file, err := s.FS.Open(s.FS.PathJoin(s.Dir, capacityFile)); err == nil {
+		defer file.Close()
+		text, _ := io.ReadAll(io.LimitReader(file, 64)) // a short read fails to parse
+		if capacity, err = config.ParseSize(strings.TrimSpace(string(text))); err != nil {
+			s.Log.Warn("the capacity file is ignored", "error", err)
+			capacity = s.Capacity
+		}
+	}
+	s.depot.SetCapacity(capacity)
+}
+
+func (s *server) scrub(ctx context.Context) {
+	tuning := s.Dialer.Grid.Tuning
+	for tuning.ScrubRate > 0 && sleep(ctx, tuning.ScrubRest) {
+		if err := s.depot.Scrub(ctx, tuning.ScrubRate); err != nil && ctx.Err() == nil {
+			s.Log.Warn("the scrub stopped", "error", err)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Upload implements wire.StoreServer.
+func (s *server) Upload(stream wire.Store_UploadServer) error {
+	ctx := stream.Context()
+	return s.attend(func(timer peerTimer) error {
+		next := func() (part *wire.UploadPart, err error) {
+			err = timer.during(func() error { part, err = stream.Recv(); return err })
+			if errors.Is(err, io.EOF) {
+				err = wire.Errorf(wire.Invalid, "the upload ended before its last part")
+			}
+			return part, err
+		}
+		first, err := next()
+		if err != nil {
+			return err
+		}
+		release, err := s.admit(transport.Peer(ctx), first.Header)
+		if err != nil {
+			return err
+		}
+		defer release()
+		reply, err := s.receive(ctx, first.Header, next)
+		if err != nil {
+			return err
+		}
+		return timer.during(func() error { return stream.SendAndClose(reply) })
+	})
+}
+
+// admit checks a large upload's grant, and gives it a turn.
+func (s *server) admit(peer auth.Identity, h *wire.UploadHeader) (release func(), err error) {
+	switch {
+	case h == nil:
+		return nil, wire.Errorf(wire.Invalid, "an upload must start with its header")
+	case h.Forward != nil && isServer(peer):
+		return nil, errForwardedTwice
+	}
+	if err := s.mayWrite(peer, h.Grant, h.Ino, h.Blob); err != nil {
+		return nil, err
+	}
+	if err := s.depot.Accepting(0); err != nil {
+		return nil, err
+	}
+	// A forwarded upload counts against the client that it came from.
+	if h.Growing {
+		return s.limits.of(peer).growing.try(h.Grant.GetHolder())
+	}
+	return s.limits.of(peer).uploads.try(h.Grant.GetHolder())
+}
+
+// A relay is an upload's second hop. Its failure does not stop the first: the
+// client can have the copy fetched from here afterwards.
+type relay struct {
+	stream *blobio.Stream
+	err    error
+}
+
+func (r *relay) send(part *wire.UploadPart) {
+	if r.stream != nil && r.err == nil {
+		r.err = r.stream.Send(part)
+	}
+}
+
+func (r *relay) outcome() *wire.Placed {
+	switch {
+	case r.err != nil:
+		return placed(nil, r.err)
+	case r.stream != nil:
+		return placed(r.stream.Receipt())
+	}
+	return nil
+}
+
+func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.UploadReply, error) {
+	var onward relay
+	if h.Forward != nil {
+		if onward.stream, onward.err = s.others.ForwardStream(ctx, h); onward.err == nil {
+			defer onward.stream.Close()
+		}
+	}
+	w := s.depot.Create(blobOf(h.Ino, h.Blob))
+	defer w.Close()
+	for {
+		part, err := next()
+		if err != nil {
+			return nil, err
+		}
+		onward.send(part)
+		if _, err := w.Write(part.Data); err != nil {
+			return nil, err
+		}
+		if !part.Last {
+			continue
+		}
+		if size, sum := w.Sum(); uint64(size) != part.Size || sum != part.Checksum {
+			return nil, errChecksum
+		}
+		receipt, err := s.receipt(w.Commit())
+		if err != nil {
+			return nil, err
+		}
+		return &wire.UploadReply{Receipt: receipt, Forwarded: onward.outcome()}, nil
+	}
+}
+
+// TopUp implements wire.StoreServer.
+func (s *server) TopUp(ctx context.Context, req *wire.TopUpRequest) (*wire.Placed, error) {
+	receipt, err := s.topUp(ctx, transport.Peer(ctx), req)
+	if source, ok := err.(sourceError); ok {
+		return placed(nil, source.error), nil
+	}
+	return placed(receipt, nil), transport.Error(err)
+}
+
+func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpRequest) (*wire.Receipt, error) {
+	from := req.From
+	if from == nil || !s.seal.CheckReceipt(from) {
+		return nil, wire.Errorf(wire.Unauthorized, "the receipt is not from this grid's stores")
+	}
+	if err := s.mayWrite(peer, req.Grant, from.Ino, from.Blob); err != nil {
+		return nil, err
+	}
+	// When a site fails, thousands of small saves need a copy at once.
+	if quotas := s.limits.of(peer); from.Size <= blobio.SmallBlob {
+		share, cost := quotas.callBytes.join(peer.Holder()), requestCost+int64(from.Size)
+		defer share.leave()
+		if err := share.acquire(ctx, cost); err != nil {
+			return nil, err
+		}
+		defer share.release(cost)
+	} else {
+		release, err := quotas.uploads.await(ctx, peer.Holder())
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	blob := &wire.Blob{Id: from.Blob, Size: from.Size, Checksum: from.Checksum, Copies: []*wire.Copy{from.Copy}}
+	return s.fetch(ctx, blobio.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
+}
+
+// A sourceError is the fault of the copies that were to be read, not of this store.
+type sourceError struct{ error }
+
+func (e sourceError) Unwrap() error { return e.error }
+
+// faultWriter remembers whether its writer failed.
+type faultWriter struct {
+	io.Writer
+	err error
+}
+
+func (w *faultWriter) Write(p []byte) (n int, err error) {
+	n, w.err = w.Writer.Write(p)
+	return n, w.err
+}
+
+// fetch makes a copy here of the whole of a blob.
+func (s *server) fetch(ctx context.Context, from blobio.Range) (*wire.Receipt, error) {
+	from.Length = int64(from.Blob.GetSize())
+	if err := s.depot.Accepting(from.Length); err != nil {
+		return nil, err
+	}
+	w := s.depot.Create(blobOf(from.Ino, from.Blob.GetId()))
+	defer w.Close()
+	sink := &faultWriter{Writer: w}
+	if err := s.others.Copy(ctx, sink, from); sink.err != nil {
+		return nil, sink.err
+	} else if err != nil {
+		return nil, sourceError{err}
+	}
+	if _, sum := w.Sum(); sum != from.Blob.GetChecksum() {
+		return nil, sourceError{errChecksum}
+	}
+	return s.receipt(w.Commit())
+}

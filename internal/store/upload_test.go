@@ -1,0 +1,266 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestReceiptsSurvivePowerLossAtBothSites(t *testing.T) {
+	r := newRig(t, 0, 1)
+	sizes := []int{0, 1, small, 64 << 10, blobio.SmallBlob, blobio.SmallBlob + 1, large}
+	var saves []*wire.Upload
+	for _, size := range sizes {
+		saves = append(saves, r.save(random(size)))
+	}
+	for _, n := range r.nodes {
+		n.powerCycle()
+	}
+	for i, size := range sizes {
+		r.expectCopies(saves[i], random(size), 0, 1)
+	}
+}
+
+func TestManySmallSavesAtOnce(t *testing.T) {
+	r := newRig(t, 0, 1)
+	var waits []func() *wire.Upload
+	for size := range 500 {
+		waits = append(waits, r.saving(blobio.Bytes(random(size))))
+	}
+	for size, wait := range waits {
+		r.expectCopies(wait(), random(size), 0, 1)
+	}
+}
+
+func TestContentsCrossOnceWhileTheProgramWrites(t *testing.T) {
+	r := newRig(t, 0, 1)
+	data := random(large)
+	source := newSpool(data, large/2)
+	wait := r.saving(source)
+	r.eventually("the far store has what was written", func() bool { return r.nodes[1].received.Load() > large/2 })
+	source.finish()
+	u := wait()
+	if crossed := r.crossed.Load(); crossed != large {
+		t.Errorf("%d bytes crossed the link for a blob of %d", crossed, large)
+	}
+	r.expectCopies(u, data, 0, 1)
+}
+
+func TestSingleSiteSaveTakesTwoStoresOrFails(t *testing.T) {
+	r := newRig(t, 0, 1, 1)
+	r.sites.Store(uint32(wire.SiteSet(1)))
+	for _, size := range []int{small, large} {
+		r.expectCopies(r.save(random(size)), random(size), 1, 2)
+	}
+	r.nodes[2].stop()
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(blobio.Bytes(random(small))))
+	r.expectError("a save with one store left", err, wire.Unreachable)
+}
+
+func TestUploadOutlivesAFailingHop(t *testing.T) {
+	faults := map[string]func(*node){
+		"dies":  func(n *node) { n.stop() },
+		"hangs": func(n *node) { n.frozen.Store(true) },
+	}
+	for site, hop := range []string{"near", "far"} {
+		for name, fault := range faults {
+			t.Run(hop+" store "+name, func(t *testing.T) {
+				r := newRig(t, 0, 0, 1, 1)
+				data := random(large)
+				source := newSpool(data, large/2)
+				wait := r.saving(source)
+				var inUse [2]uint32
+				r.eventually("both hops are under way", func() bool {
+					hops := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return n.received.Load() < large/2 })
+					for _, n := range hops {
+						inUse[n.info.Site] = n.info.Id
+					}
+					return len(hops) == 2
+				})
+				fault(r.nodes[inUse[site]])
+				source.finish()
+				u := wait()
+				survivor, other := inUse[site]^1, u.Receipts[1-site].Copy.Store
+				r.expectCopies(u, data, min(survivor, other), max(survivor, other))
+			})
+		}
+	}
+}
+
+func TestSmallSavesPassOverHungStores(t *testing.T) {
+	r := newRig(t, 0, 0, 1, 1)
+	r.nodes[0].frozen.Store(true)
+	r.nodes[3].frozen.Store(true)
+	var waits []func() *wire.Upload
+	for range 20 {
+		waits = append(waits, r.saving(blobio.Bytes(random(small))))
+	}
+	for _, wait := range waits {
+		r.expectCopies(wait(), random(small), 1, 2)
+	}
+}
+
+func TestOnlyAChangeOfSitesLowersThePromise(t *testing.T) {
+	r := newRig(t, 0, 0, 1)
+	r.nodes[2].stop()
+	data := random(small)
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(blobio.Bytes(data)))
+	r.expectError("a two-site save with a site down", err, wire.Unreachable)
+
+	source := newSpool(random(large), large/2)
+	wait := r.saving(source)
+	r.eventually("the upload is under way", func() bool { return r.nodes[0].received.Load()+r.nodes[1].received.Load() > large/2 })
+	r.sites.Store(uint32(wire.SiteSet(0)))
+	source.finish()
+	r.expectCopies(wait(), random(large), 0, 1)
+}
+
+func TestTopUpAfterASiteReturnsNeedsNoSource(t *testing.T) {
+	r := newRig(t, 0, 0, 1)
+	for _, size := range []int{small, large} {
+		r.sites.Store(uint32(wire.SiteSet(0)))
+		have := r.save(random(size))
+		r.sites.Store(uint32(wire.BothSites))
+		u := r.upload(nil)
+		u.ID = have.Id
+		topped, err := r.client.TopUp(t.Context(), u, have)
+		r.check(err)
+		r.expectCopies(topped, random(size), 0, 1, 2)
+	}
+}
+
+func TestTopUpReplacesReceiptsThatThePrimaryRejected(t *testing.T) {
+	r := newRig(t, 0, 1)
+	data := random(small)
+	for _, source := range []blobio.Source{nil, blobio.Bytes(data)} {
+		have := r.save(data)
+		r.command(0, &wire.StoreCommand{Delete: []*wire.CopyName{nameIn(have.Receipts[0])}})
+		u := r.upload(source)
+		u.ID = have.Id
+		topped, err := r.client.TopUp(t.Context(), u, have)
+		r.check(err)
+		r.expectCopies(topped, data, 0, 1)
+	}
+}
+
+func TestFullStoreIsPassedOverAndAFullSiteRefuses(t *testing.T) {
+	r := newRig(t, 0, 1, 1)
+	r.nodes[1].capacity, r.nodes[2].capacity = 1, large+small
+	r.nodes[1].powerCycle()
+	r.nodes[2].powerCycle()
+	kept := r.save(random(large))
+	r.expectCopies(kept, random(large), 0, 2)
+	r.expectCopies(r.save(random(small)), random(small), 0, 2)
+	for _, size := range []int{small, large} {
+		_, err := r.client.Upload(t.Context(), r.upload(blobio.Bytes(random(size))))
+		r.expectError("a save to a full site", err, wire.NoSpace)
+	}
+	r.command(2, &wire.StoreCommand{Delete: []*wire.CopyName{nameIn(kept.Receipts[1])}})
+	r.expectCopies(r.save(random(large)), random(large), 0, 2)
+}
+
+func TestPausedUploadsDoNotHoldUpClosedFiles(t *testing.T) {
+	r := newRig(t, 0, 1)
+	const written = blobio.SmallBlob + 1
+	data := random(written + 1)
+	limit := newLimits().clients.growing.each
+	var sources []*spool
+	var waits []func() *wire.Upload
+	for range limit + 3 {
+		sources = append(sources, newSpool(data, written))
+		waits = append(waits, r.saving(sources[len(sources)-1]))
+	}
+	r.eventually("every turn is taken", func() bool { return int64(len(r.nodes[0].files("/data/blobs"))) == limit })
+	r.expectCopies(r.save(data), data, 0, 1)
+	for _, source := range sources {
+		source.finish()
+	}
+	for _, wait := range waits {
+		r.expectBytes(blobio.BlobOf(wait()), data)
+	}
+}
+
+func TestAbandonedUploadLeavesNothing(t *testing.T) {
+	r := newRig(t, 0, 1)
+	partial := func() int { return len(r.nodes[0].files("/data/blobs")) + len(r.nodes[1].files("/data/blobs")) }
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() {
+		_, err := r.client.Upload(ctx, r.upload(newSpool(random(large), large/2)))
+		result <- err
+	}()
+	r.eventually("both stores are writing", func() bool { return partial() == 2 })
+	cancel()
+	r.expectError("a cancelled upload", <-result, wire.Interrupted)
+	r.eventually("the partial copies are gone", func() bool { return partial() == 0 })
+}
+
+func TestAnyRangeReadsFromTheOwnSite(t *testing.T) {
+	r := newRig(t, 0, 1)
+	data := random(large)
+	blob := blobio.BlobOf(r.save(data))
+	slices.Reverse(blob.Copies)
+	r.crossed.Store(0)
+	for _, span := range [][2]int{{0, 1}, {65535, 65537}, {1, large}, {64 << 10, 1 << 20}, {large - 1, large}, {large, large}} {
+		p := make([]byte, span[1]-span[0])
+		r.check(r.client.ReadAt(t.Context(), r.grant(nil), ino, blob, p, int64(span[0])))
+		if !bytes.Equal(p, data[span[0]:span[1]]) {
+			t.Errorf("wrong bytes in %v", span)
+		}
+	}
+	if crossed := r.crossed.Load(); crossed != 0 {
+		t.Errorf("%d bytes crossed the link", crossed)
+	}
+	r.expectError("a read past the end", r.client.ReadAt(t.Context(), r.grant(nil), ino, blob, make([]byte, 2), large-1), wire.Invalid)
+}
+
+func TestReadFailsOverFromAHungStore(t *testing.T) {
+	r := newRig(t, 0, 1)
+	saves := map[int]*wire.Upload{small: r.save(random(small)), large: r.save(random(large))}
+	r.nodes[0].frozen.Store(true)
+	for size, u := range saves {
+		r.expectBytes(blobio.BlobOf(u), random(size))
+	}
+}
+
+func TestRotIsReadAroundAndReportedButNeverServed(t *testing.T) {
+	r := newRig(t, 0, 1)
+	for _, size := range []int{small, large} {
+		data := random(size)
+		blob := blobio.BlobOf(r.save(data))
+		r.nodes[0].rot(data)
+		r.expectBytes(blob, data)
+		r.awaitReport(blob.Copies[0])
+		r.nodes[1].rot(data)
+		_, err := r.read(blob)
+		r.expectError("a blob that is bad everywhere", err, wire.Damaged)
+	}
+}
+
+func TestWithoutMetadataServersAStoreReadsButTakesNothing(t *testing.T) {
+	r := newRig(t, 0, 1)
+	u := r.save(random(small))
+	r.metaDown.Store(true)
+	r.nodes[0].powerCycle()
+	r.expectCopies(u, random(small), 0, 1)
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(blobio.Bytes(random(small))))
+	r.expectError("a save to an unregistered store", err, wire.Unreachable)
+	r.metaDown.Store(false)
+	r.expectCopies(r.save(random(small)), random(small), 0, 1)
+}
+
+func TestStoreRegistersAgainWhenAsked(t *testing.T) {
+	r := newRig(t, 0, 1)
+	r.nodes[0].forget.Store(true)
+	r.eventually("it registers", func() bool { return r.nodes[0].life.Load() == 2 })
+	for _, receipt := range r.save(random(small)).Receipts {
+		if life := receipt.Copy.Serial >> 40; life != r.nodes[receipt.Copy.Store].life.Load() {
+			t.Errorf("store %d numbers its copies in life %d", receipt.Copy.Store, life)
+		}
+	}
+}

@@ -1,0 +1,164 @@
+package depot
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// promises is what a depot has said about its copies.
+type promises struct {
+	kept, deleted map[Copy]bool
+	last          uint64
+}
+
+// A crashRun works a depot from several goroutines, and takes its power away at
+// some disk operation.
+type crashRun struct {
+	*fixture
+	failEvery int32 // one disk write in this many fails, unless it is zero
+
+	mu   sync.Mutex
+	said promises
+}
+
+func TestPowerLossAtAnyMomentKeepsEveryPromise(t *testing.T) {
+	seeds := 8
+	if os.Getenv("TWINFS_TEST_LONG") != "" {
+		seeds = 300
+	}
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			r := &crashRun{fixture: newFixture(t), said: promises{kept: map[Copy]bool{}, deleted: map[Copy]bool{}}}
+			r.failEvery = int32(seed % 2 * 17)
+			rng := rand.New(rand.NewPCG(seed, 0))
+			for range 5 {
+				r.workUntilCrash(rng)
+				r.checkPromises()
+			}
+		})
+	}
+}
+
+func (r *crashRun) workUntilCrash(rng *rand.Rand) {
+	var ops atomic.Int32
+	var survived atomic.Pointer[vfs.MemFS]
+	var said promises
+	crashAt := 1 + rng.Int32N(300)
+	loss := vfs.CrashCloneCfg{UnsyncedDataPercent: []int{0, 50, 90, 100}[rng.IntN(4)], RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+	r.inject(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() != errorfs.OpIsWrite {
+			return nil
+		}
+		switch n := ops.Add(1); {
+		case n == crashAt:
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			said = promises{maps.Clone(r.said.kept), maps.Clone(r.said.deleted), r.said.last}
+			survived.Store(r.mem.CrashClone(loss))
+		case r.failEvery > 0 && n%r.failEvery == 0:
+			return syscall.EIO
+		}
+		return nil
+	})
+	var workers sync.WaitGroup
+	for range 4 {
+		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		workers.Go(func() {
+			for survived.Load() == nil {
+				if err := r.step(own); err != nil && !errors.Is(err, syscall.EIO) {
+					r.t.Error(err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	r.said = said
+	r.reopen(survived.Load())
+}
+
+func (r *crashRun) step(rng *rand.Rand) error {
+	switch choice := rng.IntN(10); {
+	case choice == 0:
+		return r.Tend(r.t.Context())
+	case choice < 4:
+		return r.deleteOne(rng)
+	case choice == 4:
+		return r.addOne(MaxPacked + 1 + rng.Int64N(blockSize))
+	}
+	return r.addOne(rng.Int64N(1 << rng.IntN(18)))
+}
+
+func (r *crashRun) addOne(size int64) error {
+	c, err := r.tryAdd(size)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		r.said.kept[c], r.said.last = true, max(r.said.last, c.Serial)
+	}
+	return err
+}
+
+func (r *crashRun) deleteOne(rng *rand.Rand) error {
+	r.mu.Lock()
+	copies := slices.Collect(maps.Keys(r.said.kept))
+	if len(copies) == 0 {
+		r.mu.Unlock()
+		return nil
+	}
+	c := copies[rng.IntN(len(copies))]
+	delete(r.said.kept, c)
+	r.mu.Unlock()
+	if err := r.read(c); err != nil {
+		return err
+	}
+	err := r.Delete(0, []Name{c.Name})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil {
+		r.said.deleted[c] = true
+	}
+	return err
+}
+
+func (r *crashRun) checkPromises() {
+	if r.LastSerial() < r.said.last {
+		r.t.Fatalf("the last serial fell from %#x to %#x", r.said.last, r.LastSerial())
+	}
+	for c := range r.said.kept {
+		r.expect(c, nil)
+	}
+	for c := range r.said.deleted {
+		r.expect(c, wire.NotFound)
+	}
+	// What was in flight may have survived, but only whole. It is then swept away.
+	var strays []Name
+	var used int64
+	var files int
+	for _, c := range r.all() {
+		if !r.said.kept[c] {
+			if err := r.read(c); err != nil && c.Size <= MaxPacked {
+				r.t.Fatalf("a torn copy is listed: %v", err)
+			}
+			strays = append(strays, c.Name)
+		} else if used += c.Size; c.Size > MaxPacked {
+			files++
+		}
+	}
+	r.check(r.Delete(0, strays))
+	if got, _ := r.usage(r.filesDir()); got != files || r.checkpoint().used != uint64(used) {
+		r.t.Fatalf("%d files and %d bytes are in use, want %d and %d", got, r.checkpoint().used, files, used)
+	}
+}

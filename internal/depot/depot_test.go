@@ -1,0 +1,364 @@
+package depot
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A fixture is a depot on a disk in memory, which can fail and lose power.
+type fixture struct {
+	*Depot
+	t       *testing.T
+	mem     *vfs.MemFS
+	life    uint64
+	blobs   atomic.Uint64
+	fault   atomic.Pointer[func(errorfs.Op) error]
+	damaged sync.Map
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t}
+	f.open(vfs.NewCrashableMem())
+	t.Cleanup(func() { f.check(f.Close()) })
+	return f
+}
+
+func (f *fixture) open(mem *vfs.MemFS) {
+	f.t.Helper()
+	faulty := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if fault := f.fault.Load(); fault != nil && !strings.Contains(op.Path, "index") {
+			return (*fault)(op)
+		}
+		return nil
+	}))
+	d, err := Open(faulty, "/data", Options{PackBytes: 256 << 10, OnDamage: func(n Name) { f.damaged.Store(n, true) }})
+	f.check(err)
+	f.Depot, f.mem = d, mem
+	f.life++
+	f.check(d.Begin(f.life))
+}
+
+func (f *fixture) inject(fault func(errorfs.Op) error) { f.fault.Store(&fault) }
+
+func (f *fixture) reopen(mem *vfs.MemFS) {
+	f.t.Helper()
+	f.fault.Store(nil)
+	f.check(f.Close())
+	f.open(mem)
+}
+
+func (f *fixture) losePower() { f.reopen(f.mem.CrashClone(vfs.CrashCloneCfg{})) }
+
+func (f *fixture) check(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func contents(blob Blob, size int64) []byte {
+	p := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(blob.Number), byte(blob.Number >> 8)}).Read(p)
+	return p
+}
+
+func (f *fixture) tryAdd(size int64) (Copy, error) {
+	blob := Blob{Ino: 5, Session: 1, Number: f.blobs.Add(1)}
+	w := f.Create(blob)
+	defer w.Close()
+	for data := contents(blob, size); len(data) > 0; {
+		n, err := w.Write(data[:min(len(data), 100_000)])
+		if err != nil {
+			return Copy{}, err
+		}
+		data = data[n:]
+	}
+	return w.Commit()
+}
+
+func (f *fixture) add(size int64) Copy {
+	f.t.Helper()
+	c, err := f.tryAdd(size)
+	f.check(err)
+	return c
+}
+
+func (f *fixture) read(c Copy) error {
+	r, err := f.Reader(c.Name)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	got := make([]byte, c.Size)
+	if err := r.Fill(got, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(got, contents(c.Blob, c.Size)) {
+		f.t.Errorf("copy %#x gave wrong bytes", c.Serial)
+	}
+	return nil
+}
+
+func (f *fixture) expect(c Copy, want error) {
+	f.t.Helper()
+	if err := f.read(c); !errors.Is(err, want) {
+		f.t.Fatalf("reading copy %#x: got %v, want %v", c.Serial, err, want)
+	}
+}
+
+func (f *fixture) all() []Copy {
+	copies, _, err := f.List(0, math.MaxUint64, math.MaxInt)
+	f.check(err)
+	return copies
+}
+
+// usage returns the number and total size of the files under dir.
+func (f *fixture) usage(dir string) (files int, size int64) {
+	names, err := f.mem.List(dir)
+	f.check(err)
+	for _, name := range names {
+		info, err := f.mem.Stat(dir + "/" + name)
+		f.check(err)
+		n, bytes := 1, info.Size()
+		if info.IsDir() {
+			n, bytes = f.usage(dir + "/" + name)
+		}
+		files, size = files+n, size+bytes
+	}
+	return files, size
+}
+
+// locate returns the file that holds a copy, and where in it the copy starts.
+func (f *fixture) locate(c Copy) (string, int64) {
+	p, err := f.find(c.Name)
+	f.check(err)
+	if p.file != 0 {
+		return f.filePath(p.file), 0
+	}
+	return f.packPath(p.pack), p.offset
+}
+
+// flip durably changes a byte, at an offset from the start of a copy.
+func (f *fixture) flip(c Copy, offset int64) {
+	path, start := f.locate(c)
+	file, err := f.mem.OpenReadWrite(path, writeCategory)
+	f.check(err)
+	b, err := readExactly(file, start+offset, 1)
+	f.check(err)
+	_, err = file.WriteAt([]byte{^b[0]}, start+offset)
+	f.check(errors.Join(err, file.Sync(), file.Close()))
+}
+
+const large = MaxPacked + 3*blockSize + 7
+
+func TestEveryRangeReadsBack(t *testing.T) {
+	f := newFixture(t)
+	for _, size := range []int64{0, 1, blockSize - 1, blockSize, blockSize + 1, MaxPacked, MaxPacked + 1, large} {
+		c := f.add(size)
+		f.check(f.Verify(t.Context(), c.Name))
+		r, err := f.Reader(c.Name)
+		f.check(err)
+		want := contents(c.Blob, size)
+		edges := []int64{0, 1, blockSize - 1, blockSize, 2*blockSize + 1, size - 1, size}
+		for _, from := range edges {
+			for _, to := range edges {
+				if from < 0 || to < from || to > size {
+					continue
+				}
+				got := make([]byte, to-from)
+				if err := r.Fill(got, from); err != nil || !bytes.Equal(got, want[from:to]) {
+					t.Errorf("bytes %d to %d of %d: wrong, or %v", from, to, size, err)
+				}
+			}
+		}
+		r.Close()
+	}
+}
+
+func TestAGroupOfSmallCopiesCostsOneSync(t *testing.T) {
+	f := newFixture(t)
+	f.add(1)
+	var syncs atomic.Int32
+	gate := make(chan struct{})
+	f.inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			syncs.Add(1)
+			<-gate
+		}
+		return nil
+	})
+	var adders sync.WaitGroup
+	adders.Go(func() { f.add(100) })
+	for syncs.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	for range 50 {
+		adders.Go(func() { f.add(100) })
+	}
+	for len(f.jobs) < 50 {
+		time.Sleep(time.Millisecond)
+	}
+	if f.Stalled() == 0 {
+		t.Error("a sync that hangs is not noticed")
+	}
+	close(gate)
+	adders.Wait()
+	if syncs.Load() != 2 {
+		t.Errorf("%d syncs for two groups", syncs.Load())
+	}
+}
+
+func TestLastSerialOutlivesItsCopyAndItsPack(t *testing.T) {
+	f := newFixture(t)
+	c := f.add(MaxPacked)
+	f.check(f.Fence(3))
+	f.check(f.Delete(3, []Name{c.Name}))
+	f.check(f.Tend(t.Context()))
+	f.losePower()
+	if last := f.Suspend(); last != c.Serial {
+		t.Errorf("the last serial is %#x, want %#x", last, c.Serial)
+	}
+	if _, err := f.tryAdd(1); !errors.Is(err, wire.Unreachable) {
+		t.Errorf("between lives, a copy got %v", err)
+	}
+	if f.Begin(c.Serial>>lifeShift) == nil {
+		t.Error("a life began twice")
+	}
+	if err := f.Delete(2, nil); !errors.Is(err, wire.OldEpoch) {
+		t.Errorf("an old epoch got %v", err)
+	}
+}
+
+func TestRotIsFoundWhereverItIs(t *testing.T) {
+	f := newFixture(t)
+	good := f.add(100)
+	var bad []Copy
+	for _, size := range []int64{100, MaxPacked, large} {
+		for _, offset := range []int64{0, size - 1, storedSize(size) - 1} {
+			bad = append(bad, f.add(size))
+			f.flip(bad[len(bad)-1], offset)
+		}
+	}
+	bad = append(bad, f.add(large))
+	path, _ := f.locate(bad[len(bad)-1])
+	f.check(f.mem.Remove(path))
+
+	f.check(f.Scrub(t.Context(), 1<<40))
+	for _, c := range bad {
+		if _, reported := f.damaged.Load(c.Name); !reported {
+			t.Errorf("the scrub missed copy %#x", c.Serial)
+		}
+		f.expect(c, wire.Damaged)
+	}
+	if _, reported := f.damaged.Load(good.Name); reported {
+		t.Error("a good copy was reported")
+	}
+}
+
+func TestAnotherBlobsBytesDoNotPass(t *testing.T) {
+	f := newFixture(t)
+	a, b := f.add(large), f.add(large)
+	from, _ := f.locate(a)
+	to, _ := f.locate(b)
+	f.check(f.mem.Rename(from, to))
+	f.expect(b, wire.Damaged)
+}
+
+func TestRunningOutOfDescriptorsIsNotDamage(t *testing.T) {
+	f := newFixture(t)
+	c := f.add(100)
+	f.inject(func(errorfs.Op) error { return syscall.EMFILE })
+	f.expect(c, syscall.EMFILE)
+	if _, reported := f.damaged.Load(c.Name); reported {
+		t.Error("a good copy was reported")
+	}
+}
+
+// The primary learns what a store has lost from its last serial alone.
+func TestRotInTheLogsTailLosesOnlyASuffix(t *testing.T) {
+	f := newFixture(t)
+	var copies []Copy
+	for range 12 {
+		copies = append(copies, f.add(blockSize))
+	}
+	f.flip(copies[5], -1) // its entry
+	f.losePower()
+	if last := f.LastSerial(); last != copies[4].Serial || len(f.all()) != 5 {
+		t.Errorf("the last serial is %#x, with %d copies", last, len(f.all()))
+	}
+	later := f.add(1)
+	f.losePower()
+	f.expect(later, nil)
+}
+
+func TestDeadSpaceComesBackAndDamageStaysVisible(t *testing.T) {
+	f := newFixture(t)
+	var kept []Copy
+	var dead []Name
+	var live int64
+	for i := range 300 {
+		if c := f.add(int64(50 * i)); i%3 == 0 {
+			kept, live = append(kept, c), live+c.Size
+		} else {
+			dead = append(dead, c.Name)
+		}
+	}
+	rotten := kept[50]
+	f.flip(rotten, 9)
+	open, err := f.Reader(kept[1].Name)
+	f.check(err)
+	defer open.Close()
+	f.check(f.Delete(0, append(dead, f.add(large).Name)))
+	f.check(f.Tend(t.Context()))
+	f.check(open.Fill(make([]byte, open.Size), 0))
+
+	_, packed := f.usage(f.packDir())
+	if files, _ := f.usage(f.filesDir()); files > 0 || packed > live*11/10+f.opts.PackBytes/16 {
+		t.Errorf("%d files and %d bytes of packs hold %d live bytes", files, packed, live)
+	}
+	f.losePower()
+	for _, c := range kept {
+		if c == rotten {
+			f.expect(c, wire.Damaged)
+		} else {
+			f.expect(c, nil)
+		}
+	}
+}
+
+func TestFullDiskRefusesCopiesAndStillDeletes(t *testing.T) {
+	f := newFixture(t)
+	f.mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29})
+	f.check(f.Tend(t.Context()))
+	c := f.add(100)
+	f.mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: minReserve})
+	f.check(f.Tend(t.Context()))
+	for _, size := range []int64{1, large} {
+		if _, err := f.tryAdd(size); !errors.Is(err, wire.NoSpace) || !f.Space().Full {
+			t.Errorf("%d bytes on a disk with only its reserve got %v", size, err)
+		}
+	}
+	// Someone else now takes the reserve too.
+	f.inject(func(op errorfs.Op) error {
+		if _, err := f.mem.Stat(f.ballastPath()); err == nil && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	f.check(f.Delete(0, []Name{c.Name}))
+	f.losePower()
+	f.expect(c, wire.NotFound)
+}

@@ -14,6 +14,10 @@ import (
 // what became of the others.
 const drainLimit = time.Second
 
+// maxAboveFloor is how many outcomes a primary remembers for a session. Behind
+// one very slow change, later ones wait here rather than be refused there.
+const maxAboveFloor = 1 << 17
+
 // changes are the calls that must happen at most once, and in order.
 type changes struct {
 	last    uint64 // the highest id given out
@@ -107,15 +111,17 @@ func (r *Router) advanceChanges(now time.Time) {
 		return
 	}
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
-	for _, c := range q.unsent {
+	q.unsent = slices.DeleteFunc(q.unsent, func(c *Call) bool {
+		if c.id >= q.floor+maxAboveFloor {
+			return false
+		}
 		if !c.finished {
 			req := c.attempt()
 			req.Floor = q.floor
 			primary.send(c, req, now)
 		}
-	}
-	clear(q.unsent)
-	q.unsent = q.unsent[:0]
+		return true
+	})
 }
 
 // whyReadOnly returns nil while a writable primary may yet appear.

@@ -116,29 +116,41 @@ func (r *Router) SetHolds(holds func() []*wire.Hold) {
 	r.holds = holds
 }
 
+func (r *Router) held() []*wire.Hold {
+	r.mu.Lock()
+	list := r.holds
+	r.mu.Unlock()
+	if list == nil {
+		return nil
+	}
+	return list()
+}
+
 func (r *Router) keepAlive(ctx context.Context) {
 	// A little under the period, so that an idle primary needs no ping as well.
 	for sleep(ctx, keepAliveEvery-2*tick-rand.N(4*tick)) {
-		r.mu.Lock()
-		list := r.holds
-		r.mu.Unlock()
-		var holds []*wire.Hold
-		if list != nil {
-			holds = list()
-		}
-		if r.liveSession() == nil && len(holds) == 0 {
+		if r.liveSession() == nil && len(r.held()) == 0 {
 			continue
 		}
-		// Failures need no handling here: the next round tries again.
 		s, err := r.Session(ctx)
-		if err != nil {
-			continue
+		if err == nil {
+			err = r.Renew(ctx, s)
 		}
-		reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: &wire.KeepAlive{Holds: holds}}})
-		if err == nil && reply.Grant != nil {
-			s.grant.Store(reply.Grant)
+		if err != nil {
+			r.log.Debug("no keep-alive this round", "error", err)
 		}
 	}
+}
+
+// Renew sends a KeepAlive, which refreshes the session's grant or finds that it
+// has ended. The Router does so by itself every two seconds.
+func (r *Router) Renew(ctx context.Context, s *Session) error {
+	keep := &wire.KeepAlive{Holds: r.held()}
+	reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
+	if err == nil {
+		s.grant.Store(reply.Grant)
+	}
+	return err
 }
 
 // closeSession frees the session's locks now. If that fails, expiry does it.

@@ -1,0 +1,227 @@
+// Package fileio keeps a client's open files: what they read, what has been
+// written to them, and how that is saved. The mount and the Go client both
+// stand on it.
+//
+// A handle looks through a view, which is a committed generation (its base)
+// under at most two drafts: the one being saved and the one being written. A
+// draft is a stack of layers of edits. Their bytes are in append-only logs, each
+// of which streams to the stores as one blob while the program writes.
+//
+// Invariants:
+//   - A view's base only moves forward, and never includes a draft that is
+//     still stacked on it.
+//   - One write call lands in one draft, and a draft commits whole or not at all.
+//   - A view's drafts commit in order. When one fails, the next is dropped too,
+//     and every handle that wrote to either stays failed.
+//   - Memory, spool space and the size of a save are bounded; writers wait.
+//
+// Lock order: view.writing or view.ordering, view.mu, log.mu. Engine.mu and the
+// caches' mutexes are taken last. None is held while waiting for a server.
+package fileio
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Options configures an Engine.
+type Options struct {
+	Router      *route.Router
+	Dialer      *transport.Dialer
+	SpoolDir    string // for unsaved data that outgrows memory; the default is os.TempDir
+	MemoryBytes int64  // of unsaved data, over all files; the default is 128 MiB
+	Log         *slog.Logger
+}
+
+// limits bound the unsaved work of one view. Tests shrink them.
+type limits struct {
+	blob   int64 // bytes in one log
+	lead   int64 // bytes by which a writer may be ahead of the stores
+	edits  int   // a draft with this many is saved without being asked
+	layers int   // likewise
+	logs   int   // likewise
+}
+
+var defaultLimits = limits{blob: blobio.MaxBlob, lead: 32 << 20, edits: 1 << 15, layers: 64, logs: 4000}
+
+// Engine holds one client's open files. It is safe for concurrent use.
+type Engine struct {
+	router *route.Router
+	blobs  *blobio.Client
+	log    *slog.Logger
+	limits limits
+	space  *space
+	ahead  *cache // large blocks, fetched for sequential readers
+	recent *cache // small blocks, for small reads and fragmented files
+
+	ctx     context.Context // of work that outlives the call which began it
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu     sync.RWMutex
+	closed bool
+	shared map[uint64]*view // by inode
+	views  map[*view]int    // every view, with its number of users
+}
+
+// New returns an Engine, which must be closed before its Router is.
+func New(o Options) *Engine {
+	e := &Engine{
+		router: o.Router,
+		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		limits: defaultLimits,
+		space:  &space{dir: o.SpoolDir, memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
+		ahead:  newCache(1<<20, 64<<20),
+		recent: newCache(64<<10, 32<<20),
+		shared: map[uint64]*view{},
+		views:  map[*view]int{},
+	}
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	e.blobs = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: e.listStores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
+	o.Router.SetHolds(e.holds)
+	return e
+}
+
+// Close drops all unsaved work and stops the Engine.
+func (e *Engine) Close() error {
+	e.router.SetHolds(nil)
+	e.mu.Lock()
+	e.closed = true
+	e.mu.Unlock()
+	e.stop()
+	e.workers.Wait()
+	for _, v := range e.allViews() {
+		v.abandon(wire.Errorf(wire.Interrupted, "the client was closed"))
+	}
+	return e.blobs.Close()
+}
+
+// spawn runs work that Close waits for. Work that comes too late for that finds
+// the Engine's context ended, and only cleans up.
+func (e *Engine) spawn(work func()) {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if e.closed {
+		go work()
+	} else {
+		e.workers.Go(work)
+	}
+}
+
+func (e *Engine) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
+	reply, err := e.router.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: &wire.ListStores{}}})
+	return reply.GetStores(), err
+}
+
+func (e *Engine) report(ctx context.Context, bad *wire.ReportCopy) {
+	upkeep := &wire.Upkeep{Op: &wire.Upkeep_Report{Report: bad}}
+	if _, err := e.router.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: upkeep}}); err != nil {
+		e.log.Warn("could not report a bad copy", "ino", bad.Ino, "error", err)
+	}
+}
+
+// acquire returns the inode's shared view, or a new private one.
+func (e *Engine) acquire(ino uint64, private bool) *view {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	v := e.shared[ino]
+	if private || v == nil {
+		v = &view{engine: e, ino: ino, private: private}
+		if !private {
+			e.shared[ino] = v
+		}
+	}
+	e.views[v]++
+	return v
+}
+
+// find returns the inode's shared view, or nil if it is not open.
+func (e *Engine) find(ino uint64) *view {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return e.shared[ino]
+}
+
+// retain adds a user to a view, unless the last one has already left.
+func (e *Engine) retain(v *view) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.views[v] == 0 {
+		return false
+	}
+	e.views[v]++
+	return true
+}
+
+func (e *Engine) release(v *view) {
+	e.mu.Lock()
+	e.views[v]--
+	last := e.views[v] == 0
+	if last {
+		delete(e.views, v)
+		if !v.private {
+			delete(e.shared, v.ino)
+		}
+	}
+	e.mu.Unlock()
+	if last {
+		v.abandon(errDiscarded)
+	}
+}
+
+var errDiscarded = wire.Errorf(wire.Interrupted, "the file was closed without saving")
+
+func (e *Engine) allViews() []*view {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return slices.Collect(maps.Keys(e.views))
+}
+
+// holds lists the open files. A hold also keeps their uploads from being swept.
+func (e *Engine) holds() []*wire.Hold {
+	oldest := map[uint64]uint64{}
+	for _, v := range e.allViews() {
+		v.mu.Lock()
+		if version, ok := oldest[v.ino]; !ok || v.base.held < version {
+			oldest[v.ino] = v.base.held
+		}
+		v.mu.Unlock()
+	}
+	holds := make([]*wire.Hold, 0, len(oldest))
+	for ino, version := range oldest {
+		holds = append(holds, &wire.Hold{Ino: ino, Version: version})
+	}
+	return holds
+}
+
+func interrupted(ctx context.Context) error {
+	return wire.Errorf(wire.KindOf(ctx.Err()), "%v", ctx.Err())
+}
+
+// await waits for done to be closed.
+func await(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return interrupted(ctx)
+	}
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}

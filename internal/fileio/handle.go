@@ -1,0 +1,172 @@
+package fileio
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Flags say how a file is opened.
+type Flags struct {
+	Read, Write, Execute bool
+	Truncate             bool // as a pending edit, which commits with the first save
+	Exclusive            bool // for Create
+	// Private gives the handle a view of its own. That stays at one generation,
+	// under the handle's own writes, until it saves, refreshes or takes a lock.
+	Private bool
+	Pid     uint32 // who opened it, if the caller knows; see Engine.SetAttr
+}
+
+// NewFile describes a regular file to be made.
+type NewFile struct {
+	Dir         *wire.Ref
+	Name        []byte
+	Mode, Umask uint32 // permission bits
+}
+
+func (n NewFile) request(f Flags) *wire.Create {
+	return &wire.Create{
+		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
+		Exclusive: f.Exclusive, Read: f.Read, Write: f.Write || f.Truncate,
+	}
+}
+
+// Handle is one opening of a regular file. It is safe for concurrent use.
+type Handle struct {
+	view    *view
+	permit  *permit
+	flags   Flags
+	created bool
+	stream  stream
+
+	// Guarded by view.mu.
+	last   *draft // the newest that has work of this handle's
+	failed error  // why it can never save again
+	closed bool
+}
+
+var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
+
+// Open opens a regular file, and brings its shared view up to date.
+func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, f Flags) (*Handle, error) {
+	if err := e.SaveAttrs(ctx, file.GetIno()); err != nil {
+		return nil, err
+	}
+	write := f.Write || f.Truncate
+	// Joining the view first keeps it alive, so that a save which ends while the
+	// reply is on its way cannot be missing from both.
+	v := e.acquire(file.GetIno(), f.Private)
+	open := &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}
+	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
+	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
+		if readOnly := e.router.Writable(); readOnly != nil {
+			err = readOnly
+		}
+	}
+	if err == nil && reply.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
+		err = wire.IsDirectory
+	}
+	if err != nil {
+		e.release(v)
+		return nil, err
+	}
+	return v.join(ctx, caller, reply, f)
+}
+
+// Create opens the named file, making it if there is none.
+func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
+	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: n.request(f)}})
+	if err != nil {
+		return nil, err
+	}
+	return e.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, f)
+}
+
+// join makes a handle from the reply that opened the file. The handle takes
+// over the caller's use of the view.
+func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, f Flags) (*Handle, error) {
+	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened), flags: f, created: opened.Created}
+	err := h.moveTo(ctx, sightingOf(opened, 0, h.permit))
+	if err == nil && h.mayWrite() {
+		v.mu.Lock()
+		v.forfeitLocks() // before this handle can be blamed for them
+		v.writers = append(v.writers, h)
+		v.mu.Unlock()
+	}
+	if err == nil && f.Truncate && !h.created {
+		err = h.Truncate(ctx, 0)
+	}
+	if err != nil {
+		h.Discard()
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *Handle) mayWrite() bool { return h.flags.Write || h.flags.Truncate }
+
+// Created reports whether opening the handle made the file.
+func (h *Handle) Created() bool { return h.created }
+
+// Attr returns the view's attributes, with its unsaved work.
+func (h *Handle) Attr() *wire.Attr {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.show(h.view.base.attr)
+}
+
+// Stale reports whether the view may be older than the last close. Once it is,
+// it stays so until all its handles have closed.
+func (h *Handle) Stale() bool {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.stale
+}
+
+// Sites returns the sites that hold the view's generation.
+func (h *Handle) Sites() wire.Sites {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.base.sites
+}
+
+// Moves counts the times that the view's bytes have changed other than by its
+// own handles' writes. A cache of those bytes is void when the count rises.
+func (h *Handle) Moves() uint64 {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.moves
+}
+
+// Close saves the handle's work, drops its locks and releases it, even on failure.
+func (h *Handle) Close(ctx context.Context) error {
+	defer h.Discard()
+	err := h.Flush(ctx)
+	for _, owner := range h.lockOwners() {
+		if unlocked := h.Unlock(ctx, owner.id, owner.flock); err == nil {
+			err = unlocked
+		}
+	}
+	return err
+}
+
+// Discard releases the handle without saving. Its work is dropped, unless
+// another handle of the view saves it. Its locks are dropped in the background.
+func (h *Handle) Discard() {
+	v := h.view
+	v.mu.Lock()
+	closed := h.closed
+	h.closed = true
+	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
+	v.mu.Unlock()
+	if closed {
+		return
+	}
+	for _, owner := range h.lockOwners() {
+		h.startUnlock(owner.everything(), false)
+	}
+	v.engine.release(v)
+}

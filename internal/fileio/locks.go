@@ -1,0 +1,265 @@
+package fileio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	firstLockPoll = 2 * time.Millisecond
+	lastLockPoll  = 100 * time.Millisecond
+	// lockGrace is how long an interrupted caller still waits for a request in
+	// flight, so that it is not told EINTR about a lock that it has been given.
+	lockGrace = 2 * time.Second
+)
+
+type lockOwner struct {
+	id    uint64
+	flock bool
+}
+
+func ownerOf(l *wire.Lock) lockOwner { return lockOwner{l.Owner, l.Flock} }
+
+func (o lockOwner) everything() *wire.Lock {
+	return &wire.Lock{Kind: wire.Lock_UNLOCK, Flock: o.flock, Owner: o.id, End: math.MaxInt64}
+}
+
+// heldLock says that an owner may have locks on the file. The primary knows
+// which. Each request for a lock replaces the owner's heldLock with a new one.
+type heldLock struct {
+	session   *route.Session
+	handle    *Handle
+	exclusive bool // some of them may be
+	granted   bool // else it has only been asked for
+}
+
+var errLocksLost = wire.Errorf(wire.Unknown, "the file's locks were lost when the session expired")
+
+// forfeitLocks forgets the locks of an ended session. Others may have taken them
+// since, so the handles that could have relied on them can save no more. An
+// fcntl lock covers all of a process's descriptors, so that is every writer.
+func (v *view) forfeitLocks() {
+	for owner, held := range v.locks {
+		if !held.session.Ended() {
+			continue
+		}
+		delete(v.locks, owner)
+		if held.granted {
+			v.failOpen(errLocksLost)
+			for _, h := range v.writers {
+				if h.failed == nil {
+					h.failed = errLocksLost
+				}
+			}
+			if v.saving != nil {
+				v.saving.lost = true
+			}
+		}
+	}
+}
+
+// Lock takes, changes or releases a lock. Taking one brings the view up to date;
+// releasing or weakening one saves the view first.
+func (h *Handle) Lock(ctx context.Context, l *wire.Lock, wait bool) error {
+	if l.Kind == wire.Lock_UNLOCK {
+		return h.unlock(ctx, l)
+	}
+	held := h.view.heldBy(ownerOf(l))
+	if l.Kind == wire.Lock_SHARED && held != nil && held.exclusive {
+		if err := h.view.sync(ctx); err != nil {
+			return err
+		}
+	}
+	for pause := firstLockPoll; ; pause = min(2*pause, lastLockPoll) {
+		err := h.tryLock(ctx, l)
+		if errors.Is(err, wire.SessionExpired) && held == nil && pause < lastLockPoll {
+			continue // nothing was lost with it
+		}
+		if !errors.Is(err, wire.Locked) || !wait {
+			return err
+		}
+		if l.Flock && held != nil {
+			// As in Linux: two holders that both wait to upgrade must not deadlock.
+			held = nil
+			if err := h.Unlock(ctx, l.Owner, true); err != nil {
+				return err
+			}
+		}
+		if !sleep(ctx, pause/2+rand.N(pause)) {
+			return interrupted(ctx)
+		}
+	}
+}
+
+func (v *view) heldBy(owner lockOwner) *heldLock {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forfeitLocks()
+	return v.locks[owner]
+}
+
+func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
+	v, owner := h.view, ownerOf(l)
+	session, err := v.engine.router.Session(ctx)
+	if err != nil {
+		return err
+	}
+	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lockGrace, cancel) })()
+
+	// The lock is noted before it is asked for, so that one which is granted
+	// after its caller has left is still released at close.
+	v.ordering.Lock()
+	v.mu.Lock()
+	v.forfeitLocks()
+	held := heldLock{session: session, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
+	before := v.locks[owner]
+	if before != nil {
+		held.exclusive, held.granted = held.exclusive || before.exclusive, before.granted
+	}
+	if v.locks == nil {
+		v.locks = map[lockOwner]*heldLock{}
+	}
+	v.locks[owner] = &held
+	v.mu.Unlock()
+	call := h.startSetLock(patient, session, l)
+	v.ordering.Unlock()
+
+	reply, err := call.Wait(patient)
+	v.mu.Lock()
+	if now := v.locks[owner]; err == nil && now != nil {
+		now.granted = true
+	} else if now == &held && before == nil && !errors.Is(err, wire.Unknown) && !held.granted {
+		delete(v.locks, owner)
+	}
+	v.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if session.Ended() {
+		return errLocksLost
+	}
+	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0, h.permit))
+}
+
+func (h *Handle) startSetLock(ctx context.Context, session *route.Session, l *wire.Lock) *route.Call {
+	set := &wire.SetLock{File: h.permit.file, Lock: l, Grant: h.permit.held()}
+	req := &wire.Request{Session: session.ID(), Caller: h.permit.caller, Op: &wire.Request_SetLock{SetLock: set}}
+	return h.view.engine.router.Start(ctx, req)
+}
+
+// TestLock returns a lock that conflicts with l, or nil.
+func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error) {
+	test := &wire.TestLock{File: h.permit.file, Lock: l}
+	reply, err := h.view.engine.router.Do(ctx, &wire.Request{Caller: h.permit.caller, Op: &wire.Request_TestLock{TestLock: test}})
+	return reply.GetLock(), err
+}
+
+// Unlock releases all of an owner's locks of one family. If it has none, that is free.
+func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
+	return h.unlock(ctx, lockOwner{owner, flock}.everything())
+}
+
+func (h *Handle) unlock(ctx context.Context, l *wire.Lock) error {
+	result := h.startUnlock(l, true)
+	if result == nil {
+		return nil
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return interrupted(ctx)
+	}
+}
+
+// lockOwners returns the owners whose locks were last taken through this handle.
+func (h *Handle) lockOwners() (owners []lockOwner) {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	for owner, held := range h.view.locks {
+		if held.handle == h {
+			owners = append(owners, owner)
+		}
+	}
+	return owners
+}
+
+// startUnlock releases a range, or returns nil if its owner has no locks. The
+// work is in the background because it must finish even if the caller leaves or
+// the grid is read-only for now: else others would wait for as long as this
+// client lives. The channel gets the outcome of the first attempt.
+func (h *Handle) startUnlock(l *wire.Lock, saveFirst bool) <-chan error {
+	v, e := h.view, h.view.engine
+	held := v.heldBy(ownerOf(l))
+	if held == nil || !e.retain(v) {
+		return nil
+	}
+	result := make(chan error, 1)
+	e.spawn(func() {
+		defer e.release(v)
+		var saveErr error
+		if saveFirst {
+			saveErr = v.sync(e.ctx)
+		} else {
+			v.awaitSaving(e.ctx)
+		}
+		err := h.sendUnlock(held, l, false)
+		result <- cmp.Or(saveErr, err)
+		for retryable(err) && sleep(e.ctx, time.Second) {
+			err = h.sendUnlock(held, l, true)
+		}
+	})
+	return result
+}
+
+func retryable(err error) bool {
+	return errors.Is(err, wire.ReadOnly) || errors.Is(err, wire.Unknown) || errors.Is(err, wire.Unreachable)
+}
+
+// awaitSaving waits for the saves that have already been asked for.
+func (v *view) awaitSaving(ctx context.Context) {
+	v.mu.Lock()
+	d := v.saving
+	if v.open != nil && v.open.wanted {
+		d = v.open
+	}
+	v.mu.Unlock()
+	_ = d.outcome(ctx) // whoever asked has been told
+}
+
+// sendUnlock makes one attempt. A late one is dropped if the owner has asked
+// for a lock since, as it might release that.
+func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
+	v, owner := h.view, ownerOf(l)
+	v.ordering.Lock()
+	v.mu.Lock()
+	now := v.locks[owner]
+	v.mu.Unlock()
+	if now == nil || late && now != held {
+		v.ordering.Unlock()
+		return nil
+	}
+	call := h.startSetLock(v.engine.ctx, now.session, l)
+	v.ordering.Unlock()
+
+	_, err := call.Wait(v.engine.ctx)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.Gone) {
+		err = nil
+	}
+	everything := l.Flock || l.Start == 0 && l.End >= math.MaxInt64
+	if err == nil && everything && v.locks[owner] == now {
+		delete(v.locks, owner)
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package fileio
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// renewAfter is well within a grant's life. It is timed by the client's own
+// clock, which need not agree with the one that grants expire by.
+const renewAfter = 2 * time.Minute
+
+// permit is a handle's right to its file: who opened it, and the grant that
+// stands in for the permission check from then on.
+type permit struct {
+	router *route.Router
+	caller *wire.Caller
+	file   *wire.Ref
+	read   bool
+
+	mu    sync.Mutex
+	grant *wire.Grant
+	got   time.Time
+}
+
+func newPermit(router *route.Router, caller *wire.Caller, opened *wire.Reply) *permit {
+	return &permit{
+		router: router, caller: caller, file: opened.Attr.Ref(), read: opened.Grant.GetRead(),
+		grant: opened.Grant, got: time.Now(),
+	}
+}
+
+// held returns the grant, expired or not. That is enough for a metadata server.
+func (p *permit) held() *wire.Grant {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.grant
+}
+
+// fresh returns a grant for the stores. If it cannot be renewed the old one is
+// tried, as it may still be good.
+func (p *permit) fresh(ctx context.Context) *wire.Grant {
+	p.mu.Lock()
+	due := time.Since(p.got) > renewAfter
+	if due {
+		p.got = time.Now() // one caller renews; the others need not wait for it
+	}
+	p.mu.Unlock()
+	if due {
+		_, _ = p.look(ctx, 0)
+	}
+	return p.held()
+}
+
+// forSession returns a grant for a session's uploads. The file may have been
+// opened before that session was.
+func (p *permit) forSession(ctx context.Context, s *route.Session) *wire.Grant {
+	if p.held().GetSession() != s.ID() {
+		_, _ = p.look(ctx, 0) // a store will refuse the old grant, and say why
+	}
+	return p.fresh(ctx)
+}
+
+// look fetches the newest layout from an offset on, and renews the grant.
+func (p *permit) look(ctx context.Context, from int64) (sighting, error) {
+	open := &wire.Open{File: p.file, Held: p.held(), From: uint64(from)}
+	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})
+	if err != nil {
+		return sighting{}, err
+	}
+	p.mu.Lock()
+	p.grant, p.got = reply.Grant, time.Now()
+	p.mu.Unlock()
+	return sightingOf(reply, from, p), nil
+}

@@ -1,0 +1,264 @@
+package fileio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// maxRounds bounds how often one save is amended and sent again.
+const maxRounds = 8
+
+// Flush is close(2). It returns nil once all that this handle has written is
+// safe, whoever's save took it along, and costs nothing if that is so already.
+// If ctx ends, the save goes on.
+func (h *Handle) Flush(ctx context.Context) error {
+	v := h.view
+	v.mu.Lock()
+	d, failed := h.last, h.failed
+	if failed == nil && d != nil {
+		v.want(d)
+	}
+	v.mu.Unlock()
+	if failed != nil {
+		return failed
+	}
+	return d.outcome(ctx)
+}
+
+// Sync is fsync(2): like Flush, but for the work of every handle of the view.
+func (h *Handle) Sync(ctx context.Context) error {
+	if err := h.view.sync(ctx); err != nil {
+		return err
+	}
+	return h.Flush(ctx)
+}
+
+func (v *view) sync(ctx context.Context) error {
+	v.mu.Lock()
+	d := cmp.Or(v.open, v.saving) // if the earlier one fails, so does the later
+	if d != nil {
+		v.want(d)
+	}
+	v.mu.Unlock()
+	return d.outcome(ctx)
+}
+
+func (d *draft) outcome(ctx context.Context) error {
+	if d == nil {
+		return nil
+	}
+	if !isClosed(d.done) {
+		if err := await(ctx, d.done); err != nil {
+			return err
+		}
+	}
+	return d.err
+}
+
+// want asks for a draft to be saved, if it is still open.
+func (v *view) want(d *draft) {
+	if d != v.open {
+		return
+	}
+	d.wanted = true
+	if !v.saver && v.engine.retain(v) {
+		v.saver = true
+		v.engine.spawn(v.saveDrafts)
+	}
+}
+
+// saveDrafts saves drafts in turn for as long as they are wanted. Callers that
+// arrive during one save share the next.
+func (v *view) saveDrafts() {
+	defer v.engine.release(v)
+	for s := v.freeze(); s != nil; s = v.freeze() {
+		reply, err := s.commit(v.engine.ctx)
+		v.settle(s, reply, err)
+	}
+}
+
+// save is a draft on its way to being committed.
+type save struct {
+	view   *view
+	draft  *draft
+	author *Handle
+	edits  []*wire.Edit
+	logs   []*log // that the edits use
+}
+
+// freeze takes the open draft for saving, or returns nil if it is not wanted.
+func (v *view) freeze() *save {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	d := v.open
+	if d == nil || !d.wanted {
+		v.saver = false
+		return nil
+	}
+	v.saving, v.open = d, nil
+	close(d.frozen)
+	for _, l := range d.logs {
+		l.seal(false)
+	}
+	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1]}
+	s.edits, s.logs = d.layers.edits()
+	return s
+}
+
+// settle replaces the draft that was being saved with its outcome.
+func (v *view) settle(s *save, reply *wire.Reply, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.saving = nil
+	if err != nil {
+		v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
+		v.moves++
+		v.failOpen(err)
+	} else {
+		if reply.Attr.GetGeneration() != v.base.generation()+1 {
+			v.moves++
+		}
+		if v.birth != nil {
+			v.birth, s.author.permit = nil, newPermit(v.engine.router, s.author.permit.caller, reply)
+		}
+		v.adopt(sightingOf(reply, 0, s.author.permit))
+	}
+	s.draft.finish(err)
+}
+
+// commit brings the logs to the stores and the edits to the primary. A round
+// that ends in one of the errors handled here has changed nothing.
+func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
+	for round := range maxRounds {
+		var uploads []*upload
+		reply, uploads, err = s.round(ctx)
+		switch {
+		case errors.Is(err, wire.SessionExpired):
+		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
+			// The pause also lets news of a change of mode arrive.
+			if !sleep(ctx, 10*time.Millisecond<<round) {
+				return nil, interrupted(ctx)
+			}
+			if errors.Is(err, wire.NeedsCopy) {
+				s.topUp(uploads)
+			}
+		case errors.Is(err, wire.Exists) && s.view.mayAdopt():
+			if err := s.author.adoptExisting(ctx); err != nil {
+				return nil, err
+			}
+		default:
+			return reply, err
+		}
+	}
+	return nil, err
+}
+
+func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
+	v, e := s.view, s.view.engine
+	if err := e.router.Writable(); err != nil {
+		return nil, nil, err
+	}
+	session, err := e.router.Session(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	uploads, err := s.bring(ctx, session)
+	if err != nil {
+		return nil, nil, err
+	}
+	req, err := s.request(session, uploads)
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := e.router.Do(ctx, req)
+	if err != nil {
+		v.mu.Lock()
+		s.draft.sent = false
+		v.mu.Unlock()
+	}
+	return reply, uploads, err
+}
+
+// bring waits until every log is on the stores, under the given session.
+func (s *save) bring(ctx context.Context, session *route.Session) ([]*upload, error) {
+	v, e := s.view, s.view.engine
+	v.mu.Lock()
+	if v.birth != nil && wire.SessionOf(v.ino) != session.ID() {
+		v.ino = session.NewIno()
+	}
+	t := v.target(s.author)
+	v.mu.Unlock()
+
+	uploads := make([]*upload, len(s.logs))
+	for i, l := range s.logs {
+		uploads[i] = e.uploading(l, t)
+	}
+	for _, u := range uploads {
+		if err := e.finished(ctx, u); err != nil {
+			return nil, err
+		}
+		if u.session != session {
+			return nil, wire.SessionExpired
+		}
+	}
+	return uploads, nil
+}
+
+// request builds the commit. It is bound to the session, so that the primary
+// refuses it if locks have been lost that the client does not yet know of.
+func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request, error) {
+	v, d := s.view, s.draft
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forfeitLocks()
+	if d.lost {
+		return nil, errLocksLost
+	}
+	d.sent = true
+	body := &wire.Save{Edits: s.edits, Change: d.change}
+	for _, u := range uploads {
+		body.Uploads = append(body.Uploads, u.result)
+	}
+	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.permit.caller)}
+	if v.birth != nil {
+		req.Op = &wire.Request_Create{Create: v.birth.request(v.ino, body)}
+	} else {
+		body.File, body.Grant = s.author.permit.file, s.author.permit.held()
+		req.Op = &wire.Request_Save{Save: body}
+	}
+	return req, nil
+}
+
+// topUp starts more copies of the uploads that were made for another mode. If
+// none was, a store has lost one of them, and there is no telling which.
+func (s *save) topUp(uploads []*upload) {
+	v, e := s.view, s.view.engine
+	v.mu.Lock()
+	t := v.target(s.author)
+	v.mu.Unlock()
+	sites := e.router.Sites()
+	outdated := func(u *upload) bool { return u.sites != sites }
+	some := slices.ContainsFunc(uploads, outdated)
+	for i, u := range uploads {
+		if !some || outdated(u) {
+			e.topUp(s.logs[i], t, u)
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

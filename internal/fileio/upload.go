@@ -1,0 +1,205 @@
+package fileio
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// target is the inode that a log is uploaded for. Without a permit the inode
+// does not exist yet, and the session's own grant covers it.
+type target struct {
+	ino    uint64
+	permit *permit
+}
+
+// upload is one attempt to put a log on the stores. The fields after done are
+// set by the time it is closed.
+type upload struct {
+	ino    uint64
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	session *route.Session
+	sites   wire.Sites // that the copies were made for; zero if that changed meanwhile
+	result  *wire.Upload
+	err     error
+}
+
+// usable reports whether the attempt has given, or may yet give, a blob that
+// can be committed to the inode.
+func (u *upload) usable(ino uint64) bool {
+	return u != nil && u.ino == ino && (!isClosed(u.done) || u.err == nil && !u.session.Ended())
+}
+
+// uploading returns the log's upload, starting one if it has none that is usable.
+func (e *Engine) uploading(l *log, t target) *upload {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.upload.usable(t.ino) {
+		e.startUpload(l, t, nil)
+	}
+	return l.upload
+}
+
+// stream begins to upload a log that is too long to be sent in one piece. If
+// that fails nobody is told: whoever next needs the upload tries it again.
+func (e *Engine) stream(l *log, t target) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.upload == nil && !l.freed && l.size > blobio.SmallBlob {
+		e.startUpload(l, t, nil)
+	}
+}
+
+// topUp replaces a finished upload with one that has the copies now required.
+func (e *Engine) topUp(l *log, t target, have *upload) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e.startUpload(l, t, have)
+}
+
+// startUpload begins an attempt. The caller holds l.mu.
+func (e *Engine) startUpload(l *log, t target, have *upload) {
+	if l.upload != nil {
+		l.upload.cancel()
+	}
+	ctx, cancel := context.WithCancel(e.ctx)
+	u := &upload{ino: t.ino, cancel: cancel, done: make(chan struct{})}
+	l.upload = u
+	var source blobio.Source
+	if !l.freed {
+		source = logSource{l}
+	}
+	e.spawn(func() {
+		defer cancel()
+		u.err = e.send(ctx, u, source, t, have)
+		if errors.Is(u.err, wire.Unauthorized) && u.session != nil {
+			if u.err = e.reauthorize(ctx, u.session, t); u.err == nil {
+				u.err = e.send(ctx, u, source, t, have)
+			}
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if u.err == nil && l.passing && l.upload == u && !u.session.Ended() {
+			l.free()
+		}
+		close(u.done)
+		l.notify()
+	})
+}
+
+func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t target, have *upload) (err error) {
+	job := blobio.Upload{Ino: t.ino, Source: source, Grant: func() *wire.Grant {
+		if t.permit == nil {
+			return u.session.Grant()
+		}
+		return t.permit.forSession(ctx, u.session)
+	}}
+	sites := e.router.Sites()
+	switch {
+	case have != nil && !have.session.Ended():
+		u.session, job.ID = have.session, have.result.Id
+		u.result, err = e.blobs.TopUp(ctx, job, have.result)
+	case source == nil:
+		return wire.Errorf(wire.SessionExpired, "what was uploaded can no longer be committed, and was too large to keep")
+	default:
+		if u.session, err = e.router.Session(ctx); err != nil {
+			return err
+		}
+		if t.permit == nil && wire.SessionOf(t.ino) != u.session.ID() {
+			return wire.Errorf(wire.SessionExpired, "it ended while a new file was being written")
+		}
+		job.ID = u.session.NewBlob()
+		u.result, err = e.blobs.Upload(ctx, job)
+	}
+	if sites == e.router.Sites() {
+		u.sites = sites
+	}
+	return err
+}
+
+// reauthorize follows a store's refusal of a grant, which has either run out or
+// names a session that the client does not yet know to have ended.
+func (e *Engine) reauthorize(ctx context.Context, session *route.Session, t target) error {
+	err := e.router.Renew(ctx, session)
+	if errors.Is(err, wire.SessionExpired) {
+		return nil
+	}
+	if err == nil && t.permit != nil {
+		_, err = t.permit.look(ctx, 0)
+	}
+	return err
+}
+
+// awaitStores waits for progress on an upload. It gives up when the grid turns
+// read-only, since the stores out of reach would take much longer to say so.
+func (e *Engine) awaitStores(ctx context.Context, progress <-chan struct{}) error {
+	ticker := time.NewTicker(200 * time.Millisecond)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-progress:
+			return nil
+		case <-ctx.Done():
+			return interrupted(ctx)
+		case <-ticker.C:
+			if err := e.router.Writable(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// finished waits for an upload's outcome.
+func (e *Engine) finished(ctx context.Context, u *upload) error {
+	if !isClosed(u.done) {
+		if err := e.awaitStores(ctx, u.done); err != nil {
+			return err
+		}
+	}
+	if u.err != nil {
+		if err := e.router.Writable(); err != nil {
+			return err
+		}
+	}
+	return u.err
+}
+
+// keepPace waits until the stores have taken all but the last part of a log.
+func (e *Engine) keepPace(ctx context.Context, l *log, t target) error {
+	var u *upload
+	for {
+		l.mu.Lock()
+		if l.freed || l.size-l.taken <= e.limits.lead {
+			l.mu.Unlock()
+			return nil
+		}
+		changed := l.nextChange()
+		l.mu.Unlock()
+		if u == nil {
+			u = e.uploading(l, t)
+		}
+		if isClosed(u.done) {
+			return e.finished(ctx, u)
+		}
+		if err := e.awaitStores(ctx, changed); err != nil {
+			return err
+		}
+	}
+}
+
+// stored returns a freed log's blob, or nil if it has been dropped.
+func (l *log) stored(ctx context.Context) *wire.Blob {
+	l.mu.Lock()
+	u := l.upload
+	l.mu.Unlock()
+	if u == nil || await(ctx, u.done) != nil || u.err != nil {
+		return nil
+	}
+	return blobio.BlobOf(u.result)
+}

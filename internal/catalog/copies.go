@@ -96,8 +96,7 @@ func (f *file) addCopy(env Env, b *Blob, c Copy) {
 }
 
 // Tidy gives up the blobs' needless copies and inline bytes, where that is safe.
-// It returns how many blobs still have a need.
-func Tidy(tx kv.Txn, env Env, names []BlobName) (left int, err error) {
+func Tidy(tx kv.Txn, env Env, names []BlobName) error {
 	k := writing(tx)
 	for _, name := range names {
 		f, b := k.openBlob(name)
@@ -108,9 +107,8 @@ func Tidy(tx kv.Txn, env Env, names []BlobName) (left int, err error) {
 			f.change(b, func() { f.tidy(env, b) })
 			f.flush()
 		}
-		left += int(packBits(b.Need() != Nothing))
 	}
-	return left, k.close()
+	return k.close()
 }
 
 func (f *file) tidy(env Env, b *Blob) {

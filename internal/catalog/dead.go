@@ -84,13 +84,14 @@ type Listing struct {
 	Store   *Store // as it was before the store was asked
 	Through uint64 // the span starts after Store.Swept
 	Strays  []*wire.ListedCopy
+	InUse   map[BlobName]bool // those that their uploader may yet commit
 }
 
 // Sweep decides what becomes of each stray, and raises the store's floor in the
 // same transaction, so that none can be both deleted and committed. A stray is
 // taken back if a blob lacks just such a copy, spared if it is still in use, and
 // otherwise dead. Nothing happens if the store has changed since it was listed.
-func Sweep(tx kv.Txn, env Env, l Listing, inUse func(BlobName) bool) (*Store, error) {
+func Sweep(tx kv.Txn, env Env, l Listing) (*Store, error) {
 	return changeStore(tx, l.Store.ID, func(k *books, s *Store) {
 		if s.Life != l.Store.Life || s.Swept != l.Store.Swept || s.Gone || s.Surveying() || Kept(tx, s.Site) {
 			return
@@ -104,7 +105,7 @@ func Sweep(tx kv.Txn, env Env, l Listing, inUse func(BlobName) bool) (*Store, er
 			switch {
 			case b != nil && b.Size == stray.Size && b.Checksum == stray.Checksum && f.lacks(b, s) && !s.hasLost(serial):
 				f.addCopy(env, b, s.copy(serial))
-			case serial > s.Floor && !s.hasLost(serial) && inUse(name):
+			case serial > s.Floor && !s.hasLost(serial) && l.InUse[name]:
 				tx.Put(spareKey(s.ID, serial), Entry{BlobName: name}.encode())
 			default:
 				k.bury(s.ID, Dead{BlobName: name, Serial: serial})
@@ -121,13 +122,11 @@ func (f *file) lacks(b *Blob, s *Store) bool {
 	return !b.soundOn(s.ID) && (!b.sites().Has(s.Site) || b.Need() == Endangered)
 }
 
-// Abandoned returns some of a store's spared uploads that are no longer in use.
-func Abandoned(r kv.Reader, store uint32, inUse func(BlobName) bool) (uploads []Entry, err error) {
+// Spared returns a store's next few spared uploads, in order of serial.
+func Spared(r kv.Reader, store uint32, after uint64) (uploads []Entry, err error) {
 	k := reading(r)
-	k.eachEntry(spareKey, store, everything, func(e Entry) bool {
-		if !inUse(e.BlobName) {
-			uploads = append(uploads, e)
-		}
+	k.eachEntry(spareKey, store, Span{after, everything.Through}, func(e Entry) bool {
+		uploads = append(uploads, e)
 		return len(uploads) < batch
 	})
 	return uploads, k.close()

@@ -233,6 +233,9 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 	}
 	if s.Life == 0 {
 		tx.Put(nameKey(name), appendUints(newValue(4), uint64(s.ID)))
+		if req.LastSerial > 0 {
+			KeepStrays(tx, site) // it has copies from a history that this catalog does not know
+		}
 	}
 	k.alter(s, func() {
 		s.Address = req.Address

@@ -38,7 +38,7 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		Grace:          30 * time.Second,
 		SessionTimeout: 30 * time.Second,
-		StoreGoneAfter: time.Minute,
+		StoreGoneAfter: 10 * time.Minute,
 		JournalBytes:   256 << 20,
 		ScrubRate:      16 << 20,
 		ScrubRest:      time.Hour,

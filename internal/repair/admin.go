@@ -1,0 +1,92 @@
+package repair
+
+import (
+	"context"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// countLimit is where the count of a store's copies stops.
+const countLimit = 100_000
+
+func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire.Upkeep, reply *wire.UpkeepReply) error {
+	if peer.Role != auth.RoleAdmin {
+		return wire.Errorf(wire.Unauthorized, "only an administrator may manage stores")
+	}
+	switch op := req.GetOp().(type) {
+	case *wire.Upkeep_ChangeStore:
+		report, err := r.obey(ctx, op.ChangeStore)
+		reply.Stores = append(reply.Stores, report)
+		return err
+	case *wire.Upkeep_SurveyStores:
+		table, err := view(ctx, r, catalog.Table)
+		if err != nil {
+			return err
+		}
+		for _, s := range table {
+			reply.Stores = append(reply.Stores, reportOf(s))
+		}
+		reply.Debts, err = r.Debts(ctx)
+		return err
+	case *wire.Upkeep_ReleaseStrays:
+		site := op.ReleaseStrays.GetSite()
+		if site > 1 {
+			return wire.Errorf(wire.Invalid, "there is no site %d", site)
+		}
+		r.log.Info("deletion goes on", "site", r.sites[site], "by", peer.Holder())
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
+			catalog.ReleaseStrays(tx, int(site))
+			return nil
+		})
+	}
+	return wire.Errorf(wire.Invalid, "unknown request about stores")
+}
+
+func reportOf(s *catalog.Store) *wire.StoreReport {
+	return &wire.StoreReport{Info: s.Info(), Draining: s.Draining, Removed: s.Removed}
+}
+
+func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.StoreReport, error) {
+	before, err := view(ctx, r, func(rd kv.Reader) (*wire.StoreReport, error) { return inspect(rd, req.GetName()) })
+	if err != nil || req.GetAction() == wire.ChangeStore_SHOW {
+		return before, err
+	}
+	change := map[wire.ChangeStore_Action]func(kv.Txn, uint32) (*catalog.Store, error){
+		wire.ChangeStore_DRAIN: catalog.Drain, wire.ChangeStore_REMOVE: catalog.Remove, wire.ChangeStore_RESTORE: catalog.Restore,
+	}[req.Action]
+	if change == nil {
+		return nil, wire.Errorf(wire.Invalid, "unknown action %d", req.Action)
+	}
+	// A store that is not draining may be given a copy at any moment.
+	inService := !before.Draining && before.Info.State != wire.StoreInfo_GONE
+	if req.Action == wire.ChangeStore_REMOVE && !req.Force && (before.Copies > 0 || inService) {
+		return nil, wire.Errorf(wire.NotPermitted, "store %s has not been drained", req.Name)
+	}
+	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return change(tx, before.Info.Id) })
+	if err != nil {
+		return nil, err
+	}
+	r.log.Info("an operator changed a store", "store", s.Name, "action", req.Action)
+	after := reportOf(s)
+	after.Copies, after.MoreCopies = before.Copies, before.MoreCopies
+	return after, nil
+}
+
+func inspect(rd kv.Reader, name string) (*wire.StoreReport, error) {
+	s, err := catalog.StoreByName(rd, name)
+	if err != nil {
+		return nil, err
+	}
+	report := reportOf(s)
+	err = catalog.EachEntry(rd, s.ID, 0, func(e catalog.Entry) bool {
+		if !e.Dead {
+			report.Copies++
+		}
+		report.MoreCopies = report.Copies == countLimit
+		return !report.MoreCopies
+	})
+	return report, err
+}

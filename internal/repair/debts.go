@@ -1,0 +1,184 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	batchBlobs = 256     // in one command, and so in one transaction
+	batchBytes = 4 << 20 // after which a batch is closed
+)
+
+// A debtor is one queue of debts and the walk through it.
+type debtor struct {
+	need catalog.Need
+	walk
+}
+
+func newDebtor(need catalog.Need) *debtor {
+	return &debtor{need, walk{longestPause: 10 * time.Second}}
+}
+
+func (r *Repairer) payDebts(ctx context.Context) {
+	r.dispatch(ctx, 100*time.Millisecond, newDebtor(catalog.Endangered), newDebtor(catalog.OneSite), newDebtor(catalog.Untidy))
+}
+
+// settle has workers of its own, since inline bytes weigh on the metadata
+// servers and must not queue behind large copies.
+func (r *Repairer) settle(ctx context.Context) {
+	r.dispatch(ctx, 50*time.Millisecond, newDebtor(catalog.Unsettled))
+}
+
+// dispatch keeps a few batches in flight for each running store, always taking
+// the next from the first queue that has any.
+func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, queues ...*debtor) {
+	const mostInFlight = 256
+	done := make(chan struct{}, mostInFlight)
+	for inFlight := 0; ctx.Err() == nil; {
+		if len(done) > 0 || inFlight >= min(8+2*r.scene.Load().running, mostInFlight) {
+			<-done
+			inFlight--
+			continue
+		}
+		q, batch, err := r.nextBatch(ctx, queues)
+		if r.note(ctx, "reading the list of missing copies", err); q == nil || err != nil {
+			sleep(ctx, idle)
+		} else if len(batch) > 0 {
+			inFlight++
+			r.tasks.Go(func() {
+				r.payBatch(ctx, q, batch)
+				done <- struct{}{}
+			})
+			if len(batch) < batchBlobs/8 && q.need == catalog.Unsettled {
+				sleep(ctx, idle/2) // let a batch gather: each costs two syncs and a commit
+			}
+		}
+	}
+}
+
+// nextBatch claims some debts. The queue is nil if there is nothing to look at.
+func (r *Repairer) nextBatch(ctx context.Context, queues []*debtor) (from *debtor, batch []catalog.Debt, err error) {
+	sc := r.scene.Load()
+	last, err := view(ctx, r, catalog.LastPlace)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, q := range queues {
+		if sc.sites == 0 || q.need == catalog.OneSite && sc.sites != wire.BothSites {
+			continue
+		}
+		if span, ok := q.next(last, sc.news); ok {
+			batch, err = r.takeDebts(ctx, sc, q, span)
+			return q, batch, err
+		}
+	}
+	return nil, nil, nil
+}
+
+func (r *Repairer) takeDebts(ctx context.Context, sc *scene, q *debtor, span catalog.Span) (batch []catalog.Debt, err error) {
+	start, through := time.Now(), span.Through
+	var seen int
+	var bytes uint64
+	err = r.primary.View(ctx, func(rd kv.Reader) error {
+		return catalog.EachDebt(rd, q.need, span, func(d catalog.Debt) bool {
+			if r.payable(sc, d) {
+				batch, bytes = append(batch, d), bytes+d.Size
+			} else {
+				q.skip(d.Place)
+			}
+			if seen++; seen == 4*batchBlobs || len(batch) == batchBlobs || bytes >= batchBytes {
+				through = d.Place
+				return false
+			}
+			return true
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	q.visited(through, time.Since(start))
+	return slices.DeleteFunc(batch, func(d catalog.Debt) bool {
+		if r.busy.take(d.BlobName) {
+			return false
+		}
+		q.skip(d.Place)
+		return true
+	}), nil
+}
+
+// payable reports whether anything can be done about a debt just now.
+func (r *Repairer) payable(sc *scene, d catalog.Debt) bool {
+	if d.Inline != 0 {
+		return d.Inline&^sc.sites == 0
+	}
+	return !r.hopeless.has(d.BlobName) && slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.up(c.Store) })
+}
+
+func (r *Repairer) payBatch(ctx context.Context, q *debtor, batch []catalog.Debt) {
+	r.note(ctx, "making missing copies", r.pay(ctx, batch, false))
+
+	first, last := batch[0].Place, batch[len(batch)-1].Place
+	err := r.primary.View(ctx, func(rd kv.Reader) error {
+		return catalog.EachDebt(rd, q.need, catalog.Span{After: first - 1, Through: last}, func(d catalog.Debt) bool {
+			q.skip(d.Place)
+			return true
+		})
+	})
+	if err != nil {
+		q.skip(first)
+		q.skip(last)
+	}
+}
+
+// Urge makes a file whole for the present mode, ahead of all other repair. A
+// save is waiting for it.
+func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
+	const tries, workers = 4, 8
+	var short []catalog.Debt
+	for failures := 0; ; {
+		sites, before := r.primary.Sites(), short
+		var err error
+		short, err = view(ctx, r, func(rd kv.Reader) ([]catalog.Debt, error) {
+			return catalog.Shortfalls(rd, ino, sites, batchBlobs)
+		})
+		if err != nil || len(short) == 0 {
+			return err
+		}
+		if len(before) > 0 && before[0].ID != short[0].ID {
+			failures = 0
+		}
+		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool { return !r.busy.take(d.BlobName) })
+		if len(mine) == 0 { // others are at it
+			if !sleep(ctx, 10*time.Millisecond) {
+				return ctx.Err()
+			}
+			continue
+		}
+		var group sync.WaitGroup
+		errs := make([]error, workers)
+		for i, part := range slices.Collect(slices.Chunk(mine, (len(mine)+workers-1)/workers)) {
+			group.Go(func() { errs[i] = r.pay(ctx, part, true) })
+		}
+		group.Wait()
+		if err := errors.Join(errs...); failures == tries {
+			return cannotRepair(ino, err)
+		} else if failures++; err != nil && !sleep(ctx, time.Duration(failures)*100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+func cannotRepair(ino uint64, cause error) error {
+	if cause == nil {
+		return wire.Errorf(wire.Unreachable, "inode %d is short of a copy, and new ones do not count", ino)
+	}
+	return wire.Errorf(wire.KindOf(cause), "inode %d is short of a copy that cannot be made: %v", ino, cause)
+}

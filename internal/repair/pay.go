@@ -1,0 +1,221 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// An order is one command that makes copies.
+type order struct {
+	route
+	store *wire.StoreInfo
+	debts []catalog.Debt
+
+	receipts []*wire.Receipt
+	err      error
+}
+
+// A route is where an order's copies go. Inline bytes go to a near store, which
+// forwards them, so that they cross the link once.
+type route struct {
+	inline      bool
+	to, forward uint32 // zero is no store
+}
+
+// pay makes the copies that some claimed blobs lack, records them, and gives up
+// the claims. The error is the first of any.
+func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) error {
+	defer func() {
+		for _, d := range debts {
+			r.busy.drop(d.BlobName)
+		}
+	}()
+	p := &planner{Repairer: r, scene: r.scene.Load(), mode: r.primary.Sites(), urgent: urgent}
+	var surplus []catalog.BlobName
+	for _, d := range debts {
+		if !p.plan(ctx, d) {
+			surplus = append(surplus, d.BlobName)
+		}
+	}
+	var group sync.WaitGroup
+	for _, o := range p.orders {
+		group.Go(func() { r.carryOut(ctx, p.scene, o, urgent) })
+	}
+	group.Wait()
+
+	failure := p.err
+	var receipts []*wire.Receipt
+	var bytes uint64
+	for _, o := range p.orders {
+		receipts, failure = append(receipts, o.receipts...), cmp.Or(failure, o.err)
+	}
+	for _, receipt := range receipts {
+		bytes += receipt.Size
+	}
+	if len(receipts)+len(surplus) == 0 {
+		return failure
+	}
+	mended, err := update(ctx, r, func(tx kv.Txn, env catalog.Env) (int, error) {
+		if err := catalog.Tidy(tx, env, surplus); err != nil {
+			return 0, err
+		}
+		return catalog.AddCopies(tx, env, receipts)
+	})
+	if err == nil {
+		r.progress.add(bytes, mended)
+	}
+	return cmp.Or(err, failure)
+}
+
+// A planner sorts a batch's new copies into as few orders as it can.
+type planner struct {
+	*Repairer
+	scene  *scene
+	mode   wire.Sites
+	urgent bool
+
+	picked [2][]*wire.StoreInfo
+	spent  [2]bool // the site has no further store to offer
+	orders []*order
+	err    error
+}
+
+// plan orders the copies that a blob lacks, and reports whether it lacks any.
+func (p *planner) plan(ctx context.Context, d catalog.Debt) (lacks bool) {
+	var targets []*wire.StoreInfo
+	for _, site := range [...]int{p.near, 1 - p.near} {
+		for range p.wants(d.Blob, site) {
+			lacks = true
+			if store := p.target(ctx, d.Blob, site, targets); store != nil {
+				targets = append(targets, store)
+			}
+		}
+	}
+	if d.Inline != 0 && len(targets) == 2 {
+		p.add(targets[0], route{true, targets[0].Id, targets[1].Id}, d)
+		return lacks
+	}
+	for _, store := range targets {
+		p.add(store, route{inline: d.Inline != 0, to: store.Id}, d)
+	}
+	return lacks
+}
+
+// wants returns how many more copies a blob should have at a site. In the
+// background, a copy on a silent store or at a site that is away is expected
+// back. A save that waits cannot count on it.
+func (p *planner) wants(b *catalog.Blob, site int) int {
+	if !p.mode.Has(site) {
+		return 0
+	}
+	now := p.urgent || b.Inline != 0
+	have, elsewhere := 0, p.mode == wire.BothSites
+	for _, c := range b.Copies {
+		switch {
+		case c.Site != site:
+			elsewhere = elsewhere || !now && !c.Damaged
+		case c.Good() && (!now || p.scene.up(c.Store)):
+			have++
+		}
+	}
+	if elsewhere {
+		return max(1-have, 0)
+	}
+	return max(2-have, 0)
+}
+
+// target returns a store for one more copy of b, or nil. It prefers those that
+// the batch already uses.
+func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken []*wire.StoreInfo) *wire.StoreInfo {
+	for i := 0; ; i++ {
+		if i == len(p.picked[site]) && !p.pickAnother(ctx, site) {
+			return nil
+		}
+		store := p.picked[site][i]
+		known := p.scene.stores[store.Id]
+		holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool { return c.Store == store.Id && !c.Damaged })
+		if !holds && !slices.Contains(taken, store) && (known == nil || !known.Draining && !known.Down) {
+			return store
+		}
+	}
+}
+
+func (p *planner) pickAnother(ctx context.Context, site int) bool {
+	if p.spent[site] {
+		return false
+	}
+	var not []uint32
+	for _, store := range p.picked[site] {
+		not = append(not, store.Id)
+	}
+	store, err := p.client.Pick(ctx, site, not...)
+	if err != nil {
+		p.spent[site], p.err = true, cmp.Or(p.err, err)
+		return false
+	}
+	p.picked[site] = append(p.picked[site], store)
+	return true
+}
+
+func (p *planner) add(store *wire.StoreInfo, via route, d catalog.Debt) {
+	i := slices.IndexFunc(p.orders, func(o *order) bool { return o.route == via })
+	if i < 0 {
+		i, p.orders = len(p.orders), append(p.orders, &order{route: via, store: store})
+	}
+	p.orders[i].debts = append(p.orders[i].debts, d)
+}
+
+// source describes a blob to a store that is to read it. Damaged copies are
+// offered too, last: two that are damaged in different blocks make a sound one.
+func (sc *scene) source(b *catalog.Blob) *wire.Blob {
+	blob := b.Wire()
+	blob.Copies = slices.DeleteFunc(blob.Copies, func(c *wire.Copy) bool { return !sc.up(c.Store) })
+	return blob
+}
+
+func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent bool) {
+	items := make([]*wire.InodeBlob, len(o.debts))
+	for i, d := range o.debts {
+		items[i] = &wire.InodeBlob{Ino: d.Ino, Blob: sc.source(d.Blob)}
+		items[i].Blob.Inline = d.Bytes
+	}
+	cmd := &wire.StoreCommand{Replicate: items, Urgent: urgent}
+	if o.inline {
+		cmd = &wire.StoreCommand{Put: items, Urgent: urgent}
+	}
+	if o.forward != 0 {
+		cmd.Forward = &o.forward
+	}
+	reply, err := r.command(ctx, o.store, len(items), cmd)
+	if err != nil {
+		o.err = err
+		return
+	}
+	for i, placed := range slices.Concat(reply.Results, reply.Forwarded) {
+		if placed.GetReceipt() != nil {
+			o.receipts = append(o.receipts, placed.Receipt)
+			continue
+		}
+		err := placed.GetFailure().Err()
+		if o.err = cmp.Or(o.err, err); err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
+			r.doubt(o.debts[i%len(o.debts)].Blob)
+		}
+	}
+}
+
+// doubt is for a blob that could not be read from any copy.
+func (r *Repairer) doubt(b *catalog.Blob) {
+	r.hopeless.add(b.BlobName, time.Minute)
+	for _, c := range b.Copies {
+		if !c.Damaged {
+			r.suspect(suspect{b.BlobName, c.Store, c.Serial})
+		}
+	}
+}

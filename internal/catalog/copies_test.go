@@ -1,0 +1,203 @@
+package catalog
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
+	w := newWorld(t)
+	old := w.write("old", north1, south1)
+	w.restart(south1, w.serial[south1])
+	if w.store(south1).Surveying() {
+		t.Error("a plain restart started a survey")
+	}
+	w.write("new", north1, south1)
+
+	w.restart(south1, old.Receipts[1].Copy.Serial)
+	layout := w.layout(ino, 0)
+	if len(layout.Blobs[0].Copies) != 2 || len(layout.Blobs[1].Copies) != 1 || wire.Sites(layout.Sites) != northOnly {
+		t.Errorf("even before the survey, the lost copy should not count: %v", layout)
+	}
+	w.survey(south1)
+	if debts := w.debts(); debts.Files != 1 || debts.Bytes != 3 || len(w.queued(Endangered)) != 1 {
+		t.Errorf("debts: %v", debts)
+	}
+}
+
+func TestRegisteringAgainWithTheSameBootKeepsTheLife(t *testing.T) {
+	w := newWorld(t)
+	register := func(tx kv.Txn, _ uint32) (*Store, error) {
+		return Register(tx, "new", 0, &wire.RegisterStore{Boot: 5, LastSerial: 9<<lifeShift | 3})
+	}
+	if first, second := w.alter(register, 0), w.alter(register, 0); first.Life != 10 || second.Life != 10 || first.ID != second.ID {
+		t.Errorf("%+v, then %+v", first, second)
+	}
+	if !Kept(w.keys, 0) {
+		t.Error("a new store's unknown copies are not protected from the sweep")
+	}
+}
+
+func TestTrap8AnUploadIsEitherCommittedOrDeleted(t *testing.T) {
+	w := newWorld(t)
+	abandoned, slow, slower := w.upload(ino, []byte("a"), north1, south1), w.upload(ino, []byte("b"), north1, south1), w.upload(ino, []byte("c"), north1, south1)
+	w.sweep(north1, nameOf(slow), nameOf(slower))
+	w.wantError(w.append(abandoned), wire.NeedsCopy)
+	w.must(w.append(slow))
+
+	spared, err := Spared(w.keys, north1, 0)
+	w.must(err)
+	w.update(func(tx kv.Txn) error { return Condemn(tx, north1, spared) })
+	w.wantError(w.append(slower), wire.NeedsCopy)
+	if n := w.deleteDead(north1); n != 2 || string(w.read(ino)) != "b" {
+		t.Errorf("%d copies were deleted", n)
+	}
+}
+
+func TestTrap8AReceiptCannotBringBackADeadCopy(t *testing.T) {
+	w := newWorld(t)
+	u := w.write("data", north1, south1)
+	w.must(w.save(ino, nil, truncate(0)))
+	w.wantError(w.append(u), wire.NeedsCopy)
+	if w.deleteDead(north1) != 0 {
+		t.Error("a copy above the floor was deleted")
+	}
+	for _, store := range []uint32{north1, south1} {
+		if w.sweep(store); w.deleteDead(store) != 1 {
+			t.Error("a dead copy was kept")
+		}
+	}
+	w.wantError(w.append(u), wire.NeedsCopy)
+}
+
+func TestTrap9AnOldCopyStaysUntilItsReplacementIsAtItsSite(t *testing.T) {
+	w := newWorld(t)
+	w.write("old", north1, south1)
+	w.env.Sites = northOnly
+	w.must(w.save(ino, nil, truncate(0)))
+	next := w.write("new", north1, north2)
+	w.env.Sites = wire.BothSites
+	if w.sweep(south1); w.deleteDead(south1) != 0 {
+		t.Error("the old copy went first")
+	}
+	if w.addCopy(south2, nameOf(next), []byte("new")); w.deleteDead(south1) != 1 {
+		t.Error("the old copy stayed")
+	}
+}
+
+func TestKeepStraysStopsDeletionAtOneSite(t *testing.T) {
+	w := newWorld(t)
+	w.upload(ino, []byte("diverged"), north1, south1)
+	w.update(func(tx kv.Txn) error { KeepStrays(tx, 1); return nil })
+	w.sweep(north1)
+	w.sweep(south1)
+	if north, south := w.deleteDead(north1), w.deleteDead(south1); north != 1 || south != 0 {
+		t.Errorf("deleted %d and %d", north, south)
+	}
+	w.update(func(tx kv.Txn) error { ReleaseStrays(tx, 1); return nil })
+	if w.sweep(south1); w.deleteDead(south1) != 1 {
+		t.Error("the stray outlasted the release")
+	}
+}
+
+func TestAStoreThatWasGivenUpBringsBackTheLastCopy(t *testing.T) {
+	w := newWorld(t)
+	w.write("data", north1, south1)
+	w.sweep(south1)
+	w.giveUp(south1)
+	w.restart(north1, 0)
+	w.survey(south1)
+	w.survey(north1)
+	if debts := w.debts(); debts.UnreachableFiles != 1 || w.layout(ino, 0).Sites != 0 {
+		t.Errorf("debts: %v", debts)
+	}
+	w.hear(south1)
+	w.sweep(south1)
+	if w.deleteDead(south1) != 0 || string(w.read(ino)) != "data" || w.debts().UnreachableFiles != 0 {
+		t.Errorf("debts: %v", w.debts())
+	}
+}
+
+func TestADamagedCopyStaysUntilItIsReplaced(t *testing.T) {
+	w := newWorld(t)
+	u := w.write("data", north1, south1)
+	for _, r := range u.Receipts {
+		w.update(func(tx kv.Txn) error { return MarkDamaged(tx, nameOf(u), r.Copy) })
+	}
+	w.update(func(tx kv.Txn) error { return Tidy(tx, w.env, []BlobName{nameOf(u)}) })
+	if debts := w.debts(); debts.DeadCopies != 0 || len(w.layout(ino, 0).Blobs[0].Copies) != 2 {
+		t.Errorf("debts: %v", debts)
+	}
+	w.addCopy(north1, nameOf(u), []byte("data"))
+	w.addCopy(south2, nameOf(u), []byte("data"))
+	if debts := w.debts(); debts.DeadCopies != 2 || debts.Files+debts.UntidyBlobs != 0 {
+		t.Errorf("debts: %v", debts)
+	}
+}
+
+func TestWhatWasSavedAtBothSitesIsNotMovedToOne(t *testing.T) {
+	w := newWorld(t)
+	for range fanIn {
+		w.write("x", north1, south1)
+	}
+	merge, receipts := w.compose(ino, north1, north2)
+	inline := w.write("inline")
+	w.env.Sites = northOnly
+
+	w.wantError(w.commitMerge(merge, receipts), wire.NeedsCopy)
+	w.addCopy(north1, nameOf(inline), inline.Inline)
+	w.addCopy(north2, nameOf(inline), inline.Inline)
+	if len(w.queued(Unsettled)) != 1 {
+		t.Error("the inline bytes were given up")
+	}
+	w.env.Sites = wire.BothSites
+	if w.addCopy(south1, nameOf(inline), inline.Inline); w.debts().Files != 0 {
+		t.Errorf("debts: %v", w.debts())
+	}
+}
+
+func (w *world) compactFully() (rewritten uint64) {
+	for more := true; more; {
+		more = false
+		w.must(EachFragmented(w.keys, everything, func(_, _ uint64) bool { more = true; return false }))
+		if more {
+			merge, receipts := w.compose(ino, north1, south1)
+			w.must(w.commitMerge(merge, receipts))
+			rewritten += merge.Size
+		}
+	}
+	return rewritten
+}
+
+func TestTenThousandAppendsEndAsFewBlobs(t *testing.T) {
+	w := newWorld(t)
+	var want []byte
+	var rewritten uint64
+	for i := range 10_000 {
+		line := bytes.Repeat([]byte{byte(i)}, 100)
+		want = append(want, line...)
+		w.must(w.append(w.upload(ino, line, north1, south1)))
+		rewritten += w.compactFully()
+	}
+	layout := w.layout(ino, 0)
+	t.Logf("%d blobs, %d extents; each byte was rewritten %.1f times", len(layout.Blobs), len(layout.Extents), float64(rewritten)/float64(len(want)))
+	if len(layout.Blobs) > 40 || layout.MoreFrom != 0 || rewritten > 6*uint64(len(want)) {
+		t.Error("too many blobs, or too much rewriting")
+	}
+	if !bytes.Equal(w.read(ino), want) || w.contents(ino).Generation != 10_000 {
+		t.Error("compaction changed the file")
+	}
+}
+
+func TestAMostlyDeadBlobIsRewrittenWithItsHoles(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.append(w.upload(ino, bytes.Repeat([]byte{1}, 1<<20), north1, south1)))
+	w.must(w.save(ino, nil, &wire.Edit{Kind: wire.Edit_ZERO, Offset: 10, Length: 1<<20 - 20}))
+	want := w.read(ino)
+	if rewritten := w.compactFully(); rewritten != 20 || w.debts().DeadCopies != 2 || !bytes.Equal(w.read(ino), want) {
+		t.Errorf("rewrote %d bytes; debts %v", rewritten, w.debts())
+	}
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/fileio"
+	"github.com/twinfs/twinfs/internal/idmap"
+	"github.com/twinfs/twinfs/internal/mount"
+	"github.com/twinfs/twinfs/internal/route"
+)
+
+func init() { register(groupNodes, mountCommand) }
+
+type mountFlags struct {
+	options mount.Options
+	stale   string
+	spool   string
+}
+
+func mountCommand(a *app) *cobra.Command {
+	var f mountFlags
+	cmd := &cobra.Command{
+		Use:   "mount DIR",
+		Short: "Mount the grid on a directory",
+		Long: `Mount the grid on a directory, and serve it until it is unmounted or this
+command is stopped. A mount that was killed is cleared away first.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return runMount(cmd.Context(), a, args[0], f) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")
+	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
+	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in (always so for root)")
+	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
+	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
+	return cmd
+}
+
+func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
+	if f.stale != "flag" && f.stale != "refuse" {
+		return fmt.Errorf("--stale is %q; give flag or refuse", f.stale)
+	}
+	dialer, err := a.dialer()
+	if err != nil {
+		return err
+	}
+	o := f.options
+	o.Name, o.Sites, o.Log = "twinfs:"+dialer.Site, dialer.Grid.Sites, a.log
+	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
+	defer o.Router.Close()
+	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
+		return fmt.Errorf("cannot learn the grid's users: %w; see `twinfs status`", err)
+	}
+	o.Engine = fileio.New(fileio.Options{Router: o.Router, Dialer: dialer, SpoolDir: f.spool, Log: a.log})
+	defer o.Engine.Close()
+
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	refresher.Go(func() { o.IDs.Run(ctx, a.log) })
+	return mount.Run(ctx, dir, o)
+}

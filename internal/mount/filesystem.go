@@ -1,0 +1,88 @@
+package mount
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/twinfs/twinfs/internal/fileio"
+	"github.com/twinfs/twinfs/internal/idmap"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// fileSystem answers the kernel's requests, each on a goroutine of its own.
+type fileSystem struct {
+	fuse.RawFileSystem // refuses what is not implemented here
+
+	router *route.Router
+	engine *fileio.Engine
+	ids    *idmap.Map
+	sites  [2]string
+	log    *slog.Logger
+
+	// Set before the first request.
+	kernel     *fuse.Server
+	direct     bool // reads and writes bypass the page cache
+	seeSyscall bool // it is safe to ask which system call a caller is in
+
+	nodes   nodeTable
+	files   handleTable[openFile]
+	streams handleTable[dirStream]
+	recent  recentAnswers
+	scans   scanTable
+
+	// changes counts the changes made through this mount. An answer is used a
+	// second time only while the count stands still.
+	changes  atomic.Uint64
+	stopping atomic.Bool
+}
+
+func newFileSystem(o Options) *fileSystem {
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		router:        o.Router,
+		engine:        o.Engine,
+		ids:           o.IDs,
+		sites:         o.Sites,
+		log:           o.Log,
+		direct:        !o.PageCache,
+	}
+	fs.nodes.remember(&wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, wire.RootIno)
+	return fs
+}
+
+func (fs *fileSystem) String() string { return subtype }
+
+// Init adapts to the kernel.
+func (fs *fileSystem) Init(server *fuse.Server) {
+	settings := server.KernelSettings()
+	fs.kernel = server
+	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
+	fs.seeSyscall = settings.SupportsVersion(7, 33)
+}
+
+// status turns an error into what the kernel is told. An errno cannot say why a
+// call failed, so the reason for a serious one is logged.
+func (fs *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	status := fuse.Status(wire.KindOf(err).Errno())
+	if status == fuse.EIO {
+		fs.log.Warn("a call failed", "error", err)
+	}
+	return status
+}
+
+// dirStatus is status for a call on a directory, in which nothing can be found
+// or made once it is gone.
+func (fs *fileSystem) dirStatus(err error) fuse.Status {
+	if errors.Is(err, wire.Gone) {
+		return fuse.ENOENT
+	}
+	return fs.status(err)
+}

@@ -1,0 +1,126 @@
+package mount
+
+// What needs a kernel and a grid is tested in test/posix.
+
+import (
+	"math"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestForgetFreesANodeWithItsLastReference(t *testing.T) {
+	var table nodeTable
+	for range 3 {
+		table.remember(&wire.Attr{Ino: 7}, wire.RootIno)
+	}
+	if table.forget(7, 2); table.get(7) == nil {
+		t.Fatal("a node went while the kernel still knew it")
+	}
+	if table.forget(7, 1); table.shard(7).nodes != nil {
+		t.Fatal("a forgotten node still takes memory")
+	}
+}
+
+func TestAnAnswerIsReusedOnceByItsThreadWithinAMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var recent recentAnswers
+		for _, c := range []struct {
+			name         string
+			thread       uint32
+			ino, changes uint64
+			after        time.Duration
+			reused       bool
+		}{
+			{"at once", 5, 7, 1, 0, true},
+			{"by a thread in the same slot", 5 + uint32(len(recent)), 7, 1, 0, false},
+			{"for another inode", 5, 8, 1, 0, false},
+			{"after a change", 5, 7, 2, 0, false},
+			{"later", 5, 7, 1, 2 * moment, false},
+		} {
+			recent.put(5, &wire.Attr{Ino: 7}, 1)
+			time.Sleep(c.after)
+			if reused := recent.take(c.thread, c.ino, c.changes) != nil; reused != c.reused {
+				t.Errorf("%s: reused is %v", c.name, reused)
+			}
+			if recent.take(c.thread, c.ino, c.changes) != nil {
+				t.Errorf("%s: reused twice", c.name)
+			}
+		}
+	})
+}
+
+func TestOnlyASignalThatWillKillIsFatal(t *testing.T) {
+	for _, c := range []struct {
+		name, status string
+		fatal, stop  bool
+	}{
+		{"Go's preemption", "SigPnd:\t400000\nSigCgt:\t400000", false, false},
+		{"a child's exit", "ShdPnd:\t10000", false, false},
+		{"a handled Ctrl-C", "ShdPnd:\t2\nSigCgt:\t2", false, true},
+		{"a blocked Ctrl-C", "ShdPnd:\t2\nSigBlk:\t2", false, false},
+		{"Ctrl-C", "ShdPnd:\t2", true, true},
+		{"Ctrl-\\", "ShdPnd:\t4", true, false},
+		{"kill -9", "SigPnd:\t100\nSigCgt:\tfffffffffffbfeff", true, false},
+	} {
+		signals := parseSignals([]byte("Name:\tSigPnd:\t100\n" + c.status + "\n"))
+		if signals.fatal() != c.fatal || signals.askToStop() != c.stop {
+			t.Errorf("%s: fatal is %v and stop is %v", c.name, signals.fatal(), signals.askToStop())
+		}
+	}
+}
+
+func TestGroupsAreThoseOfTheProcess(t *testing.T) {
+	want, err := os.Getgroups()
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := thread(os.Getpid()).groups()
+	if !slices.EqualFunc(got, want, func(a uint32, b int) bool { return int(a) == b }) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
+	for _, text := range []string{"", "running", "-1 0x7ffd 0x7fdc", "x y z w"} {
+		if call := parseSystemCall(text); call.onlyLooks() || call.needs() != 0 {
+			t.Errorf("%q was read as %+v", text, call)
+		}
+	}
+	open := systemCall{number: unix.SYS_OPENAT, args: [3]uint64{2: unix.O_WRONLY}}
+	if open.onlyLooks() || open.needs() != unix.W_OK {
+		t.Error("an open for writing was misread")
+	}
+}
+
+func TestTimesSurviveTheKernelsForm(t *testing.T) {
+	for _, want := range []int64{0, 1, -1, -nanosecond, 1_700_000_000_123_456_789} {
+		if seconds, nanos := splitTime(want); nanos >= nanosecond || joinTime(seconds, nanos) != want {
+			t.Errorf("%d became %d s and %d ns", want, int64(seconds), nanos)
+		}
+	}
+	if joinTime(math.MaxInt64, nanosecond-1) < 0 {
+		t.Error("a distant time overflowed")
+	}
+}
+
+func TestRoomAllowsForTwoCopies(t *testing.T) {
+	stores := []*wire.StoreInfo{
+		{Site: 0, Capacity: 100, Free: 60},
+		{Site: 0, Capacity: 100, Free: 50, State: wire.StoreInfo_DOWN},
+		{Site: 0, Capacity: 100, Free: 100, State: wire.StoreInfo_GONE},
+		{Site: 1, Capacity: 150, Free: 90},
+	}
+	if capacity, free := room(stores, wire.BothSites); capacity != 150 || free != 60 {
+		t.Errorf("two sites: %d free of %d", free, capacity)
+	}
+	if capacity, free := room(stores, wire.SiteSet(0)); capacity != 100 || free != 30 {
+		t.Errorf("one site: %d free of %d", free, capacity)
+	}
+}

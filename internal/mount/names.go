@@ -1,0 +1,142 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Lookup is one step of a path. The server checks the right to search.
+func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	dir, changes := fs.nodes.get(in.NodeId), fs.changes.Load()
+
+	attr, scanned, err := fs.scans.of(in.Pid).lookup(c, dir, name)
+	if err == nil && !scanned {
+		attr, err = c.lookup(dir, name)
+	}
+	if err == nil {
+		err = c.guardSpecialFile(attr)
+	}
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	// A directory's times may lag in a look-up, so stat must ask again.
+	if scanned || attr.Mode&unix.S_IFMT != unix.S_IFDIR {
+		fs.recent.put(in.Pid, attr, changes)
+	}
+	fs.fillEntry(out, dir, attr)
+	return fuse.OK
+}
+
+func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
+	reply, err := c.ask(dir, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{
+		Dir: dir.ref(), Names: [][]byte{[]byte(name)},
+	}}})
+	return reply.GetAttr(), err
+}
+
+// guardSpecialFile checks the permission to open a FIFO or a socket. The kernel
+// opens those by itself and checks nothing, so the look-up is the only chance.
+func (c *call) guardSpecialFile(a *wire.Attr) error {
+	kind := a.Mode & unix.S_IFMT
+	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK || !c.fs.seeSyscall {
+		return nil
+	}
+	mask := thread(c.from.Pid).systemCall().needs()
+	if mask == 0 {
+		return nil
+	}
+	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: a.Ref(), Mask: mask}}})
+	return err
+}
+
+// fillEntry hands the kernel one reference to an inode.
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, a *wire.Attr) *node {
+	out.NodeId = a.Ino
+	fs.fillAttr(&out.Attr, a)
+	return fs.nodes.remember(a, dir.ino)
+}
+
+// Forget takes references back.
+func (fs *fileSystem) Forget(ino, lookups uint64) { fs.nodes.forget(ino, lookups) }
+
+func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: unix.S_IFDIR | in.Mode&0o7777, Umask: in.Umask}, out)
+}
+
+func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
+}
+
+func (fs *fileSystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, in, name, &wire.Create{Mode: unix.S_IFLNK | 0o777, Target: []byte(target)}, out)
+}
+
+// make creates an inode without opening it.
+func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name string, create *wire.Create, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, in, untilKilled)
+	defer c.endChange()
+	dir := fs.nodes.get(in.NodeId)
+	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
+	if err == nil {
+		fs.fillEntry(out, dir, reply.Attr)
+	}
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.endChange()
+	dir := fs.nodes.get(in.NodeId)
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
+		File: fs.nodes.get(in.Oldnodeid).ref(), Dir: dir.ref(), Name: []byte(name),
+	}}})
+	if err == nil {
+		fs.fillEntry(out, dir, reply.Attr)
+	}
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.remove(cancel, in, &wire.Remove{Name: []byte(name)})
+}
+
+func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.remove(cancel, in, &wire.Remove{Name: []byte(name), Directory: true})
+}
+
+func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *wire.Remove) fuse.Status {
+	c := fs.begin(cancel, in, untilKilled)
+	defer c.endChange()
+	dir := fs.nodes.get(in.NodeId)
+	remove.Dir = dir.ref()
+	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.endChange()
+	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
+		FromDir: fs.nodes.get(in.NodeId).ref(), FromName: []byte(from),
+		ToDir: fs.nodes.get(in.Newdir).ref(), ToName: []byte(to),
+		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
+		Exchange:  in.Flags&unix.RENAME_EXCHANGE != 0,
+	}}})
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
+	return reply.GetData(), fs.status(err)
+}

@@ -1,0 +1,171 @@
+package mount
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// thread is the caller of a request, about which /proc tells what FUSE does not.
+// It is zero if the caller is in a process namespace that the mount cannot see.
+// Every method gives the cautious answer when /proc gives none.
+type thread uint32
+
+func (t thread) path(name string) string {
+	return "/proc/" + strconv.FormatUint(uint64(t), 10) + "/" + name
+}
+
+// read returns one of the thread's files, or nothing. It avoids package os,
+// which would spend more calls on the file than reading it takes.
+func (t thread) read(name string) []byte {
+	fd, err := unix.Open(t.path(name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	defer unix.Close(fd)
+	var text []byte
+	for {
+		text = slices.Grow(text, 2048)
+		n, err := unix.Read(fd, text[len(text):cap(text)])
+		if err != nil {
+			return nil
+		}
+		if text = text[:len(text)+n]; len(text) < cap(text) {
+			return text
+		}
+	}
+}
+
+// field returns the rest of the line that starts with name and a colon. The
+// first line is never matched: in status it has text of the caller's choosing.
+func field(text []byte, name string) string {
+	_, rest, _ := bytes.Cut(text, []byte("\n"+name+":"))
+	line, _, _ := bytes.Cut(rest, []byte("\n"))
+	return string(bytes.TrimSpace(line))
+}
+
+func (t thread) groups() []uint32 {
+	var groups []uint32
+	for word := range strings.FieldsSeq(field(t.read("status"), "Groups")) {
+		if gid, err := strconv.ParseUint(word, 10, 32); err == nil {
+			groups = append(groups, uint32(gid))
+		}
+	}
+	return groups
+}
+
+// signals are those that await a thread, as bit masks.
+type signals struct {
+	pending uint64 // and neither blocked nor ignored
+	handled uint64
+}
+
+func signalMask(list ...unix.Signal) (mask uint64) {
+	for _, signal := range list {
+		mask |= 1 << (signal - 1)
+	}
+	return mask
+}
+
+var harmless = signalMask(unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH, unix.SIGCONT,
+	unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+
+func (t thread) signals() signals { return parseSignals(t.read("status")) }
+
+func parseSignals(status []byte) signals {
+	mask := func(name string) uint64 {
+		bits, _ := strconv.ParseUint(field(status, name), 16, 64)
+		return bits
+	}
+	return signals{
+		pending: (mask("SigPnd") | mask("ShdPnd")) &^ mask("SigBlk") &^ mask("SigIgn"),
+		handled: mask("SigCgt"),
+	}
+}
+
+// fatal reports whether the thread will die as soon as its call returns.
+func (s signals) fatal() bool { return s.pending&^s.handled&^harmless != 0 }
+
+func (s signals) askToStop() bool { return s.pending&signalMask(unix.SIGINT, unix.SIGTERM) != 0 }
+
+// systemCall is the call that a thread is blocked in.
+type systemCall struct {
+	number int // negative if unknown
+	args   [3]uint64
+}
+
+func (t thread) systemCall() systemCall {
+	// A request can get here before its sender has gone to sleep.
+	for pause := time.Duration(0); pause < 20*time.Millisecond; pause = 2*pause + time.Microsecond {
+		time.Sleep(pause)
+		if text := t.read("syscall"); !bytes.HasPrefix(text, []byte("running")) {
+			return parseSystemCall(string(text))
+		}
+	}
+	return systemCall{number: -1}
+}
+
+func parseSystemCall(text string) systemCall {
+	call := systemCall{number: -1}
+	words := strings.Fields(text)
+	if len(words) <= len(call.args) {
+		return call
+	}
+	if number, err := strconv.Atoi(words[0]); err == nil {
+		call.number = number
+	}
+	for i := range call.args {
+		call.args[i], _ = strconv.ParseUint(words[i+1], 0, 64)
+	}
+	return call
+}
+
+// onlyLooks reports whether the call just reads the attributes of a path.
+func (c systemCall) onlyLooks() bool {
+	switch c.number {
+	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
+		unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
+		return true
+	}
+	return false
+}
+
+// needs returns the permissions that the call needs on a special file.
+func (c systemCall) needs() uint32 {
+	switch {
+	case c.number == unix.SYS_CONNECT:
+		return unix.W_OK
+	case c.number != unix.SYS_OPENAT, c.args[2]&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) != 0:
+		return 0
+	case c.args[2]&unix.O_ACCMODE == unix.O_RDONLY:
+		return unix.R_OK
+	case c.args[2]&unix.O_ACCMODE == unix.O_WRONLY:
+		return unix.W_OK
+	}
+	return unix.R_OK | unix.W_OK
+}
+
+// isApartFrom reports whether both threads exist, in different processes.
+func (t thread) isApartFrom(other thread) bool {
+	exists := func(path string) bool { return unix.Access(path, unix.F_OK) == nil }
+	return t != other && !exists(t.path("task/"+strconv.FormatUint(uint64(other), 10))) &&
+		exists(t.path("")) && exists(other.path(""))
+}
+
+// redirectsTo reports whether one of the descriptors that a shell can redirect,
+// 0 to 9, is open for writing on the inode.
+func (t thread) redirectsTo(ino uint64) bool {
+	want := strconv.FormatUint(ino, 10)
+	for fd := range 10 {
+		info := t.read("fdinfo/" + strconv.Itoa(fd))
+		flags, _ := strconv.ParseUint(field(info, "flags"), 8, 64)
+		if field(info, "ino") == want && flags&unix.O_ACCMODE != unix.O_RDONLY {
+			return true
+		}
+	}
+	return false
+}

@@ -5,11 +5,21 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/transport"
 )
+
+// Client returns the administrator's client at a site. It lasts as long as the test.
+func (g *Grid) Client(site string) *client.Client {
+	g.t.Helper()
+	c, err := client.Dial(context.Background(), g.ConfigPath(), client.Options{Site: site})
+	g.check(err)
+	g.t.Cleanup(func() { c.Close() })
+	return c
+}
 
 // Dialer returns the administrator's dialer at a site.
 func (g *Grid) Dialer(site string) *transport.Dialer {

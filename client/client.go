@@ -1,0 +1,169 @@
+// Package client reads and writes a twinfs grid from Go, with no mount.
+//
+// [Dial] returns a [Client], which is the grid's root [Dir]. Its methods follow
+// package os, with a context first. Everything is safe for concurrent use, and
+// concurrency is the way to speed: a change takes a round trip between the sites,
+// and thousands may be in flight.
+//
+// # What success means
+//
+// When a method that changes anything returns nil, the change is on disk at both
+// sites, or on two machines of one while the grid is single-site. Writes to a
+// [File] are the exception: they become safe at [File.Sync] or [File.Close], so
+// check those errors. A failover shows only as a pause.
+//
+// # Stale answers
+//
+// A site that is cut off from the lease holder still answers reads, but may not
+// have the last close. Such answers are flagged: see [Info.Stale], [ErrStale] and
+// [Client.StaleAnswers]. With [Options.RefuseStale] they fail instead.
+//
+// # Paths and errors
+//
+// Paths are slash-separated. An absolute path, or an absolute symbolic link,
+// starts at the grid's root. Permissions are used as given, with no umask. Errors
+// are [*io/fs.PathError]. Test them with [errors.Is], against this package's
+// values, [io/fs.ErrNotExist] and its like, or a [syscall.Errno].
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync/atomic"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/fileio"
+	"github.com/twinfs/twinfs/internal/idmap"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Errors that a local disk would not give.
+var (
+	// ErrReadOnly means that no lease holder could be reached. Nothing was changed.
+	ErrReadOnly error = wire.ReadOnly
+	// ErrUnknownOutcome means that a change may or may not have happened.
+	ErrUnknownOutcome error = wire.Unknown
+	// ErrUnreachable means that no server, or no copy of the newest generation, is
+	// within reach.
+	ErrUnreachable error = wire.Unreachable
+	// ErrDamaged means that every copy within reach fails its checksum.
+	ErrDamaged error = wire.Damaged
+	// ErrStale means that a possibly stale answer was refused. It also accompanies
+	// an error, such as "not found", that is itself such an answer.
+	ErrStale error = wire.StaleRefused
+	// ErrNoSpace means that a site which must have a copy is full.
+	ErrNoSpace error = wire.NoSpace
+	// ErrOverQuota means that a quota is spent.
+	ErrOverQuota error = wire.OverQuota
+)
+
+// Options are the settings of a Client. The zero value is usable.
+type Options struct {
+	// Credential is the path of a credential file. The default is the
+	// administrator's, which is kept beside the configuration.
+	Credential string
+	// Site is the site to read from when it is up. The default is the
+	// credential's site, or else the grid's first.
+	Site string
+	// RefuseStale makes reads fail with ErrStale where they would be flagged.
+	RefuseStale bool
+	// Log hears of failovers and retries. The default is silence.
+	Log *slog.Logger
+}
+
+// A Client is a connection to a grid, and that grid's root directory.
+type Client struct {
+	*Dir
+	grid         *config.Grid
+	router       *route.Router
+	engine       *fileio.Engine
+	caller       *wire.Caller
+	staleAnswers atomic.Uint64
+}
+
+// Dial connects to the grid that a cluster.toml describes. It does not wait for
+// the grid to be serving; calls do, for as long as a failover may take. The
+// context covers only the dialling.
+func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
+	grid, err := config.Load(configPath)
+	if err != nil {
+		return nil, err
+	}
+	dialer, err := transport.NewDialer(grid, cmp.Or(o.Credential, grid.Credential(config.Admin)), o.Site)
+	if err != nil {
+		return nil, err
+	}
+	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	router := route.New(route.Options{Dialer: dialer, RefuseStale: o.RefuseStale, Log: log})
+	ids, err := idmap.Load(ctx, router, dialer.Cred.Identity().Role)
+	if err != nil {
+		return nil, errors.Join(err, router.Close())
+	}
+	c := &Client{
+		grid: grid, router: router,
+		engine: fileio.New(fileio.Options{Router: router, Dialer: dialer, Log: log}),
+		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
+	}
+	c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
+	return c, nil
+}
+
+func processGroups() (gids []uint32) {
+	groups, _ := os.Getgroups() // without them the caller merely has fewer rights
+	for _, gid := range groups {
+		gids = append(gids, uint32(gid))
+	}
+	return gids
+}
+
+// Close disconnects. What open files have not saved is dropped.
+func (c *Client) Close() error { return errors.Join(c.engine.Close(), c.router.Close()) }
+
+// StaleAnswers counts the possibly stale answers that the client has had. It
+// covers those with no Info to carry the flag: ReadFile's, or an empty listing.
+func (c *Client) StaleAnswers() uint64 { return c.staleAnswers.Load() }
+
+// Status is the state of the grid, as seen from the client's site.
+type Status struct {
+	Mode            string // "two-site", "single-site" or "read-only"
+	Epoch           uint64
+	Primary         string // empty if no lease holder can be reached
+	LeaseSite       string
+	SingleSiteFiles uint64
+	Summary         string // the state in a sentence or two
+}
+
+// Status asks the metadata servers for the grid's state. It takes two seconds at
+// most. If none answers, the mode is read-only.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	r := status.Collect(ctx, c.grid, c.router)
+	return Status{
+		Mode: string(r.Mode), Epoch: r.Epoch, Primary: r.Primary, LeaseSite: r.LeaseSite,
+		SingleSiteFiles: r.SingleSiteFiles, Summary: r.Summary,
+	}, ctx.Err()
+}
+
+// do sends a request on the caller's behalf.
+func (c *Client) do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	request.Caller = c.caller
+	reply, err := c.router.Do(ctx, request)
+	if reply.GetStale() {
+		c.staleAnswers.Add(1)
+	}
+	return reply, flagged(err, reply.GetStale())
+}
+
+// flagged marks an error that rests on a possibly stale answer.
+func flagged(err error, stale bool) error {
+	if err == nil || !stale || errors.Is(err, ErrStale) {
+		return err
+	}
+	return fmt.Errorf("%w (%w)", err, ErrStale)
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const maxSymlinks = 40 // as in Linux
+
+// A Dir is a handle on a directory. Paths given to its methods are relative to
+// it, so work on many files in one directory does not look that directory up
+// again for each. It holds nothing on the servers and needs no closing.
+//
+// It follows its directory through a rename, but Path and ".." go by where the
+// directory was when it was opened. It confines nothing: paths may lead out of it.
+type Dir struct {
+	client *Client
+	ref    *wire.Ref
+	names  []string // from the root, with no symbolic links
+}
+
+// Path returns the directory's absolute path, with no symbolic links in it.
+func (d *Dir) Path() string { return "/" + strings.Join(d.names, "/") }
+
+// OpenDir returns a handle on the directory at name.
+func (d *Dir) OpenDir(ctx context.Context, name string) (dir *Dir, err error) {
+	defer d.describe(ctx, &err, "open", name)
+	return d.openDir(ctx, name)
+}
+
+func (d *Dir) openDir(ctx context.Context, name string) (*Dir, error) {
+	at, err := d.walk(ctx, name, true)
+	switch {
+	case err != nil:
+		return nil, err
+	case at.kind != syscall.S_IFDIR:
+		return nil, flagged(wire.NotDirectory, at.stale)
+	}
+	return &at.Dir, nil
+}
+
+// describe turns a failure into the error that the package promises.
+func (d *Dir) describe(ctx context.Context, err *error, op, name string) {
+	if *err == nil {
+		return
+	}
+	if ended := ctx.Err(); ended != nil && !errors.Is(*err, ended) {
+		*err = fmt.Errorf("%w (%w)", *err, ended)
+	}
+	if len(d.names) > 0 && !path.IsAbs(name) {
+		name = path.Join(d.Path(), name)
+	}
+	*err = &fs.PathError{Op: op, Path: name, Err: *err}
+}
+
+// A place is an inode of any type that a walk has reached.
+type place struct {
+	Dir
+	kind  uint32 // S_IFREG and so on
+	stale bool   // some step on the way was possibly stale
+}
+
+// walk resolves a path. Each run of plain names costs one request.
+func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, error) {
+	if name == "" {
+		return nil, wire.NotFound
+	}
+	at := &place{Dir: *d, kind: syscall.S_IFDIR}
+	rest := at.begin(name)
+	for links := 0; len(rest) > 0; {
+		if at.kind != syscall.S_IFDIR {
+			return nil, flagged(wire.NotDirectory, at.stale)
+		}
+		plain := slices.IndexFunc(rest, func(n string) bool { return n == "." || n == ".." })
+		switch {
+		case rest[0] == ".":
+			rest = rest[1:]
+			continue
+		case rest[0] == "..":
+			rest = at.retreat(rest[1:])
+			continue
+		case plain < 0:
+			plain = len(rest)
+		}
+		from := at.Dir
+		used, err := at.descend(ctx, rest[:plain])
+		if err != nil {
+			return nil, flagged(err, at.stale)
+		}
+		between := rest[:used-1]
+		rest = rest[used:]
+		if at.kind != syscall.S_IFLNK || len(rest) == 0 && !followLast {
+			continue
+		}
+		if links++; links > maxSymlinks {
+			return nil, wire.SymlinkLoop
+		}
+		target, err := at.readlink(ctx)
+		if err != nil {
+			return nil, err
+		}
+		at.Dir, at.kind = from, syscall.S_IFDIR
+		if path.IsAbs(target) {
+			between = nil
+		}
+		rest = slices.Concat(between, at.begin(target), rest)
+	}
+	return at, nil
+}
+
+// begin moves to where a path starts, and returns its names. A final slash
+// becomes ".", which only a directory has.
+func (at *place) begin(name string) []string {
+	if path.IsAbs(name) {
+		at.Dir = *at.client.Dir
+	}
+	names := strings.FieldsFunc(name, func(r rune) bool { return r == '/' })
+	if strings.HasSuffix(name, "/") {
+		names = append(names, ".")
+	}
+	return names
+}
+
+// retreat takes a step to the parent. Look-ups only go down, so it moves to the
+// root, and puts the way down again before the rest.
+func (at *place) retreat(rest []string) []string {
+	parent := at.names[:max(0, len(at.names)-1)]
+	at.Dir = *at.client.Dir
+	return slices.Concat(parent, rest)
+}
+
+// descend looks names up until one is a symbolic link, and says how many it used.
+func (at *place) descend(ctx context.Context, names []string) (int, error) {
+	lookup := &wire.Lookup{Dir: at.ref}
+	for _, name := range names {
+		lookup.Names = append(lookup.Names, []byte(name))
+	}
+	reply, err := at.client.do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
+	if err != nil {
+		return 0, err
+	}
+	used := int(reply.Resolved)
+	if used < 1 || used > len(names) {
+		return 0, wire.Errorf(wire.Internal, "the server resolved %d names of %d", used, len(names))
+	}
+	at.ref, at.names = reply.Attr.Ref(), slices.Concat(at.names, names[:used])
+	at.kind, at.stale = reply.Attr.GetMode()&syscall.S_IFMT, at.stale || reply.Stale
+	return used, nil
+}
+
+func (at *place) readlink(ctx context.Context) (string, error) {
+	reply, err := at.client.do(ctx, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: at.ref}}})
+	at.stale = at.stale || reply.GetStale()
+	return string(reply.GetData()), err
+}
+
+// entry returns the directory that holds a path's last name, and that name.
+func (d *Dir) entry(ctx context.Context, name string) (*Dir, []byte, error) {
+	parent, last := path.Split(strings.TrimRight(name, "/"))
+	switch {
+	case name == "":
+		return nil, nil, wire.NotFound
+	case last == "" || last == "." || last == "..":
+		return nil, nil, wire.Errorf(wire.Invalid, "the path must end in a name")
+	case parent == "":
+		return d, []byte(last), nil
+	}
+	dir, err := d.openDir(ctx, parent)
+	return dir, []byte(last), err
+}
+
+// fileEntry is entry for a file that is about to be written. With follow, it
+// goes through symbolic links, even to a name that does not exist yet.
+func (d *Dir) fileEntry(ctx context.Context, name string, follow bool) (*Dir, []byte, error) {
+	for range maxSymlinks {
+		if strings.HasSuffix(name, "/") {
+			return nil, nil, wire.IsDirectory
+		}
+		dir, last, err := d.entry(ctx, name)
+		if err != nil || !follow {
+			return dir, last, err
+		}
+		at := &place{Dir: *dir}
+		// Whatever made the look-up fail is for the change itself to report.
+		if _, err := at.descend(ctx, []string{string(last)}); err != nil || at.kind != syscall.S_IFLNK {
+			return dir, last, nil
+		}
+		if name, err = at.readlink(ctx); err != nil {
+			return nil, nil, err
+		}
+		d = dir
+	}
+	return nil, nil, wire.SymlinkLoop
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/fileio"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const defaultMode fs.FileMode = 0o644
+
+// PutOptions are what Put saves along with the contents.
+type PutOptions struct {
+	// Mode, unless zero, becomes the file's permissions. Otherwise a new file gets
+	// 0644, and an existing one keeps its own.
+	Mode fs.FileMode
+	// ModTime, unless zero, becomes its modification time.
+	ModTime time.Time
+	// Exclusive makes Put fail if the name exists.
+	Exclusive bool
+}
+
+// Put saves all that r yields as the file at name, in one step: until it is whole
+// and safe, readers see the old file or none. An error from r, or the end of ctx,
+// aborts it and changes nothing, unless the error is ErrUnknownOutcome.
+//
+// It is also the fastest way to save a file, taking one commit where Create and
+// Close take two.
+func (d *Dir) Put(ctx context.Context, name string, r io.Reader, o PutOptions) error {
+	var change *wire.AttrChange
+	if o.Mode != 0 || !o.ModTime.IsZero() {
+		change = &wire.AttrChange{Mtime: nanoseconds(o.ModTime)}
+	}
+	if o.Mode != 0 {
+		change.Mode = new(permissionBits(o.Mode))
+	}
+	return d.put(ctx, name, r, cmp.Or(o.Mode, defaultMode), o.Exclusive, change)
+}
+
+// WriteFile saves data as Put does. A new file gets perm.
+func (d *Dir) WriteFile(ctx context.Context, name string, data []byte, perm fs.FileMode) error {
+	return d.put(ctx, name, bytes.NewReader(data), perm, false, nil)
+}
+
+type copyBuffer [128 << 10]byte
+
+var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
+
+func (d *Dir) put(ctx context.Context, name string, r io.Reader, perm fs.FileMode, exclusive bool, change *wire.AttrChange) (err error) {
+	defer d.describe(ctx, &err, "save", name)
+	dir, last, err := d.fileEntry(ctx, name, !exclusive)
+	if err != nil {
+		return err
+	}
+	c := d.client
+	put, err := c.engine.Put(ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm)}, exclusive)
+	if err != nil {
+		return err
+	}
+	defer put.Abort()
+	if err := fill(ctx, put, r); err != nil {
+		return err
+	}
+	_, err = put.Commit(ctx, change)
+	return saveOutcome(err)
+}
+
+func fill(ctx context.Context, put *fileio.Put, r io.Reader) error {
+	buffer := copyBuffers.Get().(*copyBuffer)
+	defer copyBuffers.Put(buffer)
+	for ctx.Err() == nil {
+		n, err := r.Read(buffer[:])
+		if n > 0 {
+			if err := put.Write(ctx, buffer[:n]); err != nil {
+				return err
+			}
+		}
+		if err == io.EOF {
+			break
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// ReadFile returns the whole of one generation of a file.
+func (d *Dir) ReadFile(ctx context.Context, name string) ([]byte, error) {
+	f, err := d.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}

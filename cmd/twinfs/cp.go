@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/mirror"
+)
+
+func init() {
+	register(groupFiles, cpCommand)
+	register(groupFiles, syncCommand)
+}
+
+func cpCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cp SOURCE... DEST",
+		Short: "Copy files to, from or within the grid",
+		Long: `Copy files to, from or within the grid, hundreds at a time, keeping modes, times
+and symbolic links. A path on the grid is written twinfs:/path.
+
+It is safe to interrupt. A file shows only when it is whole, and the same command
+run again skips each file that has its source's size and time.
+
+If DEST is a directory, sources are copied into it, unless it is itself the copy
+that an earlier run made or began.`,
+		Example: "  twinfs cp -r results twinfs:/results\n  twinfs cp twinfs:/results/run1.h5 .",
+		Args:    argCount(2, -1),
+	}
+	t := newTransfer(cmd)
+	cmd.Flags().BoolVarP(&t.Recursive, "recursive", "r", false, "copy directories and all that is in them")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return t.run(ctx, c, args, func(j *mirror.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
+	})
+}
+
+func syncCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sync SOURCE DEST",
+		Short: "Make DEST like SOURCE, copying only what differs",
+		Long: `Make DEST like SOURCE, copying only the files whose size or time differs. A path
+on the grid is written twinfs:/path. The other may be on any mounted file system,
+so this is also the way in from Gfarm or Lustre. It is safe to interrupt.
+
+With --delete it refuses stale answers, since an old listing would delete new files.`,
+		Example: "  twinfs sync /gfarm/project twinfs:/project\n  twinfs sync --checksum --delete --dry-run twinfs:/project backup",
+		Args:    argCount(2, 2),
+	}
+	t := newTransfer(cmd)
+	t.Recursive = true
+	cmd.Flags().BoolVarP(&t.Checksum, "checksum", "c", false, "read both sides and compare every byte, whatever the times")
+	cmd.Flags().BoolVar(&t.Delete, "delete", false, "remove from DEST what SOURCE lacks")
+	cmd.Flags().BoolVarP(&t.DryRun, "dry-run", "n", false, "list the changes, and make none")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if t.Delete {
+			return cmd.Flags().Set("stale", "refuse")
+		}
+		return nil
+	}
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return t.run(ctx, c, args, func(j *mirror.Job) error { return j.Sync(ctx, args[0], args[1]) })
+	})
+}
+
+// A transfer is how cp and sync show their work.
+type transfer struct {
+	mirror.Options
+	cmd           *cobra.Command
+	verbose, json bool
+}
+
+func newTransfer(cmd *cobra.Command) *transfer {
+	t := &transfer{cmd: cmd}
+	cmd.Flags().BoolVarP(&t.verbose, "verbose", "v", false, "list each change")
+	cmd.Flags().BoolVar(&t.json, "json", false, "print the totals, and any listed changes, as lines of JSON")
+	return t
+}
+
+func (t *transfer) run(ctx context.Context, c *client.Client, args []string, work func(*mirror.Job) error) error {
+	sources, dest := args[:len(args)-1], args[len(args)-1]
+	for _, source := range sources {
+		if !onGrid(source) && !onGrid(dest) {
+			return fmt.Errorf("neither %s nor %s is on the grid; write a path there as twinfs:/path", source, dest)
+		}
+	}
+	out := t.cmd.OutOrStdout()
+	switch listed := t.verbose || t.DryRun; {
+	case listed && t.json:
+		t.Changed = func(c mirror.Change) { writeJSON(out, c) }
+	case listed:
+		t.Changed = func(c mirror.Change) { fmt.Fprintf(out, "%-6s %s\n", c.Action, printable(c.Path)) }
+	}
+	job, start, hide := mirror.New(c, t.Options), time.Now(), func() {}
+	if t.Changed == nil && term.IsTerminal(int(os.Stderr.Fd())) {
+		hide = job.ShowProgress(ctx, os.Stderr, sources)
+	}
+	err := work(job)
+	if hide(); err != nil {
+		return err
+	}
+
+	totals, took := job.Totals(), time.Since(start)
+	if t.json {
+		return writeJSON(out, struct {
+			mirror.Totals
+			Seconds float64 `json:"seconds"`
+			DryRun  bool    `json:"dry_run"`
+			Stale   bool    `json:"stale"`
+		}{totals, took.Seconds(), t.DryRun, c.StaleAnswers() > 0})
+	}
+	files := fmt.Sprintf("%s (%s)", human.Count(totals.Copied, "file"), human.Bytes(totals.Bytes))
+	summary := fmt.Sprintf("copied %s in %s", files, human.Duration(took))
+	if t.DryRun {
+		summary = "would copy " + files
+	}
+	if totals.Unchanged > 0 {
+		summary += fmt.Sprintf("; %s already there", human.Number(totals.Unchanged))
+	}
+	if totals.Deleted > 0 {
+		summary += fmt.Sprintf("; %s %s", human.Number(totals.Deleted), map[bool]string{false: "deleted", true: "to delete"}[t.DryRun])
+	}
+	_, err = fmt.Fprintln(out, summary)
+	return err
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/mirror"
+)
+
+// What the commands that work on files have in common.
+
+// gridPath accepts both /path and twinfs:/path.
+func gridPath(written string) string {
+	return "/" + strings.TrimLeft(strings.TrimPrefix(written, mirror.Scheme), "/")
+}
+
+func onGrid(written string) bool { return strings.HasPrefix(written, mirror.Scheme) }
+
+func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {
+	grid, err := a.grid()
+	if err != nil {
+		return nil, err
+	}
+	return client.Dial(ctx, grid.Path(), client.Options{
+		Credential: a.credentialPath(grid), Site: a.site, RefuseStale: refuseStale, Log: a.quietLog(ctx),
+	})
+}
+
+// fileCommand completes a command that works through a client. It adds --stale,
+// warns of stale answers, and says what to do about a failure.
+func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	stale := cmd.Flags().String("stale", "flag", "what to do with answers that may be stale: flag or refuse")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *stale != "flag" && *stale != "refuse" {
+			return fmt.Errorf("--stale cannot be %q; choose flag or refuse", *stale)
+		}
+		ctx := cmd.Context()
+		c, err := a.client(ctx, *stale == "refuse")
+		if err != nil {
+			return advise(ctx, err)
+		}
+		defer c.Close()
+		if err := run(ctx, c, args); err != nil {
+			return advise(ctx, err)
+		}
+		if c.StaleAnswers() > 0 {
+			cmd.PrintErrf("%s: warning: possibly stale, as no lease holder is within reach; see `twinfs status`\n", cmd.CommandPath())
+		}
+		return nil
+	}
+	return cmd
+}
+
+// remedies is in order: the first that matches is given.
+var remedies = []struct {
+	err  error
+	next string
+}{
+	{client.ErrUnknownOutcome, "look whether it happened, or run the command again, once `twinfs status` shows a lease holder"},
+	{client.ErrReadOnly, "`twinfs status` says why"},
+	{client.ErrStale, "try the other --site, or again when `twinfs status` shows a lease holder"},
+	{client.ErrUnreachable, "`twinfs status` says what is down"},
+	{client.ErrDamaged, "tell the grid's administrator"},
+	{syscall.ENOSPC, "free some space and run the command again"},
+	{syscall.EDQUOT, "delete files or ask for more quota"},
+	{fs.ErrNotExist, "check the path"},
+	{fs.ErrPermission, "check the owner and mode, and --credential"},
+	{syscall.ENOTEMPTY, "empty it first, or use `twinfs rm -r`"},
+	{fs.ErrExist, "choose another name, or remove it first"},
+	{syscall.ENOTDIR, "check the path"},
+	{syscall.EISDIR, "name a file"},
+}
+
+// advise adds what to do next to an error that does not already say.
+func advise(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return errors.New("interrupted; run the same command again to carry on")
+	}
+	for _, r := range remedies {
+		if errors.Is(err, r.err) && !strings.Contains(err.Error(), "; ") {
+			return fmt.Errorf("%w; %s", err, r.next)
+		}
+	}
+	return err
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"io/fs"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+func init() { register(groupFiles, mkdirCommand) }
+
+func mkdirCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "mkdir PATH...",
+		Short:   "Make directories",
+		Example: "  twinfs mkdir -p /results/2027/run1",
+		Args:    argCount(1, -1),
+	}
+	parents := cmd.Flags().BoolP("parents", "p", false, "make missing parents, and accept a directory that exists")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		umask := syscall.Umask(0) // it can be read only by setting it
+		syscall.Umask(umask)
+		mkdir := c.Mkdir
+		if *parents {
+			mkdir = c.MkdirAll
+		}
+		for _, arg := range args {
+			if err := mkdir(ctx, gridPath(arg), fs.ModePerm&^fs.FileMode(umask)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+func init() { register(groupFiles, mvCommand) }
+
+func mvCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "mv SOURCE... DEST",
+		Short:   "Rename within the grid, or move into a directory there",
+		Example: "  twinfs mv /results/run1.tmp /results/run1\n  twinfs mv /results/run1 /results/run2 /archive",
+		Args:    argCount(2, -1),
+	}
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		sources, dest := args[:len(args)-1], gridPath(args[len(args)-1])
+		if slices.ContainsFunc(args, func(p string) bool { return onGrid(p) != onGrid(args[0]) }) {
+			return errors.New("only some paths start with twinfs:, but mv works within the grid; to move files in or out, use `twinfs cp`")
+		}
+		_, err := c.OpenDir(ctx, dest)
+		notDir := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+		if notDir && len(sources) == 1 && !strings.HasSuffix(dest, "/") {
+			return c.Rename(ctx, gridPath(sources[0]), dest)
+		}
+		for _, source := range sources {
+			if err == nil {
+				err = c.Rename(ctx, gridPath(source), strings.TrimRight(dest, "/")+"/"+path.Base(gridPath(source)))
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+func init() { register(groupFiles, statCommand) }
+
+func statCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "stat PATH...",
+		Short:   "Show a file's generation, the sites that hold it, and its attributes",
+		Example: "  twinfs stat /results/run1.h5\n  twinfs stat --json --site southmere /results/run1.h5",
+		Args:    argCount(1, -1),
+	}
+	follow := cmd.Flags().BoolP("dereference", "L", false, "follow a symbolic link")
+	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		stat := c.Lstat
+		if *follow {
+			stat = c.Stat
+		}
+		for _, arg := range args {
+			info, err := stat(ctx, gridPath(arg))
+			if err != nil {
+				return err
+			}
+			d, err := describeFile(ctx, c, gridPath(arg), info)
+			switch {
+			case err != nil:
+			case *asJSON:
+				err = writeJSON(cmd.OutOrStdout(), d)
+			default:
+				err = d.writeFields(cmd.OutOrStdout())
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (d fileDescription) writeFields(w io.Writer) error {
+	var text strings.Builder
+	field := func(name string, value any) { fmt.Fprintf(&text, "%-11s %v\n", name, value) }
+	field("path", printable(d.Path))
+	field("type", d.Type)
+	if d.Target != "" {
+		field("target", printable(d.Target))
+	}
+	field("size", d.Size)
+	field("mode", d.Mode)
+	field("owner", fmt.Sprintf("%d:%d", d.UID, d.GID))
+	field("modified", d.Modified.Format(time.RFC3339Nano))
+	if d.Type == "file" {
+		field("generation", d.Generation)
+		field("sites", strings.Join(d.Sites, ","))
+	}
+	field("stale", map[bool]string{false: "no", true: "possibly"}[d.Stale])
+	_, err := io.WriteString(w, text.String())
+	return err
+}

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	tlsRecord  = 16 << 10
 	readBuffer = 64 << 10
 	// unsentLimit keeps waiting data in gRPC, where streams take turns, and out
 	// of the kernel's queue, where a small message would sit behind megabytes.
@@ -28,16 +27,12 @@ const (
 	giveUpTicks = 10
 )
 
-// socket lies under TLS, which would otherwise make a system call for every
-// record. It also counts signs of life.
+// socket lies under TLS, and counts signs of life.
 type socket struct {
 	net.Conn
 	reader *bufio.Reader
 	reads  atomic.Uint64 // that returned data
 	writes atomic.Uint64 // begun plus finished, so odd during one
-
-	mu    sync.Mutex // TLS may write an alert from the reading goroutine
-	batch *[]byte    // not nil while records are being gathered
 }
 
 func newSocket(c net.Conn) *socket {
@@ -59,39 +54,12 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.batch != nil {
-		*s.batch = append(*s.batch, p...)
-		return len(p), nil
-	}
-	return s.send(p)
-}
-
-func (s *socket) send(p []byte) (int, error) {
 	s.writes.Add(1)
 	defer s.writes.Add(1)
 	return s.Conn.Write(p)
 }
 
-// gather holds back what is written, about size bytes, until flush.
-func (s *socket) gather(size int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.batch = buffers.Get(size + size/512) // a record adds 22 bytes
-	*s.batch = (*s.batch)[:0]
-}
-
-func (s *socket) flush() error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	_, err := s.send(*s.batch)
-	buffers.Put(s.batch)
-	s.batch = nil
-	return err
-}
-
-// conn is an authenticated connection. It has one writer at a time.
+// conn is an authenticated connection.
 type conn struct {
 	*tls.Conn
 	socket   *socket
@@ -105,18 +73,6 @@ func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
 	c := &conn{Conn: secure, socket: s, expiry: time.AfterFunc(lifetime, func() { s.Close() })}
 	c.open, c.shut = context.WithCancel(context.Background())
 	return c
-}
-
-func (c *conn) Write(p []byte) (int, error) {
-	if len(p) <= tlsRecord {
-		return c.Conn.Write(p)
-	}
-	c.socket.gather(len(p))
-	n, err := c.Conn.Write(p)
-	if flushErr := c.socket.flush(); flushErr != nil {
-		return 0, flushErr
-	}
-	return n, err
 }
 
 // Close skips TLS's farewell, which can block on a silent peer. HTTP/2 has its

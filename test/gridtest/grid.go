@@ -54,6 +54,12 @@ func New(t testing.TB) *Grid {
 	return g
 }
 
+// MoveTo puts a grid that has never been up in a subfolder of the given name.
+func (g *Grid) MoveTo(name string) {
+	g.Dir = filepath.Join(g.Dir, name)
+	g.Lab = lab.Control(g.Dir)
+}
+
 // Up starts a grid that is not running. With no flags it uses the last ones.
 func (g *Grid) Up(flags ...string) {
 	g.t.Helper()

@@ -1,0 +1,159 @@
+package journal
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	segmentName = "%016x.segment"
+	spareName   = "%016x.spare"
+	maxSpares   = 4
+)
+
+func (j *Journal) path(pattern string, number uint64) string {
+	return j.fs.PathJoin(j.dir, fmt.Sprintf(pattern, number))
+}
+
+// startSegment syncs the present segment and durably begins the next.
+func (j *Journal) startSegment(era, first, commit uint64) error {
+	if err := j.Sync(); err != nil {
+		return err
+	}
+	var salt [8]byte
+	rand.Read(salt[:])
+	h := header{number: j.head.number + 1, salt: le.Uint64(salt[:]), era: era, first: first, commit: commit}
+	file, err := j.createSegment(h)
+	if err != nil {
+		return fmt.Errorf("starting a journal segment: %w", err)
+	}
+	previous := j.file
+	j.file, j.head, j.offset, j.synced = file, h, firstBatchOffset, firstBatchOffset
+
+	j.mu.Lock()
+	j.link(&segment{header: h, from: first, bytes: j.segmentBytes})
+	j.last, j.commit = first-1, commit
+	j.mu.Unlock()
+	if previous != nil {
+		return previous.Close()
+	}
+	return nil
+}
+
+// createSegment gives a file its segment's name only once its header is durable.
+func (j *Journal) createSegment(h header) (vfs.File, error) {
+	spare := j.takeSpare()
+	file, err := j.fs.OpenReadWrite(spare, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.WriteAt(h.encode(), 0); err == nil {
+		err = file.SyncData()
+	}
+	if err == nil {
+		err = j.fs.Rename(spare, j.path(segmentName, h.number))
+	}
+	if err == nil {
+		err = j.dirFile.Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// takeSpare returns a spare file's path. With none ready it returns an unused
+// name: a growing file syncs more slowly, but the writer need not wait.
+func (j *Journal) takeSpare() string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.spares) == 0 {
+		return j.nameSpare()
+	}
+	spare := j.spares[0]
+	j.spares = j.spares[1:]
+	return spare
+}
+
+func (j *Journal) nameSpare() string {
+	j.nextSpare++
+	return j.path(spareName, j.nextSpare)
+}
+
+// nextSpareName returns a name for a spare file, if there are fewer than limit.
+func (j *Journal) nextSpareName(limit int) (path string, wanted bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if len(j.spares) >= limit {
+		return "", false
+	}
+	return j.nameSpare(), true
+}
+
+func (j *Journal) addSpare(path string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.spares = append(j.spares, path)
+}
+
+// Provision makes a file ready to be the next segment, unless one is. A failure
+// leaves the journal usable.
+func (j *Journal) Provision() error {
+	path, wanted := j.nextSpareName(1)
+	if !wanted {
+		return nil
+	}
+	file, err := j.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Blocks from fallocate would still change metadata when first written. Small
+	// writes keep the page cache's folios small, and so each later sync.
+	const stepBytes = 4 << 10
+	zeros := make([]byte, stepBytes)
+	for offset := int64(0); offset < j.segmentBytes && err == nil; offset += stepBytes {
+		_, err = file.WriteAt(zeros, offset)
+	}
+	if err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, j.fs.Remove(path))
+	}
+	j.addSpare(path)
+	return nil
+}
+
+// DropOldest gives up the oldest segment, unless it is the only one.
+func (j *Journal) DropOldest() error {
+	j.mu.Lock()
+	if len(j.segments) == 1 {
+		j.mu.Unlock()
+		return nil
+	}
+	oldest := j.segments[0]
+	j.segments = j.segments[1:]
+	j.mu.Unlock()
+
+	path := j.path(segmentName, oldest.number)
+	spare, wanted := j.nextSpareName(maxSpares)
+	wanted = wanted && oldest.bytes == j.segmentBytes
+	var err error
+	if wanted {
+		err = j.fs.Rename(path, spare)
+	} else {
+		err = j.fs.Remove(path)
+	}
+	// The old name must be gone for good before the file is reused, and before the
+	// next segment goes, or a power loss could leave a gap.
+	if err == nil {
+		err = j.dirFile.Sync()
+	}
+	if err == nil && wanted {
+		j.addSpare(spare)
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Import drops the uncommitted records, then takes on the state that another
+// ledger exports, and restarts the journal there. A failure or a crash leaves
+// either the old committed state or the new one, and views work throughout.
+//
+// A whole state replaces any history, even a longer one. A list of changes is
+// refused unless it continues this one.
+func (l *Ledger) Import(ctx context.Context, recv func() (*wire.StateChunk, error)) error {
+	if err := l.enter(); err != nil {
+		return err
+	}
+	defer l.users.Done()
+	if err := l.Cut(l.Committed()); err != nil {
+		return err
+	}
+	if err := l.waitApplied(ctx); err != nil {
+		return err
+	}
+	in := &importer{ledger: l, ctx: ctx, recv: recv, staging: l.newStaging()}
+	defer in.staging.discard()
+
+	chunk, err := in.next()
+	if err != nil {
+		return err
+	}
+	head := chunk.Head
+	p, err := l.admit(head)
+	if err != nil {
+		return err
+	}
+	in.staging.put(epochsKey, epochs(head.Epochs).encode())
+	in.staging.put(positionKey, p.encode())
+	// The keys that arrive say nothing of when they changed, so the index starts over.
+	in.staging.clear(indexStart, indexKey)
+	in.staging.put(indexKey, indexSpan{}.encode())
+	if in.staging.finishTable(nil); head.Since == 0 {
+		in.staging.clear(stateStart, stateEnd)
+	}
+	if err := in.stage(chunk); err != nil {
+		return err
+	}
+	return l.install(in.staging, p, head.Epochs)
+}
+
+// admit checks that an export fits this ledger, and returns where it leads.
+func (l *Ledger) admit(head *wire.StateHead) (position, error) {
+	if head == nil || head.Seq > math.MaxInt64 || !epochs(head.Epochs).describes(head.Seq) {
+		return position{}, wire.Errorf(wire.Invalid, "the exported state has no valid head")
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	own := l.committed
+	if head.Since != 0 && (head.Since > own || head.Seq < own || epochs(head.Epochs).of(own) != l.epochs.of(own)) {
+		return position{}, wire.Errorf(wire.Invalid,
+			"the changes from record %d to %d do not continue this history, which is at %d", head.Since, head.Seq, own)
+	}
+	return position{era: l.base.era + 1, seq: head.Seq, retained: min(l.retained, head.Seq)}, nil
+}
+
+// install makes the staged state the ledger's. The ingestion is the point of no
+// return: Open finishes the rest, since it finds the journal an era behind.
+func (l *Ledger) install(s *staging, p position, history epochs) error {
+	l.keepMu.Lock()
+	defer l.keepMu.Unlock()
+	l.writeMu.Lock()
+	defer l.writeMu.Unlock()
+	// Ingest would flush too, but could not give up if the disk were full.
+	if err := cmp.Or(l.reason(), l.flush()); err != nil {
+		return err
+	}
+	if err := s.ingest(); err != nil {
+		return err
+	}
+	if err := l.journal.Reset(p.era, p.seq); err != nil {
+		return l.stop(err)
+	}
+	l.index, l.marked = indexSpan{}, p.seq
+
+	next := l.newBase(p)
+	l.mu.Lock()
+	previous := l.setBase(next)
+	l.overlay, l.epochs, l.tail = nil, history, tail{before: p.seq}
+	l.durable, l.synced, l.committed, l.retained = p.seq, p.seq, p.seq, p.retained
+	l.servePins()
+	l.mu.Unlock()
+	l.release(previous)
+	l.wakeKeeper.raise()
+	return nil
+}
+
+// An importer checks a stream of chunks and stages their keys.
+type importer struct {
+	ledger   *Ledger
+	ctx      context.Context
+	recv     func() (*wire.StateChunk, error)
+	staging  *staging
+	checksum uint32
+	lastKey  []byte
+}
+
+func (in *importer) next() (*wire.StateChunk, error) {
+	if err := errors.Join(in.ctx.Err(), in.ledger.reason()); err != nil {
+		return nil, err
+	}
+	chunk, err := in.recv()
+	if errors.Is(err, io.EOF) {
+		return nil, wire.Errorf(wire.Unreachable, "the exported state ended early")
+	} else if err != nil {
+		return nil, err
+	}
+	if in.checksum = extendChecksum(in.checksum, chunk); in.checksum != chunk.Checksum {
+		return nil, wire.Errorf(wire.Damaged, "the exported state fails its checksum")
+	}
+	in.ledger.counters.importBytes.Add(uint64(chunk.SizeVT()))
+	return chunk, nil
+}
+
+// stage takes the keys of the first chunk and of all that follow.
+func (in *importer) stage(chunk *wire.StateChunk) (err error) {
+	for {
+		ordered := true
+		err = kv.Changes(chunk.Changes).Each(func(key, value []byte) {
+			if ordered = ordered && isStateKey(key) && bytes.Compare(in.lastKey, key) < 0; ordered {
+				in.lastKey = append(in.lastKey[:0], key...)
+				in.staging.put(key, value)
+			}
+		})
+		switch {
+		case err != nil || !ordered:
+			return wire.Errorf(wire.Invalid, "the exported state's keys are malformed or out of order")
+		case chunk.Last || in.staging.err != nil:
+			return in.staging.seal()
+		}
+		if chunk, err = in.next(); err != nil {
+			return err
+		}
+	}
+}

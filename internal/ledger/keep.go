@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+)
+
+// keptSegments stay even if nobody needs them, for a server that restarts from a
+// slightly older position than it had reported.
+const keptSegments = 3
+
+// keep is the keeper's step: it holds the journal and the index within bounds.
+func (l *Ledger) keep() (more bool, err error) {
+	if err := l.journal.Provision(); err != nil {
+		l.options.Log.Warn("cannot prepare the next journal segment", "error", err)
+	}
+	l.measureDisk()
+	l.keepMu.Lock()
+	defer l.keepMu.Unlock()
+	if err := l.pruneIndex(); err != nil {
+		return false, err
+	}
+	return l.dropSegment()
+}
+
+// dropSegment gives up the oldest segment if it is unneeded, or if the journal is
+// too large. It needs keepMu.
+func (l *Ledger) dropSegment() (dropped bool, err error) {
+	e := l.journal.Extent()
+	l.mu.Lock()
+	applied, retained := l.base.seq, l.retained
+	l.mu.Unlock()
+	last := e.Second - 1
+	unneeded := e.Second == e.First || last <= retained && e.Segments > keptSegments
+	tooLarge := e.Bytes+2*l.options.segmentBytes() > l.options.JournalBytes && e.Segments > keptSegments
+	if e.Segments == 1 || last > applied || !unneeded && !tooLarge {
+		return false, nil
+	}
+
+	flushed, err := readFlushed(l.db, positionKey, decodePosition)
+	if err != nil {
+		return false, err
+	}
+	if last > flushed.seq {
+		if !tooLarge {
+			return false, nil
+		}
+		if err := l.flush(); err != nil {
+			return false, err
+		}
+	}
+	if after := max(retained, e.First-1); after < last {
+		// If the segment is unreadable, the index falls short of the journal, and so
+		// is no longer used.
+		if err := l.indexThrough(context.Background(), after, last); errors.Is(err, ErrDamaged) {
+			l.options.Log.Error("old journal records are unreadable; absent servers will need the whole state", "error", err)
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, l.journal.DropOldest()
+}

@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+func (l *Ledger) pebbleOptions() *pebble.Options {
+	memtable := l.options.memtableBytes()
+	o := &pebble.Options{
+		FS:                 l.fs,
+		ReadOnly:           l.options.readOnly,
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL:         true,
+		CacheSize:          l.options.CacheBytes, // memtables are counted against it
+		MemTableSize:       uint64(memtable),
+		// One that fills, one that flushes, and one for when that is slow.
+		MemTableStopWritesThreshold: 3,
+		L0CompactionThreshold:       4,
+		// The index's tables pile up in level 0 too, and must not stall the applier.
+		L0StopWritesThreshold:      100,
+		LBaseMaxBytes:              8 * memtable,
+		MaxOpenFiles:               8192,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		Logger:                     pebbleLog{l},
+		EventListener: &pebble.EventListener{
+			// Pebble would try again for ever, on a full disk too.
+			BackgroundError: func(err error) { l.stop(fmt.Errorf("writing the namespace: %w", err)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				l.stop(fmt.Errorf("%w: %w", errStateDamaged, info.Details))
+			},
+			FlushEnd: func(pebble.FlushInfo) { l.wakeKeeper.raise() },
+		},
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	for i := range o.Levels {
+		// Creating a file looks up keys that are not there, at the last level too.
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		o.Levels[i].BlockSize = 8 << 10
+		o.Levels[i].IndexBlockSize = 128 << 10
+	}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// An ingestion that is queued like a memtable relies on Pebble's own log.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	o.EnsureDefaults()
+	return o
+}
+
+// flush makes all that has been applied durable in Pebble.
+func (l *Ledger) flush() error {
+	flushed, err := l.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	return l.await(context.Background(), flushed)
+}
+
+type pebbleLog struct{ *Ledger }
+
+func (p pebbleLog) Infof(format string, args ...any) {
+	p.options.Log.Debug("pebble: " + fmt.Sprintf(format, args...))
+}
+
+func (p pebbleLog) Errorf(format string, args ...any) {
+	p.options.Log.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return. It gives the owner time to end the process tidily.
+func (p pebbleLog) Fatalf(format string, args ...any) {
+	err := fmt.Errorf("pebble: "+format, args...)
+	p.stop(err)
+	time.Sleep(2 * closeTimeout)
+	panic(err)
+}

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// reserveBytes of free disk let Pebble flush and compact while files are deleted.
+const reserveBytes = 256 << 20
+
+type counters struct {
+	syncs, syncNanos                     atomic.Uint64
+	exportKeys, exportBytes, importBytes atomic.Uint64
+	tables                               atomic.Uint64
+	nearlyFull                           atomic.Bool
+}
+
+// Stats are a ledger's figures. The totals count from when it was opened.
+type Stats struct {
+	First, Last, Synced, Committed, Applied, Retained uint64
+
+	UnappliedBytes  int64
+	JournalBytes    int64
+	StateBytes      uint64 // Pebble's files, the index of changed keys included
+	CompactionDebt  uint64 // bytes
+	CacheBytes      int64
+	CacheHits       int64
+	CacheMisses     int64
+	Syncs           uint64
+	SyncTime        time.Duration
+	ExportKeysRead  uint64 // from the index and from the state
+	ExportBytesSent uint64
+	ImportBytes     uint64
+}
+
+// Stats returns the figures. It is too slow for a hot path.
+func (l *Ledger) Stats() Stats {
+	e := l.journal.Extent()
+	l.mu.Lock()
+	s := Stats{
+		First: e.First, Last: l.tail.last(), Synced: l.synced, Committed: l.committed,
+		Applied: l.base.seq, Retained: l.retained,
+
+		UnappliedBytes:  int64(l.tail.bytes(l.base.seq, l.tail.last())),
+		JournalBytes:    e.Bytes,
+		Syncs:           l.counters.syncs.Load(),
+		SyncTime:        time.Duration(l.counters.syncNanos.Load()),
+		ExportKeysRead:  l.counters.exportKeys.Load(),
+		ExportBytesSent: l.counters.exportBytes.Load(),
+		ImportBytes:     l.counters.importBytes.Load(),
+	}
+	l.mu.Unlock()
+	if l.enter() == nil {
+		defer l.users.Done()
+		m := l.db.Metrics()
+		s.StateBytes, s.CompactionDebt = m.DiskSpaceUsage(), m.Compact.EstimatedDebt
+		s.CacheBytes, s.CacheHits, s.CacheMisses = m.BlockCache.Size, m.BlockCache.Hits, m.BlockCache.Misses
+	}
+	return s
+}
+
+// NearlyFull reports that the disk is down to its reserve. A full disk stops the
+// ledger, so from then on only changes that free space should be made. It is cheap.
+func (l *Ledger) NearlyFull() bool { return l.counters.nearlyFull.Load() }
+
+func (l *Ledger) measureDisk() {
+	usage, err := l.fs.GetDiskUsage(l.dir)
+	l.counters.nearlyFull.Store(err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/4))
+}

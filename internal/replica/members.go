@@ -81,6 +81,9 @@ func (p *primary) reviewMembers(now time.Duration) {
 		case !p.waitFor.Has(seat) && p.mayJoin(now, f):
 			p.waitFor = p.waitFor.With(seat)
 			f.membership = membership{joining: true, joinAt: p.lastSeq()}
+			if p.drafting {
+				f.joinAt++
+			}
 		}
 	}
 	if p.phase != resigning && !p.proposeDrop(now, inSync, faulty&inSync) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/roster"
@@ -40,6 +41,7 @@ type primary struct {
 	first   uint64 // the sequence of the epoch's first record
 	window  []numbered
 	bytes   int // in the window
+	drafting bool // the next record is between Begin and Propose
 	waitFor roster.Seats
 	peers   [roster.Witness]*follower
 }
@@ -134,23 +136,42 @@ func (p *primary) compare(now time.Duration) bool {
 	return true
 }
 
-// Room reports whether Propose may be called: the server is a primary that takes
-// changes, and the window is not full.
-func (r *Replica) Room(now time.Duration) bool {
+// ErrWindowFull means that the next record must wait for a commit.
+var ErrWindowFull = errors.New("the journal's window is full")
+
+// Begin reserves the next record of an epoch, and returns the sites that the
+// saves in it must reach. It fails with ErrWindowFull or wire.WrongServer. If it
+// succeeds, Propose must follow.
+func (r *Replica) Begin(now time.Duration, epoch uint64) (wire.Sites, error) {
 	p := r.primary
-	return p != nil && r.Err() == nil && p.writable(now) && p.bytes < windowBytes && len(p.window) < windowRecords
-}
-
-// Propose numbers a record and starts to sync it. Flush sends it.
-func (r *Replica) Propose(now time.Duration, changes []byte) (seq uint64) {
-	return r.primary.number(now, changes)
-}
-
-// Flush sends the followers whatever has been proposed.
-func (r *Replica) Flush(now time.Duration) {
-	if r.primary != nil && r.Err() == nil {
-		r.primary.stream(now)
+	switch {
+	case p == nil || p.epoch != epoch || r.Err() != nil || !p.writable(now):
+		return 0, wire.WrongServer
+	case p.bytes >= windowBytes || len(p.window) >= windowRecords:
+		return 0, ErrWindowFull
 	}
+	p.drafting = true
+	return p.waitFor.Sites(), nil
+}
+
+// Propose numbers the record that Begin reserved, and starts to sync and send it.
+// With no changes it numbers nothing, and returns zero. It fails with
+// wire.WrongServer if the epoch has ended meanwhile.
+func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq uint64, err error) {
+	p := r.primary
+	if p == nil || p.epoch != epoch || r.Err() != nil {
+		return 0, wire.WrongServer
+	}
+	p.drafting = false
+	if len(changes) == 0 {
+		for seat := range p.others().All() {
+			p.peers[seat].joinAt = min(p.peers[seat].joinAt, p.lastSeq())
+		}
+		return 0, nil
+	}
+	seq = p.number(now, changes)
+	p.stream(now)
+	return seq, nil
 }
 
 func (p *primary) number(now time.Duration, changes []byte) uint64 {
@@ -217,7 +238,7 @@ func (p *primary) resign(now time.Duration, heirs roster.Seats) {
 
 func (p *primary) finishResigning(now time.Duration) {
 	// The last records may as well be left to the heir, if they are slow.
-	draining := len(p.window) > 0 && now-p.since < roster.Lease/4
+	draining := (len(p.window) > 0 || p.drafting) && now-p.since < roster.Lease/4
 	if p.primary == p && p.phase == resigning && !draining && !p.readLeased(now) {
 		p.stepDown(now, "it has handed over")
 	}

@@ -51,8 +51,17 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	return s
 }
 
-// InOffice reports whether the server has been elected and has not stepped down.
-func (r *Replica) InOffice() bool { return r.primary != nil }
+// Office returns the epoch in which the server is primary, from when it has
+// committed the epoch's first record until it steps down. Otherwise it is zero.
+func (r *Replica) Office() uint64 {
+	if p := r.primary; p != nil && p.phase >= serving && r.Err() == nil {
+		return p.epoch
+	}
+	return 0
+}
+
+// Elected reports whether the server is primary, if only just or only still.
+func (r *Replica) Elected() bool { return r.primary != nil }
 
 // Status describes the roster and the voters as this server sees them.
 func (r *Replica) Status(now time.Duration) *wire.Status {

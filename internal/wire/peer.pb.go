@@ -882,12 +882,56 @@ func (x *Ack) GetEpochs() []*Position {
 	return nil
 }
 
+type ExportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"` // the asker has every commit through here
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportRequest) Reset() {
+	*x = ExportRequest{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportRequest) ProtoMessage() {}
+
+func (x *ExportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
+func (*ExportRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExportRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\"\f\n" +
+	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
 	"PeerClosed\"\xc6\x01\n" +
 	"\vPeerMessage\x12\x12\n" +
@@ -977,9 +1021,13 @@ const file_peer_proto_rawDesc = "" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +
-	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochs2?\n" +
+	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"%\n" +
+	"\rExportRequest\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since2?\n" +
 	"\x04Peer\x127\n" +
-	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x01B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x012D\n" +
+	"\x05State\x12;\n" +
+	"\x06Export\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -993,42 +1041,46 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_peer_proto_goTypes = []any{
-	(*PeerClosed)(nil),   // 0: twinfs.v1.PeerClosed
-	(*PeerMessage)(nil),  // 1: twinfs.v1.PeerMessage
-	(*Roster)(nil),       // 2: twinfs.v1.Roster
-	(*RosterEntry)(nil),  // 3: twinfs.v1.RosterEntry
-	(*RosterLog)(nil),    // 4: twinfs.v1.RosterLog
-	(*Gossip)(nil),       // 5: twinfs.v1.Gossip
-	(*JournalState)(nil), // 6: twinfs.v1.JournalState
-	(*Append)(nil),       // 7: twinfs.v1.Append
-	(*Ack)(nil),          // 8: twinfs.v1.Ack
-	(*Event)(nil),        // 9: twinfs.v1.Event
-	(*Position)(nil),     // 10: twinfs.v1.Position
-	(*Record)(nil),       // 11: twinfs.v1.Record
+	(*PeerClosed)(nil),    // 0: twinfs.v1.PeerClosed
+	(*PeerMessage)(nil),   // 1: twinfs.v1.PeerMessage
+	(*Roster)(nil),        // 2: twinfs.v1.Roster
+	(*RosterEntry)(nil),   // 3: twinfs.v1.RosterEntry
+	(*RosterLog)(nil),     // 4: twinfs.v1.RosterLog
+	(*Gossip)(nil),        // 5: twinfs.v1.Gossip
+	(*JournalState)(nil),  // 6: twinfs.v1.JournalState
+	(*Append)(nil),        // 7: twinfs.v1.Append
+	(*Ack)(nil),           // 8: twinfs.v1.Ack
+	(*ExportRequest)(nil), // 9: twinfs.v1.ExportRequest
+	(*Event)(nil),         // 10: twinfs.v1.Event
+	(*Position)(nil),      // 11: twinfs.v1.Position
+	(*Record)(nil),        // 12: twinfs.v1.Record
+	(*StateChunk)(nil),    // 13: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
 	7,  // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
 	8,  // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
-	9,  // 3: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
+	10, // 3: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
 	2,  // 4: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
 	3,  // 5: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
 	3,  // 6: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
-	10, // 7: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	11, // 7: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
 	4,  // 8: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
 	6,  // 9: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	10, // 10: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	10, // 11: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	10, // 12: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	11, // 13: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	10, // 14: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	10, // 15: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	11, // 10: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	11, // 11: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	11, // 12: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	12, // 13: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	11, // 14: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	11, // 15: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
 	1,  // 16: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	0,  // 17: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
+	9,  // 17: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
+	0,  // 18: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	13, // 19: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1041,15 +1093,16 @@ func file_peer_proto_init() {
 	}
 	file_types_proto_init()
 	file_status_proto_init()
+	file_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_peer_proto_goTypes,
 		DependencyIndexes: file_peer_proto_depIdxs,

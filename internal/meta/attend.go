@@ -1,0 +1,126 @@
+package meta
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// attend answers a request that is neither a read nor a change.
+func (s *server) attend(c call) {
+	reply, err := s.carryOut(c)
+	if err != nil {
+		c.refuse(err)
+		return
+	}
+	c.answer(reply)
+}
+
+func (s *server) carryOut(c call) (*wire.Reply, error) {
+	if err := s.admit(c); err != nil {
+		s.log.Warn("refused a request", "peer", c.from.peer.Holder(), "error", err)
+		return nil, err
+	}
+	switch op := c.Op.(type) {
+	case *wire.Request_GetStatus:
+		return s.status(c)
+	case *wire.Request_Promote:
+		return &wire.Reply{}, s.promote(c.from.peer, op.Promote)
+	case *wire.Request_Switchover:
+		return &wire.Reply{}, s.switchover(c.from.peer, op.Switchover)
+	}
+	o := s.office.Load()
+	if o == nil {
+		return nil, wire.WrongServer
+	}
+	if c.GetUpkeep() != nil {
+		return o.upkeep(c)
+	}
+	return o.keepAlive(c)
+}
+
+func (s *server) admit(c call) error {
+	peer := c.from.peer
+	if (c.GetPromote() != nil || c.GetSwitchover() != nil) && peer.Role != auth.RoleAdmin {
+		return wire.Errorf(wire.Unauthorized, "only an administrator may move the lease")
+	}
+	if c.GetKeepAlive() != nil {
+		return nil // the rules check it
+	}
+	view := s.ledger.View(ledger.Latest)
+	defer view.Close()
+	return namespace.Admit(view, peer)
+}
+
+func (o *office) keepAlive(c call) (reply *wire.Reply, err error) {
+	err = o.View(c.from.ctx, func(r kv.Reader) error {
+		reply = namespace.KeepAlive(r, o.env(c.from.peer, o.Sites()), c.Request)
+		return nil
+	})
+	if err != nil {
+		return nil, wire.WrongServer
+	}
+	if reply.Failure == nil {
+		err = o.Keep(c.Session, c.GetKeepAlive().GetHolds())
+	}
+	return reply, err
+}
+
+func (o *office) upkeep(c call) (*wire.Reply, error) {
+	ctx, cancel := o.during(c.from.ctx)
+	defer cancel()
+	answer, err := o.repairer.Handle(ctx, c.from.peer, c.GetUpkeep())
+	if !o.leased() || errors.Is(err, wire.Deposed) {
+		return nil, wire.WrongServer
+	}
+	return &wire.Reply{Upkeep: answer}, err
+}
+
+func (s *server) switchover(peer auth.Identity, req *wire.Switchover) error {
+	if int(req.GetSite()) >= len(s.grid.Sites) {
+		return wire.Errorf(wire.Invalid, "there is no site %d", req.GetSite())
+	}
+	var err error = wire.WrongServer
+	s.step(func(r *replica.Replica, now time.Duration) { err = r.Switchover(now, int(req.GetSite())) })
+	s.log.Info("asked to switch over", "by", peer.Holder(), "to", s.grid.Sites[req.GetSite()], "error", err)
+	return err
+}
+
+func (s *server) promote(peer auth.Identity, req *wire.Promote) error {
+	if lost := s.grid.Sites[1-s.holder.Seat.Site()]; req.GetLoseSite() != lost {
+		return wire.Errorf(wire.Invalid, "promoting this server gives up changes at %s, which must be named", lost)
+	}
+	var err error = wire.WrongServer
+	s.step(func(r *replica.Replica, now time.Duration) { err = r.Force(now) })
+	s.log.Warn("asked to promote itself by force", "by", peer.Holder(), "error", err)
+	return err
+}
+
+func (s *server) status(c call) (*wire.Reply, error) {
+	var status *wire.Status
+	s.step(func(r *replica.Replica, now time.Duration) { status = r.Status(now) })
+	if status == nil {
+		return nil, wire.WrongServer
+	}
+	var storesErr, debtsErr error
+	view := s.ledger.View(ledger.Latest)
+	status.Stores, storesErr = catalog.Stores(view)
+	status.Debts, debtsErr = catalog.Debts(view)
+	if err := errors.Join(storesErr, debtsErr, view.Close()); err != nil {
+		return nil, err
+	}
+	if o := s.office.Load(); o != nil {
+		// The primary knows the rates too.
+		if debts, err := o.repairer.Debts(c.from.ctx); err == nil {
+			status.Debts = debts
+		}
+	}
+	return &wire.Reply{Status: status}, nil
+}

@@ -1,0 +1,235 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// A stream's unanswered requests may cost this much in all. A read is charged
+	// for the reply that it may bring, and a change for its own size.
+	streamBudget = 64 << 20
+	readCost     = 128 << 10
+	changeCost   = 4 << 10
+
+	// replyBatchBytes is where a batch of replies is split.
+	replyBatchBytes = 1 << 20
+	// reassurance is how often a client that is kept waiting hears from the server.
+	reassurance = 200 * time.Millisecond
+
+	userStreams = 1024 // for one user's credential
+	maxStreams  = 16384
+)
+
+// A call is a request that has yet to be answered.
+type call struct {
+	*wire.Request
+	from *caller
+	cost int64
+}
+
+func (c call) answer(reply *wire.Reply) {
+	reply.Id = c.Id
+	c.from.queue(reply, c.cost)
+}
+
+func (c call) refuse(err error) { c.answer(&wire.Reply{Failure: wire.FailureOf(err)}) }
+
+// A caller is one client's stream.
+type caller struct {
+	ctx     context.Context
+	peer    auth.Identity
+	budget  *semaphore.Weighted
+	waiting atomic.Int64 // requests without a reply
+	// office is the only one in which this stream's changes are numbered. After
+	// one has been turned away, none that was sent later may overtake it.
+	office     *office
+	turnedAway atomic.Bool
+
+	wake    chan struct{}
+	mu      sync.Mutex
+	replies []*wire.Reply
+	cost    int64 // of their requests
+	pinged  bool
+}
+
+func (c *caller) queue(reply *wire.Reply, cost int64) {
+	c.mu.Lock()
+	if reply == nil {
+		c.pinged = true
+	} else {
+		c.replies, c.cost = append(c.replies, reply), c.cost+cost
+	}
+	c.mu.Unlock()
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Calls implements wire.MetaServer.
+func (s *server) Calls(stream wire.Meta_CallsServer) error {
+	ctx, hangUp := context.WithCancelCause(stream.Context())
+	defer hangUp(nil)
+	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: make(chan struct{}, 1), pinged: true}
+	if err := s.streams.open(c.peer); err != nil {
+		return transport.Error(err)
+	}
+	defer s.streams.close(c.peer)
+
+	// Returning from this handler is what ends a Recv, so the server waits for it.
+	s.tasks.Go(func() { hangUp(s.receive(c, stream)) })
+	if err := s.send(c, stream); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}
+
+func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
+	for {
+		batch, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if len(batch.Requests) == 0 {
+			c.queue(nil, 0)
+		}
+		for _, req := range batch.Requests {
+			next, class := call{Request: req, from: c, cost: readCost}, req.Class()
+			if class != wire.Read {
+				next.cost = min(changeCost+int64(req.SizeVT()), streamBudget)
+			}
+			if err := c.budget.Acquire(c.ctx, next.cost); err != nil {
+				return err
+			}
+			c.waiting.Add(1)
+			switch class {
+			case wire.Read:
+				s.read(next, len(batch.Requests) == 1)
+			case wire.Change:
+				s.change(next)
+			case wire.ForPrimary, wire.ForServer:
+				s.tasks.Go(func() { s.attend(next) })
+			default:
+				next.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
+			}
+		}
+	}
+}
+
+func (s *server) change(c call) {
+	if c.from.office == nil {
+		c.from.office = s.office.Load()
+	}
+	if o := c.from.office; o != nil {
+		o.change(c, maxRepairs)
+	} else {
+		c.from.turnedAway.Store(true)
+		c.refuse(wire.WrongServer)
+	}
+}
+
+// send writes replies as they become ready, and the standing when it changes.
+func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
+	told := s.standing.Load()
+	quiet := time.NewTimer(reassurance)
+	defer quiet.Stop()
+	for {
+		c.mu.Lock()
+		replies, cost, tell := c.replies, c.cost, c.pinged
+		c.replies, c.cost, c.pinged = nil, 0, false
+		c.mu.Unlock()
+
+		batch := &wire.Replies{}
+		if now := s.standing.Load(); tell || now.changed != told.changed {
+			told, batch.Standing = now, s.describe(now)
+		}
+		if err := sendSplit(stream, batch, replies); err != nil {
+			return err
+		}
+		c.budget.Release(cost)
+		c.waiting.Add(-int64(len(replies)))
+
+		select {
+		case <-c.wake:
+		case <-told.changed:
+		case <-quiet.C:
+			if c.waiting.Load() > 0 {
+				c.queue(nil, 0)
+				quiet.Reset(reassurance)
+			} else {
+				quiet.Reset(3 * reassurance)
+			}
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+	}
+}
+
+func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, replies []*wire.Reply) error {
+	for batch.Standing != nil || len(replies) > 0 {
+		n := 0
+		for size := 0; n < len(replies) && size < replyBatchBytes; n++ {
+			size += replies[n].SizeVT()
+		}
+		batch.Replies, replies = replies[:n], replies[n:]
+		if err := stream.Send(batch); err != nil {
+			return err
+		}
+		batch = &wire.Replies{}
+	}
+	return nil
+}
+
+func (s *server) describe(st *standing) *wire.Standing {
+	epoch, seq := s.ledger.Last()
+	described := &wire.Standing{
+		Role: st.Role, Epoch: st.Epoch, Primary: s.holder.Names()[st.Primary], Sites: uint32(st.Sites),
+		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
+	}
+	if st.Role > wire.Standing_STALE && !st.Current(s.holder.Now()) {
+		described.Role, described.Writable = wire.Standing_STALE, false
+	}
+	return described
+}
+
+// streamCounts limits how many streams one credential may have open.
+type streamCounts struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func (n *streamCounts) open(peer auth.Identity) error {
+	limit := maxStreams
+	if peer.Role == auth.RoleUser {
+		limit = userStreams
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.counts[peer.Holder()] >= limit {
+		return wire.Errorf(wire.OverLimit, "%s has %d clients connected already", peer.Holder(), limit)
+	}
+	if n.counts == nil {
+		n.counts = map[string]int{}
+	}
+	n.counts[peer.Holder()]++
+	return nil
+}
+
+func (n *streamCounts) close(peer auth.Identity) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.counts[peer.Holder()]--; n.counts[peer.Holder()] == 0 {
+		delete(n.counts, peer.Holder())
+	}
+}

@@ -1,0 +1,156 @@
+package meta
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// standing is a replica.Standing, published for goroutines that take no lock.
+type standing struct {
+	replica.Standing
+	// changed is closed when anything but the end of the lease changes.
+	changed chan struct{}
+}
+
+type outgoing struct {
+	to      roster.Seat
+	message *wire.PeerMessage
+}
+
+// step gives the replica one input, and carries out what follows from it.
+func (s *server) step(input func(*replica.Replica, time.Duration)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replica == nil {
+		return
+	}
+	now := s.holder.Now()
+	input(s.replica, now)
+	if err := s.replica.Err(); err != nil {
+		s.fail(err)
+	}
+	s.publish(now)
+	for _, out := range s.outbox {
+		s.holder.Send(out.to, out.message)
+	}
+	clear(s.outbox)
+	s.outbox = s.outbox[:0]
+}
+
+// publish brings the office and the standing into line with the replica.
+func (s *server) publish(now time.Duration) {
+	o, epoch := s.office.Load(), s.replica.Office()
+	if o != nil && o.epoch != epoch {
+		o.end()
+		o = nil
+		s.office.Store(nil)
+	}
+	if o == nil && epoch != 0 {
+		o = newOffice(s, epoch)
+		s.office.Store(o)
+		s.tasks.Go(o.run)
+	}
+
+	old, next := s.standing.Load(), s.replica.Standing(now)
+	if old == nil {
+		s.standing.Store(&standing{next, make(chan struct{})})
+		return
+	}
+	renewed := old.Standing
+	renewed.Until = next.Until
+	switch {
+	case old.Standing == next:
+	case renewed == next:
+		s.standing.Store(&standing{next, old.changed})
+	default:
+		s.standing.Store(&standing{next, make(chan struct{})})
+		close(old.changed)
+	}
+}
+
+// host is the server as the replica sees it. Its methods run under server.mu.
+type host server
+
+func (h *host) Send(to roster.Seat, m *wire.PeerMessage) {
+	h.outbox = append(h.outbox, outgoing{to, m})
+}
+
+func (h *host) SaveRoster(log *wire.RosterLog) error { return h.holder.SaveRoster(log) }
+
+func (h *host) WallTime() time.Time { return time.Now() }
+
+func (h *host) HasStore(site int) bool {
+	o := h.office.Load()
+	return o != nil && o.repairer.HasStore(site)
+}
+
+func (h *host) OpenEpoch(r *wire.Roster) ([]byte, error) {
+	view := h.ledger.View(ledger.Latest)
+	tx := kv.NewDraft(view)
+	namespace.Format(tx, time.Now().UnixNano())
+	if last, _ := h.ledger.Last(); last < r.ForcedEpoch {
+		// The site that was given up has used session numbers and stored copies that
+		// this history knows nothing of.
+		namespace.SkipSessions(tx)
+		catalog.KeepStrays(tx, 1-int(r.ForcedSite))
+	}
+	return tx.Changes(), view.Close()
+}
+
+func (h *host) Fetch(follower roster.Seat, from uint64, maxBytes int) {
+	s := (*server)(h)
+	s.tasks.Go(func() {
+		records, err := s.ledger.Read(from, maxBytes)
+		if err != nil && !errors.Is(err, ledger.ErrTrimmed) {
+			s.log.Error("cannot read old records; the follower will fetch the state instead", "from", from, "error", err)
+		}
+		s.step(func(r *replica.Replica, now time.Duration) { r.Fetched(now, follower, from, records) })
+	})
+}
+
+func (h *host) Restore(from roster.Seat) {
+	s, since := (*server)(h), h.ledger.Committed()
+	s.tasks.Go(func() {
+		began := time.Now()
+		if err := s.importFrom(from, since); err != nil {
+			s.log.Warn("fetching the state failed", "error", err)
+			select {
+			case <-time.After(roster.Lease / 4):
+			case <-s.ctx.Done():
+			}
+		} else {
+			s.log.Info("fetched the state", "since", since, "seq", s.ledger.Committed(), "took", time.Since(began))
+		}
+		s.step((*replica.Replica).Restored)
+	})
+}
+
+func (s *server) importFrom(from roster.Seat, since uint64) error {
+	conn, err := s.holder.Dial(from)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := wire.NewStateClient(conn).Export(s.ctx, &wire.ExportRequest{Since: since})
+	if err != nil {
+		return transport.FromError(err)
+	}
+	return s.ledger.Import(s.ctx, stream.Recv)
+}
+
+// Export implements wire.StateServer.
+func (s *server) Export(req *wire.ExportRequest, stream wire.State_ExportServer) error {
+	if from, err := s.holder.SeatOf(stream.Context()); err != nil || from == roster.Witness {
+		return transport.Error(wire.Errorf(wire.Unauthorized, "only a metadata server may fetch the state"))
+	}
+	return transport.Error(s.ledger.Export(stream.Context(), req.Since, stream.Send))
+}

@@ -1,0 +1,169 @@
+// Package meta runs a metadata server: it connects the replication protocol, the
+// ledger and the namespace's rules to real sockets, disks and time.
+//
+// A read is answered from the ledger by any server. A change goes to the primary's
+// office, whose sequencer runs the rules, numbers the result and answers once it
+// is committed.
+//
+// Invariants:
+//   - A read is current only if the lease holds after the work is done.
+//   - The standing that readers see is published before the messages of the same
+//     step go out. So a server never gives up a lease that it is still using.
+//   - No answer rests on a record that might yet be cut, unless it is flagged.
+//
+// Lock order: server.mu, then the ledger's locks.
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/seat"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// LedgerDir is the folder, within a server's data folder, that holds its ledger.
+const LedgerDir = "ledger"
+
+// server is one life of a metadata server.
+type server struct {
+	wire.UnimplementedMetaServer
+	wire.UnimplementedStateServer
+
+	grid   *config.Grid
+	holder *seat.Holder
+	ledger *ledger.Ledger
+	log    *slog.Logger
+
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	tasks sync.WaitGroup
+
+	reads   chan call
+	streams streamCounts
+
+	standing atomic.Pointer[standing]
+	office   atomic.Pointer[office] // nil unless it is primary
+
+	mu      sync.Mutex
+	replica *replica.Replica // nil before it starts and after it stops
+	outbox  []outgoing
+}
+
+// Run serves until ctx ends or the disk fails. A primary hands over before it
+// returns.
+func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
+	for {
+		holder, err := seat.Take(grid, name, config.RoleMeta, log)
+		if err != nil {
+			return err
+		}
+		err = serve(ctx, grid, holder)
+		var why string
+		switch {
+		case errors.Is(err, replica.ErrDiverged):
+			why = "diverged"
+		case errors.Is(err, ledger.ErrDamaged):
+			why = "damaged"
+		default:
+			return errors.Join(err, holder.Close())
+		}
+		if err := errors.Join(setAside(holder, why, err), holder.Close()); err != nil {
+			return err
+		}
+	}
+}
+
+// setAside keeps a ledger that cannot be used, so that the server can start again
+// with an empty one and catch up from the others.
+func setAside(holder *seat.Holder, why string, cause error) error {
+	kept := filepath.Join(holder.Node.Data, why+"-"+time.Now().UTC().Format("20060102T150405.000"))
+	holder.Log.Error("setting the ledger aside, to fetch the namespace from the other servers", "kept", kept, "error", cause)
+	if err := os.Rename(filepath.Join(holder.Node.Data, LedgerDir), kept); err != nil {
+		return fmt.Errorf("set the ledger aside after %w: %w", cause, err)
+	}
+	return nil
+}
+
+func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
+	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan call, readQueue)}
+	// The server outlives stop for as long as it takes to hand over.
+	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
+	defer s.fail(nil)
+
+	saved, err := holder.LoadRoster()
+	if err != nil {
+		return err
+	}
+	s.ledger, err = ledger.Open(vfs.Default, filepath.Join(holder.Node.Data, LedgerDir), ledger.Options{
+		CacheBytes: grid.Tuning.CacheBytes, JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
+		OnSynced: func() { s.step((*replica.Replica).Synced) }, OnError: s.fail,
+	})
+	if err != nil {
+		return err
+	}
+	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log}
+	r, err := replica.New(c, s.ledger, (*host)(s), holder.Now())
+	if err != nil {
+		return errors.Join(err, s.ledger.Close())
+	}
+	s.setReplica(r)
+
+	wire.RegisterMetaServer(holder.Server, s)
+	wire.RegisterStateServer(holder.Server, s)
+	s.startReaders()
+	s.tasks.Go(func() { s.retireOn(stop) })
+	s.fail(holder.Run(s.ctx, s.deliver, func() { s.step((*replica.Replica).Tick) }))
+
+	s.setReplica(nil)
+	s.tasks.Wait()
+	err = s.ledger.Close()
+	if cause := context.Cause(s.ctx); cause != context.Canceled {
+		return cause
+	}
+	return err
+}
+
+func (s *server) setReplica(r *replica.Replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replica = r; r != nil {
+		s.publish(s.holder.Now())
+	}
+}
+
+func (s *server) deliver(m *wire.PeerMessage) {
+	s.step(func(r *replica.Replica, now time.Duration) { r.Step(now, m) })
+}
+
+// retireOn ends the server when stop ends, after a handover if it is primary.
+func (s *server) retireOn(stop context.Context) {
+	select {
+	case <-s.ctx.Done():
+		return
+	case <-stop.Done():
+	}
+	defer s.fail(nil)
+	elected := false
+	s.step(func(r *replica.Replica, now time.Duration) {
+		elected = r.Elected()
+		r.Retire(now)
+	})
+	// One more beat after it has stepped down gets the word out.
+	for deadline := time.Now().Add(roster.Lease); elected && time.Now().Before(deadline); time.Sleep(roster.Beat) {
+		s.step(func(r *replica.Replica, _ time.Duration) { elected = r.Elected() })
+	}
+}

@@ -1,0 +1,159 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/repair"
+	"github.com/twinfs/twinfs/internal/tenancy"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// An office is everything that a server does as primary, for one epoch.
+type office struct {
+	*server
+	*tenancy.Keeper
+	epoch    uint64
+	ctx      context.Context
+	end      context.CancelFunc
+	repairer *repair.Repairer
+
+	door    sync.RWMutex // held to put a job in; taken to shut the queue
+	jobs    chan *job
+	batches chan *batch
+}
+
+func newOffice(s *server, epoch uint64) *office {
+	o := &office{server: s, epoch: epoch, jobs: make(chan *job, jobQueue), batches: make(chan *batch, batchQueue)}
+	o.ctx, o.end = context.WithCancel(s.ctx)
+	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)
+	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)
+	return o
+}
+
+func (o *office) run() {
+	var duties sync.WaitGroup
+	duties.Go(o.sequence)
+	duties.Go(o.confirm)
+	duties.Go(func() { o.Keeper.Run(o.ctx) })
+	duties.Go(func() { o.repairer.Run(o.ctx) })
+	duties.Wait()
+}
+
+// Epoch implements repair.Primary.
+func (o *office) Epoch() uint64 { return o.epoch }
+
+// Sites implements repair.Primary.
+func (o *office) Sites() wire.Sites { return o.standing.Load().Sites }
+
+// View reads the committed state. It fails unless the lease held throughout.
+func (o *office) View(ctx context.Context, do func(kv.Reader) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	view := o.ledger.View(ledger.Committed)
+	err := do(view)
+	if err := view.Close(); err != nil {
+		return err
+	}
+	if !o.leased() {
+		return wire.WrongServer
+	}
+	return err
+}
+
+func (o *office) leased() bool {
+	now, s := o.holder.Now(), o.standing.Load()
+	return s.Role == wire.Standing_PRIMARY && s.Epoch == o.epoch && s.Current(now)
+}
+
+// Update runs a transaction, and returns once it is committed. Even if ctx ends,
+// it does not return while do may still be called.
+func (o *office) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
+	var failed error
+	ran, done := make(chan struct{}), make(chan error, 1)
+	o.submit(&job{
+		run: func(tx kv.Txn, env namespace.Env) {
+			defer close(ran)
+			draft := kv.NewDraft(tx)
+			if failed = ctx.Err(); failed == nil {
+				failed = do(draft, env.Env)
+			}
+			if failed == nil {
+				draft.MergeInto(tx)
+			}
+		},
+		done: func(err error) { done <- err },
+	})
+	select {
+	case err := <-done:
+		return firstOf(err, failed)
+	case <-ran:
+	}
+	select {
+	case err := <-done:
+		return firstOf(err, failed)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func firstOf(a, b error) error {
+	if a != nil {
+		return a
+	}
+	return b
+}
+
+// maxRepairs is how often one save may wait for its base to be repaired.
+const maxRepairs = 4
+
+// change runs a client's change, and answers it once that is safe.
+func (o *office) change(c call, repairs int) {
+	var reply *wire.Reply
+	o.submit(&job{
+		from: c.from,
+		run: func(tx kv.Txn, env namespace.Env) {
+			env.Peer = c.from.peer
+			reply = namespace.Change(tx, env, c.Request)
+		},
+		done: func(err error) {
+			switch {
+			case err != nil:
+				c.refuse(err)
+			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0:
+				o.tasks.Go(func() { o.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
+			default:
+				if c.GetOpenSession() != nil && reply.Failure == nil {
+					o.Keep(reply.Session, nil)
+				}
+				c.answer(reply)
+			}
+		},
+	})
+}
+
+// repairFirst copies the generation that a save builds on, then tries the save
+// again: a change is not safe until what it leaves unchanged is safe too.
+func (o *office) repairFirst(c call, ino uint64, repairs int) {
+	ctx, cancel := o.during(c.from.ctx)
+	defer cancel()
+	if o.repairer.Urge(ctx, ino) != nil {
+		// Another attempt at the same change may have worked meanwhile. The rules
+		// know, so they have the last word.
+		repairs = 0
+	}
+	o.change(c, repairs)
+}
+
+// during returns a context that ends with ctx or with the office.
+func (o *office) during(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(o.ctx, cancel)
+	return ctx, func() { stop(); cancel() }
+}

@@ -1,0 +1,99 @@
+package meta
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const readQueue = 1024
+
+// startReaders starts the goroutines that answer reads. There are more of them
+// than processors, since some wait for the disk.
+func (s *server) startReaders() {
+	for range 4 * runtime.GOMAXPROCS(0) {
+		s.tasks.Go(func() {
+			for {
+				select {
+				case c := <-s.reads:
+					s.answerRead(c)
+				case <-s.ctx.Done():
+					return
+				}
+			}
+		})
+	}
+}
+
+// read answers a read. One that came alone is not worth handing to a reader.
+func (s *server) read(c call, alone bool) {
+	if alone && c.GetReadDir() == nil {
+		s.answerRead(c)
+		return
+	}
+	select {
+	case s.reads <- c:
+	case <-c.from.ctx.Done():
+	}
+}
+
+func (s *server) answerRead(c call) {
+	before := s.standing.Load()
+	current := before.Current(s.holder.Now())
+	if !current && (!c.AllowStale || before.Role == wire.Standing_NONE) {
+		c.refuse(wire.WrongServer)
+		return
+	}
+
+	// The primary knows exactly what is committed. Any other server must assume that
+	// all of its journal may be: a follower then waits to hear, and a stale server
+	// shows it, or it would hide the last files that were saved.
+	horizon := ledger.Latest
+	if current && before.Role == wire.Standing_PRIMARY {
+		horizon = ledger.Committed
+	}
+	view := s.ledger.View(horizon)
+	reply := namespace.Read(view, s.env(c.from.peer, before.Sites), c.Request)
+	if err := view.Close(); err != nil {
+		s.log.Error("a read failed", "error", err)
+		c.refuse(wire.WrongServer)
+		return
+	}
+	switch {
+	case !current:
+		reply.Stale = true
+		c.answer(reply)
+	case !s.stillCurrent(before):
+		c.refuse(wire.WrongServer)
+	case view.Needs() == 0:
+		c.answer(reply)
+	default:
+		s.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(c.from.ctx, roster.Lease+time.Second)
+			defer cancel()
+			if view.Wait(ctx) != nil {
+				c.refuse(wire.WrongServer)
+				return
+			}
+			c.answer(reply)
+		})
+	}
+}
+
+// stillCurrent reports whether the lease under which a read began covers it yet.
+// The time is read first, so a pause between the two can only refuse.
+func (s *server) stillCurrent(before *standing) bool {
+	now, after := s.holder.Now(), s.standing.Load()
+	return after.changed == before.changed && after.Current(now)
+}
+
+func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {
+	return namespace.Env{Env: catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}, Peer: peer}
+}

@@ -1,0 +1,161 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	jobQueue   = 4096
+	batchQueue = 16384
+	// Transactions that are waiting together share a record, up to these limits.
+	batchJobs  = 64
+	batchBytes = 256 << 10
+)
+
+// A job is one transaction.
+type job struct {
+	from *caller // nil for the server's own
+	run  func(kv.Txn, namespace.Env)
+	// done is called once: with nil when all that run read and wrote is committed,
+	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
+	done func(error)
+}
+
+// turnAway ends a job that cannot be confirmed, and with it its stream's turn.
+func (j *job) turnAway(err error) {
+	if j.from != nil {
+		j.from.turnedAway.Store(true)
+	}
+	j.done(err)
+}
+
+// A batch is the jobs of one record, waiting for it to be committed.
+type batch struct {
+	jobs []*job
+	seq  uint64 // zero if they wrote nothing
+	view *ledger.View
+}
+
+func (o *office) submit(j *job) {
+	o.door.RLock()
+	defer o.door.RUnlock()
+	if o.ctx.Err() == nil {
+		select {
+		case o.jobs <- j:
+			return
+		case <-o.ctx.Done():
+		}
+	}
+	j.turnAway(wire.WrongServer)
+}
+
+// sequence runs the jobs, one after another, until the office ends. It never
+// waits for the link, unless the window is full.
+func (o *office) sequence() {
+	defer close(o.batches)
+	for o.ctx.Err() == nil {
+		select {
+		case j := <-o.jobs:
+			o.runBatch(j)
+		case <-o.ctx.Done():
+		}
+	}
+	o.door.Lock()
+	defer o.door.Unlock()
+	for len(o.jobs) > 0 {
+		(<-o.jobs).turnAway(wire.WrongServer)
+	}
+}
+
+func (o *office) runBatch(first *job) {
+	sites, err := o.begin()
+	if err != nil {
+		first.turnAway(wire.WrongServer)
+		return
+	}
+	b := &batch{view: o.ledger.View(ledger.Latest)}
+	tx, env := kv.NewDraft(b.view), o.env(auth.Identity{}, sites)
+	for j := first; j != nil; j = o.nextInBatch(b, tx) {
+		if j.from != nil && j.from.turnedAway.Load() {
+			j.done(wire.WrongServer)
+			continue
+		}
+		j.run(tx, env)
+		b.jobs = append(b.jobs, j)
+	}
+	if err = b.view.Close(); err != nil {
+		o.fail(err) // another server's disk may be sound
+	} else {
+		changes := tx.Changes()
+		err = wire.WrongServer
+		o.step(func(r *replica.Replica, now time.Duration) { b.seq, err = r.Propose(now, o.epoch, changes) })
+	}
+	if err != nil {
+		for _, j := range b.jobs {
+			j.turnAway(wire.WrongServer)
+		}
+		return
+	}
+	o.batches <- b
+}
+
+func (o *office) nextInBatch(b *batch, tx *kv.Draft) *job {
+	if len(b.jobs) < batchJobs && tx.Size() < batchBytes {
+		select {
+		case j := <-o.jobs:
+			return j
+		default:
+		}
+	}
+	return nil
+}
+
+// begin reserves the next record, waiting for room in the window.
+func (o *office) begin() (sites wire.Sites, err error) {
+	for {
+		next := o.ledger.Committed() + 1
+		err = wire.WrongServer
+		o.step(func(r *replica.Replica, now time.Duration) { sites, err = r.Begin(now, o.epoch) })
+		if !errors.Is(err, replica.ErrWindowFull) || o.ctx.Err() != nil {
+			return sites, err
+		}
+		// Either a commit or the time-out is a reason to look again.
+		ctx, cancel := context.WithTimeout(o.ctx, roster.Beat)
+		o.ledger.WaitCommitted(ctx, o.epoch, next)
+		cancel()
+	}
+}
+
+// confirm ends each batch's jobs when its record is committed.
+func (o *office) confirm() {
+	for b := range o.batches {
+		var err error
+		switch {
+		case b.seq != 0:
+			// Every in-sync server took the record after the requests came, so it
+			// confirms what they read as well, whatever has become of the lease.
+			if o.ledger.WaitCommitted(o.ctx, o.epoch, b.seq) != nil {
+				err = wire.Deposed
+			}
+		case b.view.Wait(o.ctx) != nil || !o.leased():
+			err = wire.WrongServer
+		}
+		for _, j := range b.jobs {
+			if err != nil {
+				j.turnAway(err)
+			} else {
+				j.done(nil)
+			}
+		}
+	}
+}

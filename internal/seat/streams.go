@@ -1,0 +1,144 @@
+package seat
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A lane is a queue of messages for one peer, with a connection of its own. Gossip
+// and the journal have one each, so a lease never waits behind records.
+type lane chan *wire.PeerMessage
+
+const (
+	gossipQueue  = 32
+	journalQueue = 4096
+	redialPause  = 50 * time.Millisecond
+)
+
+// Send queues a message, or loses it if the peer has long been taking none.
+func (h *Holder) Send(to roster.Seat, m *wire.PeerMessage) {
+	queue := h.lanes[to].journal
+	if m.Gossip != nil {
+		queue = h.lanes[to].gossip
+	}
+	select {
+	case queue <- m:
+	default:
+	}
+}
+
+// Run serves, sends, and calls tick every roster.Tick, until ctx ends. It calls
+// deliver from several goroutines.
+func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick func()) error {
+	wire.RegisterPeerServer(h.Server, &inbox{holder: h, deliver: deliver})
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return h.Server.Serve(h.listener) })
+	for to := range roster.Seat(roster.Voters) {
+		if to == h.Seat {
+			continue
+		}
+		group.Go(func() error { return h.carry(ctx, to, h.lanes[to].gossip) })
+		if to != roster.Witness && h.Seat != roster.Witness {
+			group.Go(func() error { return h.carry(ctx, to, h.lanes[to].journal) })
+		}
+	}
+	h.Log.Info("listening", "address", h.listener.Addr())
+
+	ticker := time.NewTicker(roster.Tick)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		tick()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	h.Server.Stop()
+	return group.Wait()
+}
+
+// carry keeps a stream open to a peer, and sends a lane's messages on it.
+func (h *Holder) carry(ctx context.Context, to roster.Seat, queue lane) error {
+	conn, err := h.Dial(to)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var complained time.Time
+	for {
+		err := pour(ctx, wire.NewPeerClient(conn), queue)
+		if ctx.Err() != nil {
+			return nil
+		}
+		if time.Since(complained) > time.Minute {
+			complained = time.Now()
+			h.Log.Info("cannot reach a voter", "voter", h.voters[to].Name, "error", transport.FromError(err))
+		}
+		for len(queue) > 0 {
+			<-queue // out of date by the time that it could be sent
+		}
+		select {
+		case <-time.After(redialPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func pour(ctx context.Context, peer wire.PeerClient, queue lane) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := peer.Send(ctx)
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case m := <-queue:
+			if stream.Send(m) != nil {
+				_, err := stream.CloseAndRecv()
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+type inbox struct {
+	wire.UnimplementedPeerServer
+	holder  *Holder
+	deliver func(*wire.PeerMessage)
+}
+
+func (in *inbox) Send(stream wire.Peer_SendServer) error {
+	from, err := in.holder.SeatOf(stream.Context())
+	if err != nil {
+		return transport.Error(err)
+	}
+	for {
+		m, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		m.From = uint32(from)
+		in.deliver(m)
+	}
+}
+
+// SeatOf returns the seat of the peer that made a call, and fails if it has none.
+func (h *Holder) SeatOf(ctx context.Context) (roster.Seat, error) {
+	peer := transport.Peer(ctx)
+	for seat, voter := range h.voters {
+		if string(peer.Role) == voter.Role && peer.Name == voter.Name {
+			return roster.Seat(seat), nil
+		}
+	}
+	h.Log.Warn("refused a call that only a voter may make", "peer", peer.Holder())
+	return 0, wire.Errorf(wire.Unauthorized, "%s is not one of this grid's voters", peer.Holder())
+}

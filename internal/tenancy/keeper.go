@@ -1,0 +1,184 @@
+// Package tenancy is the primary's knowledge of which clients are alive and which
+// files they have open. It ends the sessions that fall silent, and reclaims the
+// files that have no name and that nobody holds.
+//
+// None of this knowledge is durable. A new primary starts every clock afresh, and
+// counts every file as held until the clients have had time to report. So a
+// failover can only make a session or a file last longer.
+package tenancy
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// maxHolds is how many files one session may hold.
+const maxHolds = 1 << 18
+
+// A Primary runs transactions.
+type Primary interface {
+	View(ctx context.Context, do func(kv.Reader) error) error
+	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
+}
+
+// A Keeper keeps the sessions for one term of office.
+type Keeper struct {
+	primary Primary
+	tuning  config.Tuning
+	log     *slog.Logger
+
+	mu       sync.Mutex
+	surveyed bool // tenants has every session that was open when the term began
+	tenants  map[uint64]*tenant
+	holds    map[uint64]map[uint64]uint64 // inode, session: oldest layout version
+	silent   int                          // tenants that have not reported in this term
+}
+
+type tenant struct {
+	heard    time.Time
+	reported bool
+	holds    []*wire.Hold
+}
+
+// New returns a keeper whose term begins now.
+func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Keeper {
+	return &Keeper{
+		primary: primary, tuning: tuning, log: log,
+		tenants: map[uint64]*tenant{}, holds: map[uint64]map[uint64]uint64{},
+	}
+}
+
+// Keep notes that a session is alive, and replaces the list of what it holds.
+func (k *Keeper) Keep(session uint64, holds []*wire.Hold) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.forget(session)
+	kept := holds[:min(len(holds), maxHolds)]
+	k.tenants[session] = &tenant{heard: time.Now(), reported: true, holds: kept}
+	for _, hold := range kept {
+		holders := k.holds[hold.GetIno()]
+		if holders == nil {
+			holders = map[uint64]uint64{}
+			k.holds[hold.GetIno()] = holders
+		}
+		if version, ok := holders[session]; !ok || hold.GetVersion() < version {
+			holders[session] = hold.GetVersion()
+		}
+	}
+	if len(kept) < len(holds) {
+		return wire.Errorf(wire.OverLimit, "a client may keep %d files open", maxHolds)
+	}
+	return nil
+}
+
+func (k *Keeper) forget(session uint64) {
+	t := k.tenants[session]
+	if t == nil {
+		return
+	}
+	if !t.reported {
+		k.silent--
+	}
+	for _, hold := range t.holds {
+		if delete(k.holds[hold.GetIno()], session); len(k.holds[hold.GetIno()]) == 0 {
+			delete(k.holds, hold.GetIno())
+		}
+	}
+	delete(k.tenants, session)
+}
+
+// Held returns the oldest version of an inode's layout that anyone may be reading.
+func (k *Keeper) Held(ino uint64) (version uint64, held bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.surveyed || k.silent > 0 {
+		return 0, true
+	}
+	if len(k.holds[ino]) == 0 {
+		return 0, false
+	}
+	return slices.Min(slices.Collect(maps.Values(k.holds[ino]))), true
+}
+
+// SessionAlive reports whether a session may still make changes.
+func (k *Keeper) SessionAlive(session uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return !k.surveyed || k.tenants[session] != nil
+}
+
+// Run ends sessions and reclaims files until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	var chores sync.WaitGroup
+	chores.Go(func() { k.every(ctx, k.tuning.SessionTimeout/10, "ending silent sessions", k.expire) })
+	orphans := &orphanage{Keeper: k, since: map[uint64]time.Time{}}
+	chores.Go(func() { k.every(ctx, k.tuning.Grace/4, "reclaiming deleted files", orphans.reclaim) })
+	chores.Wait()
+}
+
+func (k *Keeper) every(ctx context.Context, period time.Duration, what string, chore func(context.Context) error) {
+	ticker := time.NewTicker(max(period, time.Millisecond))
+	defer ticker.Stop()
+	for {
+		if err := chore(ctx); err != nil && ctx.Err() == nil {
+			k.log.Warn(what+" failed, and will be tried again", "error", err)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (k *Keeper) expire(ctx context.Context) error {
+	began := time.Now()
+	open := map[uint64]bool{}
+	err := k.primary.View(ctx, func(r kv.Reader) error {
+		namespace.Sessions(r, func(id uint64) bool { open[id] = true; return true })
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return finishAll(ctx, k.primary, k.survey(open, began), func(tx kv.Txn, _ catalog.Env, id uint64) (bool, error) {
+		return namespace.EndSession(tx, id)
+	})
+}
+
+// survey matches the tenants to the sessions that were open at a time, and
+// returns those that have been silent for too long.
+func (k *Keeper) survey(open map[uint64]bool, at time.Time) (silent []uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for id, t := range k.tenants {
+		if !open[id] && t.heard.Before(at) {
+			k.forget(id)
+		}
+	}
+	for id := range open {
+		switch t := k.tenants[id]; {
+		case t == nil:
+			// Only a session from before this term can hold files unreported.
+			k.tenants[id] = &tenant{heard: at, reported: k.surveyed}
+			if !k.surveyed {
+				k.silent++
+			}
+		case at.Sub(t.heard) > k.tuning.SessionTimeout:
+			k.log.Info("ending a silent session", "session", id)
+			silent = append(silent, id)
+		}
+	}
+	k.surveyed = true
+	return silent
+}

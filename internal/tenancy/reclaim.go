@@ -1,0 +1,97 @@
+package tenancy
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace"
+)
+
+const (
+	// maxOrphans is how many files' grace periods run at once. The rest wait.
+	maxOrphans = 1 << 20
+	// A transaction takes this many steps, so that it holds up saves only briefly,
+	// and this many are in flight.
+	stepsPerTxn  = 16
+	txnsInFlight = 16
+)
+
+// orphanage times the files that have lost their last name.
+type orphanage struct {
+	*Keeper
+	since map[uint64]time.Time // when each was last known to be wanted
+}
+
+// reclaim frees the orphans that nobody has held for a grace period, which is
+// long enough for a client that opened one to have reported it.
+func (o *orphanage) reclaim(ctx context.Context) error {
+	var orphans []uint64
+	err := o.primary.View(ctx, func(r kv.Reader) error {
+		namespace.Orphans(r, 0, func(ino uint64) bool {
+			orphans = append(orphans, ino)
+			return len(orphans) < maxOrphans
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	now, since := time.Now(), make(map[uint64]time.Time, len(orphans))
+	var due []uint64
+	for _, ino := range orphans {
+		first, known := o.since[ino]
+		if _, held := o.Held(ino); held || !known {
+			first = now
+		}
+		if since[ino] = first; now.Sub(first) >= o.tuning.Grace {
+			due = append(due, ino)
+		}
+	}
+	o.since = since
+	return finishAll(ctx, o.primary, due, namespace.Reclaim)
+}
+
+// finishAll repeats a bounded step for each id until the step says that it is done.
+// One that fails does not hold up the others.
+func finishAll(ctx context.Context, p Primary, ids []uint64, step func(kv.Txn, catalog.Env, uint64) (bool, error)) error {
+	var group errgroup.Group
+	group.SetLimit(txnsInFlight)
+	var failure error
+	var once sync.Once
+	for todo := range slices.Chunk(ids, stepsPerTxn) {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			for len(todo) > 0 {
+				err := p.Update(ctx, func(tx kv.Txn, env catalog.Env) error {
+					for done := true; done && len(todo) > 0; {
+						draft := kv.NewDraft(tx)
+						var err error
+						if done, err = step(draft, env, todo[0]); err == nil {
+							draft.MergeInto(tx)
+						} else {
+							once.Do(func() { failure = err })
+						}
+						if done || err != nil {
+							todo = todo[1:]
+						}
+					}
+					return nil
+				})
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return errors.Join(group.Wait(), failure)
+}

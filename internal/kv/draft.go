@@ -11,6 +11,7 @@ import (
 type Draft struct {
 	base   Reader
 	writes btree.Map[string, []byte] // nil is a delete
+	size   int
 }
 
 // NewDraft starts a transaction on base.
@@ -63,11 +64,22 @@ func (d *Draft) Put(key, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
-	d.writes.Set(string(key), value)
+	d.write(key, value)
 }
 
 // Delete implements Txn.
-func (d *Draft) Delete(key []byte) { d.writes.Set(string(key), nil) }
+func (d *Draft) Delete(key []byte) { d.write(key, nil) }
+
+func (d *Draft) write(key, value []byte) {
+	if old, replaced := d.writes.Set(string(key), value); replaced {
+		d.size += len(value) - len(old)
+	} else {
+		d.size += len(key) + len(value) + 6 // the lengths take no more, as a rule
+	}
+}
+
+// Size returns about how long the draft's Changes are.
+func (d *Draft) Size() int { return d.size }
 
 // MergeInto repeats the draft's writes in tx. A draft on top of tx that is merged
 // only on success is a nested transaction.
@@ -85,12 +97,7 @@ func (d *Draft) MergeInto(tx Txn) {
 // Changes returns the draft's effect, in order of key. It is empty if nothing
 // was written.
 func (d *Draft) Changes() Changes {
-	size := 0
-	d.writes.Scan(func(key string, value []byte) bool {
-		size += len(key) + len(value) + 6
-		return true
-	})
-	changes := slices.Grow(Changes(nil), size)
+	changes := slices.Grow(Changes(nil), d.size)
 	d.writes.Scan(func(key string, value []byte) bool {
 		changes = changes.Append([]byte(key), value)
 		return true

@@ -113,19 +113,34 @@ func (r *Replica) unfit(now time.Duration) string {
 	case r.vouched:
 		return ""
 	}
-	compared := false
-	for seat := range inSync.Without(r.Seat).All() {
-		if theirs := r.voter.Gossip(seat).GetJournal(); r.voter.Heard(now, seat) && theirs.GetWhole() {
-			if theirs.Last.Compare(r.last()) > 0 {
-				return fmt.Sprintf("%s has a newer journal", r.Names[seat])
-			}
-			compared = true
+	newer, compared := r.compareJournals(inSync, func(seat roster.Seat) *wire.JournalState {
+		if !r.voter.Heard(now, seat) {
+			return nil
 		}
-	}
-	if !compared {
+		return r.voter.Gossip(seat).GetJournal()
+	})
+	switch {
+	case newer != "":
+		return newer + " has a newer journal"
+	case !compared:
 		return "it has restarted, and no other in-sync server is there to compare journals with"
 	}
 	return ""
+}
+
+// compareJournals names an in-sync server with a newer journal, if one is known.
+// Failing that it reports whether enough have been seen: one that is whole, or
+// else all of them, so that nobody is left to ask.
+func (r *Replica) compareJournals(inSync roster.Seats, known func(roster.Seat) *wire.JournalState) (newer string, enough bool) {
+	all := true
+	for seat := range inSync.Without(r.Seat).All() {
+		theirs := known(seat)
+		if theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 {
+			return r.Names[seat], false
+		}
+		enough, all = enough || theirs.GetWhole(), all && theirs != nil
+	}
+	return "", enough || all
 }
 
 // turn returns how long to leave a vacancy to better candidates: those that the

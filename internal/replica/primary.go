@@ -38,12 +38,12 @@ type primary struct {
 	heirs    roster.Seats
 	nextBeat time.Duration
 
-	first   uint64 // the sequence of the epoch's first record
-	window  []numbered
-	bytes   int // in the window
+	first    uint64 // the sequence of the epoch's first record
+	window   []numbered
+	bytes    int  // in the window
 	drafting bool // the next record is between Begin and Propose
-	waitFor roster.Seats
-	peers   [roster.Witness]*follower
+	waitFor  roster.Seats
+	peers    [roster.Witness]*follower
 }
 
 // numbered is a record of this epoch that is not committed.
@@ -106,18 +106,16 @@ func (p *primary) compare(now time.Duration) bool {
 	if !p.vouched && p.waitFor.Count() > 1 {
 		// The candidate compared journals by gossip, but the old primary may have
 		// committed since. These answers come from followers that are fenced.
-		compared, awaited := false, false
-		for seat := range p.waitFor.Without(p.Seat).All() {
-			f := p.peers[seat]
-			if f.last.Compare(p.last()) > 0 && f.whole {
-				p.stepDown(now, p.Names[seat]+" has a newer journal")
-				return false
+		awaited := false
+		newer, compared := p.compareJournals(p.waitFor, func(seat roster.Seat) *wire.JournalState {
+			if f := p.peers[seat]; f.last != nil {
+				return &wire.JournalState{Last: f.last, Whole: f.whole}
 			}
-			compared = compared || f.whole
-			awaited = awaited || f.last == nil && p.voter.Heard(now, seat)
-		}
+			awaited = awaited || p.voter.Heard(now, seat)
+			return nil
+		})
 		late := now-p.since > roster.Lease
-		if !compared && late || p.last().Compare(p.voter.HighWater()) < 0 {
+		if newer != "" || !compared && late || p.last().Compare(p.voter.HighWater()) < 0 {
 			p.stepDown(now, "this journal cannot be shown to be the newest")
 			return false
 		}

@@ -108,6 +108,9 @@ func (r *Replica) Err() error {
 // Roster returns the newest roster that this server knows to be committed.
 func (r *Replica) Roster() *wire.Roster { return r.voter.Committed() }
 
+// Recovering reports whether the server has yet to catch up with the roster.
+func (r *Replica) Recovering() bool { return r.voter.Recovering() }
+
 // Tick tells the replica the time. It is due every roster.Tick.
 func (r *Replica) Tick(now time.Duration) {
 	if r.Err() == nil {

@@ -98,11 +98,11 @@ func (v *Voter) counts(from Seat, g *wire.Gossip) bool {
 		answered = answered.With(Seat(seat))
 	}
 	for index := v.log.base.Index; index <= v.log.lastIndex() && !v.forcing; index++ {
-		if trio := home(v.log.rosterAt(index)); trio != 0 && (answered &^ trio).Count() > 1 {
+		if trio := home(v.log.rosterAt(index)); trio != 0 && (answered&^trio).Count() > 1 {
 			return false
 		}
 	}
-	if trio := home(m.roster); trio != 0 && (answered &^ trio).Count() > 1 {
+	if trio := home(m.roster); trio != 0 && (answered&^trio).Count() > 1 {
 		return false
 	}
 	m.boots[from] = v.peers[from].boot

@@ -40,7 +40,7 @@ func (v *Voter) recover(now time.Duration) {
 func (v *Voter) enough(told, blank Seats) bool {
 	// A commit is on two other voters, so on one of any three. If all four have
 	// answered, there is nobody left to ask.
-	if (told &^ blank).Count() >= majority || told.With(v.Seat) == everyone {
+	if (told&^blank).Count() >= majority || told.With(v.Seat) == everyone {
 		return true
 	}
 	// A site that is on record as the only one in sync, with no rejoin under way,

@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A client saves one file over and over, and reads the others' from any server.
+// Each save makes the file one byte longer, so a size shows both a lost save and
+// one that happened twice. Half of the clients append, in the journal; the others
+// replace the contents, through the stores.
+type client struct {
+	world   *World
+	machine roster.Seat // it is cut off when this one is
+	name    []byte
+	appends bool
+
+	target  roster.Seat
+	sites   wire.Sites // where it puts its uploads
+	session uint64
+	id      uint64
+	blobs   uint64
+	created bool
+
+	sent, saved uint64 // the sizes that it has asked for, and been promised
+}
+
+const patience = 300 * time.Millisecond
+
+func newClient(w *World, i int) *client {
+	c := &client{world: w, machine: roster.Seat(i), name: fmt.Append(nil, "file", i), appends: i%2 == 0, sites: wire.BothSites}
+	c.write()
+	c.read()
+	return c
+}
+
+// ask sends a request. The answer may never come, or come twice.
+func (c *client) ask(to roster.Seat, req *wire.Request, answer func(*wire.Reply)) {
+	w := c.world
+	req.Caller = &wire.Caller{}
+	w.carry(c.machine, to, func() {
+		if p := w.nodes[to].process; p != nil {
+			p.run(func() {
+				p.serve(req, func(reply *wire.Reply) { w.carry(to, c.machine, func() { answer(reply) }) })
+			})
+		}
+	})
+}
+
+// change sends a request to one server after another until it works.
+func (c *client) change(build func() *wire.Request, done func(*wire.Reply)) {
+	c.id++
+	id, attempts, over := c.id, 0, false
+	var try func()
+	try = func() {
+		attempts++
+		attempt, req := attempts, build()
+		req.Session, req.Id, req.Floor, req.Retry = c.session, id, id, attempt > 1
+		again := func() {
+			if !over && attempts == attempt {
+				try()
+			}
+		}
+		c.world.after(patience, func() {
+			if !over && attempts == attempt {
+				c.target = (c.target + 1) % W
+			}
+			again()
+		})
+		c.ask(c.target, req, func(reply *wire.Reply) {
+			switch err := reply.Failure.Err(); {
+			case over:
+			case errors.Is(err, wire.WrongServer) && attempts == attempt:
+				c.target = (c.target + 1) % W
+				c.world.after(40*time.Millisecond, again)
+			case errors.Is(err, wire.NeedsCopy):
+				c.sites = c.sites%wire.BothSites + 1
+				again()
+			case !errors.Is(err, wire.WrongServer):
+				over = true
+				c.world.referee.told(c.name, reply)
+				done(reply)
+			}
+		})
+	}
+	try()
+}
+
+func (c *client) write() {
+	next := func(reply *wire.Reply) {
+		if err := reply.Failure.Err(); err != nil && !c.world.referee.forced {
+			c.world.referee.failf("a change to %s failed: %v", c.name, err)
+		}
+		c.world.after(c.world.between(0, 200*time.Millisecond), c.write)
+	}
+	switch {
+	case c.session == 0:
+		c.change(func() *wire.Request {
+			return &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}}
+		}, func(reply *wire.Reply) { c.session = reply.Session; next(reply) })
+	case !c.created:
+		create := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: c.name, Ino: c.ino(), Mode: syscall.S_IFREG | 0o644, Exclusive: true}
+		c.change(func() *wire.Request {
+			return &wire.Request{Op: &wire.Request_Create{Create: create}}
+		}, func(reply *wire.Reply) { c.created = true; next(reply) })
+	default:
+		c.sent++
+		c.blobs++
+		c.change(c.save, func(reply *wire.Reply) {
+			if size := reply.Attr.GetSize(); size != c.sent && !c.world.referee.forced {
+				c.world.referee.failf("save %d of %s left it %d bytes long", c.sent, c.name, size)
+			}
+			c.saved = c.sent
+			next(reply)
+		})
+	}
+}
+
+func (c *client) ino() uint64 { return c.session<<32 | 1 }
+
+func (c *client) save() *wire.Request {
+	upload := &wire.Upload{Id: &wire.BlobID{Session: c.session, Number: c.blobs}, Size: c.sent}
+	edits := []*wire.Edit{{Kind: wire.Edit_TRUNCATE}, {Kind: wire.Edit_WRITE, Length: c.sent}}
+	if c.appends {
+		upload.Inline = []byte{byte(c.sent)}
+		upload.Size, upload.Checksum = 1, wire.Checksum(0, upload.Inline)
+		edits = []*wire.Edit{{Kind: wire.Edit_APPEND, Length: 1}}
+	}
+	for i := 0; i < 2*storesPerSite && !c.appends; i++ {
+		if c.sites.Has(i/storesPerSite) && (i%storesPerSite == 0 || c.sites != wire.BothSites) {
+			copied := &wire.Copy{Store: uint32(i + 1), Serial: 1<<40 | c.blobs<<2 | uint64(c.machine)}
+			receipt := &wire.Receipt{Ino: c.ino(), Blob: upload.Id, Size: upload.Size, Copy: copied}
+			c.world.seal.SealReceipt(receipt)
+			upload.Receipts = append(upload.Receipts, receipt)
+		}
+	}
+	save := &wire.Save{File: &wire.Ref{Ino: c.ino()}, Uploads: []*wire.Upload{upload}, Edits: edits}
+	return &wire.Request{Op: &wire.Request_Save{Save: save}}
+}
+
+func (c *client) read() {
+	w := c.world
+	w.after(w.between(0, 60*time.Millisecond), func() {
+		writer := w.clients[w.random.IntN(len(w.clients))]
+		saved, server := writer.saved, roster.Seat(w.random.IntN(int(W)))
+		lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}, Names: [][]byte{writer.name}}
+		c.ask(server, &wire.Request{AllowStale: true, Op: &wire.Request_Lookup{Lookup: lookup}}, func(reply *wire.Reply) {
+			w.referee.told(writer.name, reply)
+			size := reply.Attr.GetSize()
+			if size > writer.sent || size < saved && !reply.Stale && !w.referee.forced {
+				w.referee.failf("%s said that %s has %d bytes (stale: %v), when %d were saved and %d sent",
+					names[server], writer.name, size, reply.Stale, saved, writer.sent)
+			}
+		})
+		c.read()
+	})
+}
+
+// Saves returns how many saves have been confirmed to the clients at a site.
+func (w *World) Saves(site int) (total uint64) {
+	for _, c := range w.clients {
+		if c.machine.Site() == site {
+			total += c.saved
+		}
+	}
+	return total
+}

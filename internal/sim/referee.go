@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"fmt"
+	"hash"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// The referee sees everything, and holds the grid to its promises.
+type referee struct {
+	world  *World
+	err    error
+	digest hash.Hash64
+	// forced means that an operator has accepted a loss, which voids the promises
+	// about saves. The others stand.
+	forced bool
+
+	roster  *wire.Roster
+	rosters []*wire.Roster // by version
+	commits []uint64       // the epoch of each committed record
+	// syncedOn has the servers that have ever had a record on disk.
+	syncedOn map[[2]uint64]roster.Seats
+}
+
+func (r *referee) failf(format string, args ...any) {
+	if r.err == nil {
+		r.err = fmt.Errorf("at %v: %s", r.world.now, fmt.Sprintf(format, args...))
+		r.world.notef("BROKEN: %v", r.err)
+	}
+}
+
+func (r *referee) told(file []byte, reply *wire.Reply) {
+	fmt.Fprintln(r.digest, int64(r.world.now), file, reply.Attr.GetSize(), reply.Stale, reply.Failure.GetKind())
+}
+
+// noteRoster checks that voters agree on every roster that they know is committed.
+func (r *referee) noteRoster(seat roster.Seat, committed *wire.Roster) {
+	for uint64(len(r.rosters)) <= committed.Version {
+		r.rosters = append(r.rosters, nil)
+	}
+	if known := r.rosters[committed.Version]; known != nil && !known.EqualVT(committed) && !r.forced {
+		r.failf("%s has committed another roster as version %d", names[seat], committed.Version)
+	}
+	r.rosters[committed.Version] = committed
+	if committed.Version >= r.roster.GetVersion() {
+		r.roster = committed
+	}
+}
+
+func (r *referee) noteSynced(seat roster.Seat, d *disk) {
+	if r.syncedOn == nil {
+		r.syncedOn = map[[2]uint64]roster.Seats{}
+	}
+	for seq := d.synced; seq > 0; seq-- {
+		record := [2]uint64{d.records[seq-1].Epoch, seq}
+		if r.syncedOn[record].Has(seat) {
+			break
+		}
+		r.syncedOn[record] = r.syncedOn[record].With(seat)
+	}
+}
+
+// confirmed checks a change at the moment that its client is told it is safe.
+func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
+	on, sites := r.syncedOn[[2]uint64{epoch, seq}], roster.InSync(r.roster).Sites()
+	if on.Count() < 2 || on.Sites()&sites != sites {
+		r.failf("record %d was confirmed when only the seats %04b had synced it, with sites %02b in sync", seq, on, sites)
+	}
+	for _, blob := range reply.Layout.GetBlobs() {
+		var copies wire.Sites
+		for _, c := range blob.Copies {
+			copies |= wire.SiteSet(int(c.Store-1) / storesPerSite)
+		}
+		if blob.Inline == nil && (len(blob.Copies) < 2 || sites == wire.BothSites && copies != sites && roster.InSync(r.roster) == roster.Servers) {
+			r.failf("record %d was confirmed with %d copies at sites %02b, with sites %02b in sync", seq, len(blob.Copies), copies, sites)
+		}
+	}
+}
+
+// inspect checks a metadata server after each of its steps.
+func (r *referee) inspect(n *node) {
+	d := n.disk
+	for uint64(len(r.commits)) < d.committed {
+		r.commits = append(r.commits, d.records[len(r.commits)].Epoch)
+	}
+	if d.committed > 0 && !d.has(r.commits[d.committed-1], d.committed) && !r.forced {
+		r.failf("%s has committed another record at %d", names[n.seat], d.committed)
+	}
+
+	standing := n.standing()
+	if !standing.Current(n.clock()) {
+		return
+	}
+	if last := uint64(len(r.commits)); !d.has(r.commits[last-1], last) && !r.forced {
+		r.failf("%s answers as current without committed record %d", names[n.seat], last)
+	}
+	if standing.Epoch < r.roster.Epoch {
+		r.failf("%s has a lease in epoch %d, after epoch %d began", names[n.seat], standing.Epoch, r.roster.Epoch)
+	}
+}

@@ -61,7 +61,11 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() {
 		r.journal.Commit(commit)
 	}
-	if m.Restore && r.journal.Committed() <= prev {
+	switch {
+	case m.Restore && r.journal.Committed() > prev:
+		r.ack(now, true) // it has been done, and the primary has not heard
+		return
+	case m.Restore:
 		f.restoring, f.leaseEnd = true, 0
 		r.Log.Info("too far behind for the journal; fetching the state", "from", r.Names[from], "since", prev)
 		r.host.Restore(from)

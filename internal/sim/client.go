@@ -151,6 +151,9 @@ func (c *client) read() {
 		lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}, Names: [][]byte{writer.name}}
 		c.ask(server, &wire.Request{AllowStale: true, Op: &wire.Request_Lookup{Lookup: lookup}}, func(reply *wire.Reply) {
 			w.referee.told(writer.name, reply)
+			if errors.Is(reply.Failure.Err(), wire.WrongServer) {
+				return // no answer; the real client asks another server
+			}
 			size := reply.Attr.GetSize()
 			if size > writer.sent || size < saved && !reply.Stale && !w.referee.forced {
 				w.referee.failf("%s said that %s has %d bytes (stale: %v), when %d were saved and %d sent",

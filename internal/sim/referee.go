@@ -73,7 +73,7 @@ func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
 		for _, c := range blob.Copies {
 			copies |= wire.SiteSet(int(c.Store-1) / storesPerSite)
 		}
-		if blob.Inline == nil && (len(blob.Copies) < 2 || sites == wire.BothSites && copies != sites && roster.InSync(r.roster) == roster.Servers) {
+		if blob.Inline == nil && (len(blob.Copies) < 2 || sites == wire.BothSites && copies != sites) {
 			r.failf("record %d was confirmed with %d copies at sites %02b, with sites %02b in sync", seq, len(blob.Copies), copies, sites)
 		}
 	}

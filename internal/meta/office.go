@@ -128,6 +128,8 @@ func (o *office) change(c call, repairs int) {
 				c.refuse(err)
 			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0:
 				o.tasks.Go(func() { o.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
+			case namespace.Overtaken(c.Request, reply, o.Sites()):
+				o.tasks.Go(func() { o.copyFirst(c, reply) })
 			default:
 				if c.GetOpenSession() != nil && reply.Failure == nil {
 					o.Keep(reply.Session, nil)
@@ -149,6 +151,24 @@ func (o *office) repairFirst(c call, ino uint64, repairs int) {
 		repairs = 0
 	}
 	o.change(c, repairs)
+}
+
+// copyFirst confirms a save once its contents have reached a site that joined while
+// it was on its way.
+func (o *office) copyFirst(c call, reply *wire.Reply) {
+	ctx, cancel := o.during(c.from.ctx)
+	defer cancel()
+	sites := o.Sites()
+	switch err := o.repairer.Urge(ctx, reply.Attr.GetIno()); {
+	case err == nil:
+		reply.Layout.Sites |= uint32(sites & o.Sites())
+		c.answer(reply)
+	case o.leased():
+		c.refuse(wire.Errorf(wire.Unknown, "the save is at only one site so far: %v", err))
+	default:
+		c.from.turnedAway.Store(true)
+		c.refuse(wire.Deposed)
+	}
 }
 
 // during returns a context that ends with ctx or with the office.

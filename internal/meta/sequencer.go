@@ -140,14 +140,12 @@ func (o *office) begin() (sites wire.Sites, err error) {
 func (o *office) confirm() {
 	for b := range o.batches {
 		var err error
+		// The lease is checked last. A paused primary may wake to find its record
+		// committed, in a grid that has since come to ask more of a save.
 		switch {
-		case b.seq != 0:
-			// Every in-sync server took the record after the requests came, so it
-			// confirms what they read as well, whatever has become of the lease.
-			if o.ledger.WaitCommitted(o.ctx, o.epoch, b.seq) != nil {
-				err = wire.Deposed
-			}
-		case b.view.Wait(o.ctx) != nil || !o.leased():
+		case b.seq != 0 && (o.ledger.WaitCommitted(o.ctx, o.epoch, b.seq) != nil || !o.leased()):
+			err = wire.Deposed
+		case b.seq == 0 && (b.view.Wait(o.ctx) != nil || !o.leased()):
 			err = wire.WrongServer
 		}
 		for _, j := range b.jobs {

@@ -25,7 +25,7 @@ const (
 	comparing phase = iota // making sure that no in-sync journal is newer
 	opening                // committing the epoch's first record, and so all before it
 	serving
-	resigning // waiting for the last commit, and for the read leases to end
+	resigning // waiting for the read leases to end
 )
 
 // primary is a replica's state for one epoch in office.
@@ -157,7 +157,7 @@ func (r *Replica) Begin(now time.Duration, epoch uint64) (wire.Sites, error) {
 // wire.WrongServer if the epoch has ended meanwhile.
 func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq uint64, err error) {
 	p := r.primary
-	if p == nil || p.epoch != epoch || r.Err() != nil {
+	if p == nil || r.Office() != epoch {
 		return 0, wire.WrongServer
 	}
 	p.drafting = false
@@ -201,7 +201,6 @@ func (p *primary) advanceCommit(now time.Duration) {
 		p.beat(now) // the read leases
 	}
 	p.stream(now)
-	p.finishResigning(now)
 }
 
 // waited returns how long the record after seq has waited to be committed.
@@ -235,9 +234,7 @@ func (p *primary) resign(now time.Duration, heirs roster.Seats) {
 }
 
 func (p *primary) finishResigning(now time.Duration) {
-	// The last records may as well be left to the heir, if they are slow.
-	draining := (len(p.window) > 0 || p.drafting) && now-p.since < roster.Lease/4
-	if p.primary == p && p.phase == resigning && !draining && !p.readLeased(now) {
+	if p.primary == p && p.phase == resigning && !p.readLeased(now) {
 		p.stepDown(now, "it has handed over")
 	}
 }

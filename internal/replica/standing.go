@@ -52,9 +52,9 @@ func (r *Replica) Standing(now time.Duration) Standing {
 }
 
 // Office returns the epoch in which the server is primary, from when it has
-// committed the epoch's first record until it steps down. Otherwise it is zero.
+// committed the epoch's first record until it resigns. Otherwise it is zero.
 func (r *Replica) Office() uint64 {
-	if p := r.primary; p != nil && p.phase >= serving && r.Err() == nil {
+	if p := r.primary; p != nil && p.phase == serving && r.Err() == nil {
 		return p.epoch
 	}
 	return 0

@@ -87,10 +87,8 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 		f.lacks = false
 	}
 	p.advanceCommit(now)
-	if p.primary == p {
-		p.streamTo(now, f)
-		p.finishResigning(now)
-	}
+	p.streamTo(now, f)
+	p.finishResigning(now)
 }
 
 // rewind finds where a follower's journal leaves the primary's.

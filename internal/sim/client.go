@@ -113,7 +113,7 @@ func (c *client) write() {
 		c.blobs++
 		c.change(c.save, func(reply *wire.Reply) {
 			if size := reply.Attr.GetSize(); size != c.sent && !c.world.referee.forced {
-				c.world.referee.failf("save %d of %s left it %d bytes long", c.sent, c.name, size)
+				c.world.referee.failf("save %d of %s left it %d bytes long (error: %v)", c.sent, c.name, size, reply.Failure.Err())
 			}
 			c.saved = c.sent
 			next(reply)
@@ -130,13 +130,9 @@ func (c *client) save() *wire.Request {
 		upload.Inline = []byte{byte(c.sent)}
 		upload.Size, upload.Checksum = 1, wire.Checksum(0, upload.Inline)
 		edits = []*wire.Edit{{Kind: wire.Edit_APPEND, Length: 1}}
-	}
-	for i := 0; i < 2*storesPerSite && !c.appends; i++ {
-		if c.sites.Has(i/storesPerSite) && (i%storesPerSite == 0 || c.sites != wire.BothSites) {
-			copied := &wire.Copy{Store: uint32(i + 1), Serial: 1<<40 | c.blobs<<2 | uint64(c.machine)}
-			receipt := &wire.Receipt{Ino: c.ino(), Blob: upload.Id, Size: upload.Size, Copy: copied}
-			c.world.seal.SealReceipt(receipt)
-			upload.Receipts = append(upload.Receipts, receipt)
+	} else {
+		for _, store := range storesFor(c.sites) {
+			upload.Receipts = append(upload.Receipts, c.world.store(store, c.ino(), upload.Id, upload.Size, 0))
 		}
 	}
 	save := &wire.Save{File: &wire.Ref{Ino: c.ino()}, Uploads: []*wire.Upload{upload}, Edits: edits}

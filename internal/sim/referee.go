@@ -65,7 +65,7 @@ func (r *referee) noteSynced(seat roster.Seat, d *disk) {
 // confirmed checks a change at the moment that its client is told it is safe.
 func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
 	on, sites := r.syncedOn[[2]uint64{epoch, seq}], roster.InSync(r.roster).Sites()
-	if on.Count() < 2 || on.Sites()&sites != sites {
+	if seq != 0 && (on.Count() < 2 || on.Sites()&sites != sites) {
 		r.failf("record %d was confirmed when only the seats %04b had synced it, with sites %02b in sync", seq, on, sites)
 	}
 	for _, blob := range reply.Layout.GetBlobs() {

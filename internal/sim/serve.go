@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -54,29 +55,74 @@ func (p *process) read(req *wire.Request, answer func(*wire.Reply)) {
 }
 
 func (p *process) change(req *wire.Request, answer func(*wire.Reply)) {
+	var reply *wire.Reply
+	accepted := p.update(func(tx kv.Txn, env namespace.Env) { reply = namespace.Change(tx, env, req) }, func(epoch, seq uint64) {
+		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || namespace.Overtaken(req, reply, p.standing().Sites) {
+			p.update(func(tx kv.Txn, env namespace.Env) { p.repair(tx, env.Env, reply.Attr.Ino) }, func(uint64, uint64) { p.change(req, answer) })
+			return
+		}
+		p.world.referee.confirmed(epoch, seq, reply)
+		answer(reply)
+	})
+	if !accepted {
+		answer(refusal(wire.WrongServer))
+	}
+}
+
+// update runs a transaction, if the server can, and says when all that it wrote or
+// read is committed.
+func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, seq uint64)) bool {
 	epoch := p.replica.Office()
 	sites, err := p.replica.Begin(p.clock(), epoch)
 	if err != nil {
-		answer(refusal(wire.WrongServer))
-		return
+		return false
 	}
 	view := p.disk.view()
 	tx := kv.NewDraft(view)
-	reply := namespace.Change(tx, p.env(sites), req)
+	do(tx, p.env(sites))
 	seq, err := p.replica.Propose(p.clock(), epoch, tx.Changes())
-	switch {
-	case err != nil:
-		answer(refusal(wire.WrongServer))
-	case seq == 0:
-		p.await(view.needs, func() { answer(reply) })
-	default:
-		p.await(seq, func() {
-			if p.replica.Office() == epoch {
-				p.world.referee.confirmed(epoch, seq, reply)
-				answer(reply)
-			}
-		})
+	if err != nil {
+		return false
 	}
+	p.await(max(seq, view.needs), func() {
+		if p.replica.Office() == epoch && p.standing().Role == wire.Standing_PRIMARY {
+			committed(epoch, seq)
+		}
+	})
+	return true
+}
+
+// repair gives a file the copies that the mode requires.
+func (p *process) repair(tx kv.Txn, env catalog.Env, ino uint64) {
+	var receipts []*wire.Receipt
+	err := catalog.EachBlob(tx, ino, func(b *catalog.Blob) bool {
+		blob := b.Wire()
+		for _, store := range storesFor(env.Sites) {
+			if !slices.ContainsFunc(blob.Copies, func(c *wire.Copy) bool { return c.Store == store }) {
+				receipts = append(receipts, p.world.store(store, ino, blob.Id, blob.Size, blob.Checksum))
+			}
+		}
+		return true
+	})
+	if err == nil {
+		_, err = catalog.AddCopies(tx, env, receipts)
+	}
+	if err != nil {
+		p.world.referee.failf("repair failed: %v", err)
+	}
+}
+
+// storesFor returns the stores whose copies make a save safe at the given sites.
+func storesFor(sites wire.Sites) []uint32 {
+	return [][]uint32{0b01: {1, 2}, 0b10: {3, 4}, wire.BothSites: {1, 3}}[sites]
+}
+
+// store returns the receipt for a new copy on a store.
+func (w *World) store(id uint32, ino uint64, blob *wire.BlobID, size uint64, checksum uint32) *wire.Receipt {
+	w.issued++
+	receipt := &wire.Receipt{Ino: ino, Blob: blob, Size: size, Checksum: checksum, Copy: &wire.Copy{Store: id, Serial: 1<<40 | w.issued}}
+	w.seal.SealReceipt(receipt)
+	return receipt
 }
 
 func (p *process) await(seq uint64, committed func()) {
@@ -88,11 +134,15 @@ func (p *process) await(seq uint64, committed func()) {
 }
 
 func (p *process) answerWaiters() {
-	p.waiters = slices.DeleteFunc(p.waiters, func(w waiter) bool {
-		kept := p.disk.has(w.epoch, w.seq)
-		if kept && w.seq <= p.disk.committed {
+	waiters := p.waiters
+	p.waiters = nil
+	for _, w := range waiters {
+		switch {
+		case !p.disk.has(w.epoch, w.seq):
+		case w.seq <= p.disk.committed:
 			w.committed()
+		default:
+			p.waiters = append(p.waiters, w)
 		}
-		return !kept || w.seq <= p.disk.committed
-	})
+	}
 }

@@ -37,6 +37,7 @@ type follower struct {
 	restore  bool
 	diverged bool
 
+	granted  int64 // the last ask that a read lease was based on
 	leaseEnd time.Duration
 	membership
 }
@@ -181,9 +182,10 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 	}
 	if beat && p.phase == serving && p.waitFor.Has(f.seat) && f.synced >= m.Commit {
 		m.Level = true
-		if end := p.voter.LeaseEnd(); now < end && !f.leaving && roster.InSync(p.Roster()).Has(f.seat) {
+		// One lease for each ask, or a silent follower's would never be known to end.
+		if end := p.voter.LeaseEnd(); now < end && f.asked > f.granted && !f.leaving && roster.InSync(p.Roster()).Has(f.seat) {
 			m.LeaseFrom, m.LeaseNanos = f.asked, int64(end-now)
-			f.leaseEnd = max(f.leaseEnd, end)
+			f.granted, f.leaseEnd = f.asked, max(f.leaseEnd, end)
 		}
 	}
 	if n := len(records); n > 0 {

@@ -26,9 +26,9 @@ const (
 // passed over if it is sure that the closing process wrote nothing and that
 // another flush is to come. In any doubt it saves.
 type closeState struct {
-	truncated    bool     // the open emptied a file that existed
-	writers      []uint64 // the kernel's lock owners: one for each process
-	openerClosed bool
+	truncated bool     // the open emptied a file that existed
+	writers   []uint64 // the kernel's lock owners: one for each process
+	saved     bool     // an earlier flush has saved, and may have been the opener's last
 }
 
 func (f *openFile) noteWriter(owner uint64) {
@@ -50,17 +50,17 @@ func (f *openFile) savesAt(closer thread, owner uint64) bool {
 	wrote := slices.Contains(state.writers, owner) || slices.Contains(state.writers, anyProcess)
 	f.mu.Unlock()
 
-	if !wrote && !state.openerClosed && closer.isApartFrom(f.opener) {
+	if !wrote && !state.saved && closer.isApartFrom(f.opener) {
 		return false // a child that exits or execs
 	}
-	if state.truncated && len(state.writers) == 0 &&
+	// With one writable open, any descriptor that can write is a copy of this one.
+	if state.truncated && len(state.writers) == 0 && !state.saved && f.node.writers.Load() == 1 &&
 		inTime(procPatience, func() bool { return closer.redirectsTo(f.node.ino) }) {
 		return false // a shell's "> file": open, dup2, close
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.closing.truncated = false
-	f.closing.openerClosed = state.openerClosed || !wrote || !closer.isApartFrom(f.opener)
+	f.closing.saved = true
 	return true
 }
 
@@ -102,6 +102,9 @@ func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.remove(in.Fh)
+	if f.writable && f.node.writers.Add(-1) == 0 {
+		f.node.mappedDirty.Store(false)
+	}
 	if f.locked.Load() {
 		f.node.unlocking.Add(1)
 		defer f.node.unlocking.Add(-1)

@@ -96,6 +96,9 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 // being read is locked, and the kernel waits for it and drops it too.
 func (fs *fileSystem) fillOpen(out *fuse.OpenOut, n *node, handle *fileio.Handle, kernelFlags uint32, flags fileio.Flags) {
 	n.pagesAsOf.Store(handle.Moves())
+	if flags.Write {
+		n.writers.Add(1)
+	}
 	out.Fh = fs.files.add(&openFile{
 		Handle: handle, node: n, writable: flags.Write, opener: thread(flags.Pid),
 		closing: closeState{truncated: flags.Truncate && !handle.Created()},

@@ -17,6 +17,7 @@ type node struct {
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 
+	writers     atomic.Int32  // opens for writing
 	paged       atomic.Bool   // the kernel may have pages of it
 	pagesAsOf   atomic.Uint64 // the view's Moves when they were last dropped
 	mappedDirty atomic.Bool   // mapped pages of it have been written back

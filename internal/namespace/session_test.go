@@ -1,0 +1,122 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestARetryHappensOnce(t *testing.T) {
+	c := newGrid(t).root
+	create := c.request(c.createOf("f", 0o644))
+	first, err := c.send(create)
+	c.must(err)
+	save, remove := c.request(c.appendOf(first.Attr.Ref(), nil, "once")), c.request(c.removeOf("f", false))
+	save.Floor, remove.Floor = create.Id, create.Id
+	for _, req := range []*wire.Request{save, save, remove, remove} {
+		_, err := c.send(req)
+		c.must(err)
+	}
+	again, err := c.send(create)
+	c.must(err)
+	if !again.Created || again.Attr.Ino != first.Attr.Ino || again.Attr.Size != 4 || !again.Grant.Write {
+		t.Errorf("the repeated create's reply is %v", again)
+	}
+	c.reclaimAll()
+	_, err = c.send(create)
+	c.must(err)
+	c.refused(wire.NotFound, lookupOf("f"))
+}
+
+func TestALateFirstAttemptFailsAsItsRetryDid(t *testing.T) {
+	c := newGrid(t).root
+	first := c.request(c.removeOf("f", false))
+	retry := first.CloneVT()
+	retry.Retry = true
+	_, err := c.send(retry)
+	failsWith(t, err, wire.NotFound)
+
+	c.connect(auth.RoleAdmin, "other").create("f", 0o644)
+	_, err = c.send(first)
+	failsWith(t, err, wire.NotFound)
+	c.stat("f")
+}
+
+func TestAChangeBelowTheFloorIsRefused(t *testing.T) {
+	c := newGrid(t).root
+	late := c.request(c.createOf("late", 0o644))
+	c.create("later", 0o644)
+	_, err := c.send(late)
+	failsWith(t, err, wire.Invalid)
+}
+
+func TestASaveThatNeedsCopiesMayComeAgain(t *testing.T) {
+	c := newGrid(t).root
+	save := c.appendOf(c.create("f", 0o644).Attr.Ref(), nil, "x")
+	req := c.request(save)
+	req.Retry, save.Uploads[0].Inline = true, nil
+	_, err := c.send(req)
+	failsWith(t, err, wire.NeedsCopy)
+	save.Uploads[0].Inline = []byte("x")
+	_, err = c.send(req)
+	c.must(err)
+}
+
+func TestOutcomesAreBounded(t *testing.T) {
+	c := newGrid(t).root
+	touch := &wire.SetAttr{File: c.ref("")}
+	for range 4 * outcomeBuckets {
+		c.ok(touch)
+	}
+	c.each(outcomeTable, func(_, value []byte) {
+		if outcomes, _ := decodeOutcomes(value); len(outcomes) != 1 {
+			t.Fatalf("a bucket keeps %v, although the floor has passed all but one", outcomes)
+		}
+	})
+
+	req := c.request(touch)
+	for range bucketLimit {
+		_, err := c.send(req)
+		c.must(err)
+		req.Id += outcomeBuckets
+	}
+	_, err := c.send(req)
+	failsWith(t, err, wire.OverLimit)
+}
+
+func TestInodeNumbersAreNeverReused(t *testing.T) {
+	c := newGrid(t).root
+	reuse := c.createOf("g", 0o644)
+	reuse.Ino = c.create("f", 0o644).Attr.Ino
+	c.refused(wire.Invalid, reuse)
+	c.ok(c.removeOf("f", false))
+	c.reclaimAll()
+	c.refused(wire.Invalid, reuse)
+
+	c.update(func(tx kv.Txn) error { SkipSessions(tx); return nil })
+	equal(t, "the next session", c.connect(auth.RoleAdmin, "admin").session, c.session+sessionSkip+1)
+}
+
+func TestAnEndedSessionLosesItsLocksAndCannotSave(t *testing.T) {
+	g := newGrid(t)
+	holder, other := g.connect(auth.RoleAdmin, "admin"), g.root
+	var take *wire.SetLock
+	for i := range 2000 {
+		file := holder.create(string(numbered(i)), 0o644).Attr.Ref()
+		take = &wire.SetLock{File: file, Lock: &wire.Lock{Kind: wire.Lock_EXCLUSIVE, End: 9, Pid: 7}}
+		holder.ok(take)
+	}
+	other.refused(wire.Locked, take)
+	equal(t, "the holder's pid", other.ok(&wire.TestLock{File: take.File, Lock: take.Lock}).Lock.GetPid(), 7)
+
+	holder.ok(&wire.CloseSession{})
+	holder.refused(wire.SessionExpired, holder.appendOf(take.File, holder.grant, "x"))
+	holder.refused(wire.SessionExpired, &wire.KeepAlive{})
+	other.refused(wire.Locked, take) // one step is bounded, and has not got this far
+	g.expire(holder)
+	holder.ok(&wire.CloseSession{})
+	other.ok(take)
+	Sessions(g.keys, func(id uint64) bool { equal(t, "the session left", id, other.session); return true })
+}

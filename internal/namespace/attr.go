@@ -106,6 +106,9 @@ func (c *call) mayChangeAttr(n *inode, change *wire.AttrChange, writable bool) e
 
 // changeAttr makes a change that mayChangeAttr has allowed.
 func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
+	if !c.owns(n) && change.Mode == nil && !change.MtimeNow {
+		return nil // an empty change, which must not let a stranger move the ctime
+	}
 	if err := c.touch(n); err != nil {
 		return err
 	}

@@ -70,7 +70,7 @@ func FuzzRequests(f *testing.F) {
 			after, err := loadInode(g.keys, ino)
 			g.must(err)
 			if after.mode != before.mode || after.uid != before.uid || after.gid != before.gid || after.access != nil ||
-				after.mtime != before.mtime || after.contents != before.contents || !bytes.Equal(after.name, before.name) {
+				after.ctime != before.ctime || after.contents != before.contents || !bytes.Equal(after.name, before.name) {
 				t.Fatalf("Ada's %+v became %+v", before, after)
 			}
 		}

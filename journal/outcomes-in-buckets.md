@@ -1,0 +1,30 @@
+# Remembering outcomes without deleting them
+
+**Problem.** A retried change must happen once, so each change stores its outcome
+until the client's floor passes it. At 20,000 saves a second that is as many
+short-lived records, and transactions run one at a time.
+
+**Options** (reasoned, not measured):
+
+- *A key for each change, deleted by a scan up to the floor.* The scan crosses the
+  tombstones of earlier deletes, on the hottest path.
+- *The same, deleting each id from the old floor to the new.* No scan, but a tombstone
+  for every change, and a client that jumps its floor chooses how much work is done.
+- *All in the session's value.* With thousands in flight, every record carries them all.
+- *256 buckets for each session, by the id's low byte.* Writing to a bucket drops what
+  the floor has passed. One Get and one Put, and Pebble compacts overwrites away.
+
+**Choice.** Buckets. With one change in flight, the bucket is 21 bytes of a 244-byte
+record for a create with a save, and the floor 13 (`BenchmarkCreateAndSave`).
+
+**Wrong first guess.** I meant to keep the floor inside each bucket, which is enough for
+exactly-once and saves a key. But a straggler that the client had given up on could
+then still run after later changes. So the floor has a key of its own.
+
+**A trap.** A retry's reply is rebuilt from the present state, and nothing makes a retry
+resemble its original. Rebuilt from the request, a create for reading that was repeated
+as one for writing would get a write grant. So the outcome holds the inode and the rights.
+
+**Inode numbers** have a like problem: clients choose them, out of order, and must never
+reuse one. A high-water mark would refuse honest late creates. Instead a reclaimed inode
+leaves one bit until its session ends, so a create pays one Get and no Put.

@@ -64,7 +64,8 @@ func (s *staging) startTable() {
 	s.paths = append(s.paths, path)
 	// Syncing as it goes keeps the journal's syncs from queueing behind a whole table.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: l.tuning.BytesPerSync})
-	options := l.tuning.MakeWriterOptions(len(l.tuning.Levels)-1, l.db.TableFormat())
+	// Not the last level's options: with those, readers skip the table's deletes.
+	options := l.tuning.MakeWriterOptions(0, l.db.TableFormat())
 	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 }
 

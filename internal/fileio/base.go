@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -13,11 +14,12 @@ import (
 // Pages of one generation may be mixed freely: compaction and repair change
 // where its bytes are, never what they are.
 type base struct {
-	attr  *wire.Attr
-	sites wire.Sites
-	held  uint64                 // the oldest layout version among the pages
-	pages []page                 // in order of from
-	moved map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
+	attr    *wire.Attr
+	adopted time.Time
+	sites   wire.Sites
+	held    uint64                 // the oldest layout version among the pages
+	pages   []page                 // in order of from
+	moved   map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
 }
 
 // page is the layout between two offsets.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -59,6 +60,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	// Joining the view first keeps it alive, so that a save which ends while the
 	// reply is on its way cannot be missing from both.
 	v := e.acquire(file.GetIno(), f.Private)
+	asked := time.Now()
 	open := &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}
 	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
 	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
@@ -73,23 +75,24 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		e.release(v)
 		return nil, err
 	}
-	return v.join(ctx, caller, reply, f)
+	return v.join(ctx, caller, reply, asked, f)
 }
 
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
+	asked := time.Now()
 	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: n.request(f)}})
 	if err != nil {
 		return nil, err
 	}
-	return e.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, f)
+	return e.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, asked, f)
 }
 
 // join makes a handle from the reply that opened the file. The handle takes
 // over the caller's use of the view.
-func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, f Flags) (*Handle, error) {
+func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
 	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened), flags: f, created: opened.Created}
-	err := h.moveTo(ctx, sightingOf(opened, 0, h.permit))
+	err := h.moveTo(ctx, sightingOf(opened, 0, h.permit).askedAt(asked))
 	if err == nil && h.mayWrite() {
 		v.mu.Lock()
 		v.forfeitLocks() // before this handle can be blamed for them
@@ -104,6 +107,12 @@ func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply
 		return nil, err
 	}
 	return h, nil
+}
+
+func (h *Handle) failure() error {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.failed
 }
 
 func (h *Handle) mayWrite() bool { return h.flags.Write || h.flags.Truncate }

@@ -69,7 +69,8 @@ func (v *view) forfeitLocks() {
 // releasing or weakening one saves the view first.
 func (h *Handle) Lock(ctx context.Context, l *wire.Lock, wait bool) error {
 	if l.Kind == wire.Lock_UNLOCK {
-		return h.unlock(ctx, l)
+		// Writes that went with a lost lock must not pass for published.
+		return cmp.Or(h.unlock(ctx, l), h.failure())
 	}
 	held := h.view.heldBy(ownerOf(l))
 	if l.Kind == wire.Lock_SHARED && held != nil && held.exclusive {

@@ -66,6 +66,7 @@ func (p *permit) forSession(ctx context.Context, s *route.Session) *wire.Grant {
 
 // look fetches the newest layout from an offset on, and renews the grant.
 func (p *permit) look(ctx context.Context, from int64) (sighting, error) {
+	asked := time.Now()
 	open := &wire.Open{File: p.file, Held: p.held(), From: uint64(from)}
 	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})
 	if err != nil {
@@ -74,5 +75,5 @@ func (p *permit) look(ctx context.Context, from int64) (sighting, error) {
 	p.mu.Lock()
 	p.grant, p.got = reply.Grant, time.Now()
 	p.mu.Unlock()
-	return sightingOf(reply, from, p), nil
+	return sightingOf(reply, from, p).askedAt(asked), nil
 }

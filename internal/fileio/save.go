@@ -129,7 +129,7 @@ func (v *view) settle(s *save, reply *wire.Reply, err error) {
 		if v.birth != nil {
 			v.birth, s.author.permit = nil, newPermit(v.engine.router, s.author.permit.caller, reply)
 		}
-		v.adopt(sightingOf(reply, 0, s.author.permit))
+		v.adopt(sightingOf(reply, 0, s.author.permit).askedAt(time.Now())) // the base cannot be newer
 	}
 	s.draft.finish(err)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -51,12 +52,18 @@ type sighting struct {
 	attr     *wire.Attr
 	layout   *wire.Layout
 	from     int64
+	asked    time.Time // if known
 	stale    bool
 	readable bool // else the layout lacks the bytes of inline blobs
 }
 
 func sightingOf(reply *wire.Reply, from int64, by *permit) sighting {
 	return sighting{attr: reply.Attr, layout: reply.Layout, from: from, stale: reply.Stale, readable: by.read}
+}
+
+func (s sighting) askedAt(t time.Time) sighting {
+	s.asked = t
+	return s
 }
 
 // catchUp brings the view up to a sighting that has just arrived.
@@ -71,20 +78,25 @@ func (v *view) catchUp(ctx context.Context, s sighting) error {
 		v.mu.Lock()
 	}
 	defer v.mu.Unlock()
-	if v.base.attr != nil && s.attr.GetGeneration() > v.base.generation() {
+	v.stale = v.stale || s.stale
+	before := v.base.attr
+	v.adopt(s)
+	if before != nil && before.Generation != v.base.generation() {
 		v.moves++
 	}
-	v.stale = v.stale || s.stale
-	v.adopt(s)
 	return nil
 }
 
 // adopt takes from a sighting whatever is not older than the base.
 func (v *view) adopt(s sighting) {
 	b := &v.base
-	switch generation := s.attr.GetGeneration(); {
-	case b.attr == nil || generation > b.generation():
-		*b = base{attr: s.attr, held: b.held}
+	generation := s.attr.GetGeneration()
+	// A current answer to a later question cannot be older, unless an operator has
+	// promoted a stale site. Then the base is from a history that was given up.
+	rewound := !s.stale && s.asked.After(b.adopted) && generation < b.generation()
+	switch {
+	case b.attr == nil || generation > b.generation() || rewound:
+		*b = base{attr: s.attr, held: b.held, adopted: time.Now()}
 	case generation < b.generation():
 		return
 	default:
@@ -106,7 +118,7 @@ func (v *view) adoptAttr(a *wire.Attr) {
 	switch {
 	case a.Generation > v.base.generation():
 		v.newest = max(v.newest, a.Generation)
-	case a.Generation == v.base.generation() && a.Ctime >= v.base.attr.Ctime:
+	case a.Generation == v.base.generation(): // ctime is no guide: clocks may step
 		v.base.attr = a
 	}
 }

@@ -216,8 +216,13 @@ func (l *lab) stop() {
 	l.stopped = true
 	l.link.Heal()
 	signalAll(l.servers, syscall.SIGCONT)
-	err := errors.Join(terminate(l.mounts), Unmount(l.grid.Dir), terminate(l.servers))
-	if err != nil {
+	err := errors.Join(terminate(l.mounts), Unmount(l.grid.Dir))
+	// No site is a majority, so with every path cut the last servers to stop
+	// cannot take the others' going for a failure and change the roster.
+	for _, p := range l.link.Paths() {
+		l.link.Cut(p.From, p.To)
+	}
+	if err = errors.Join(err, terminate(l.servers)); err != nil {
 		l.printf("while stopping: %v", err)
 	}
 }

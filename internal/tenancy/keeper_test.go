@@ -1,0 +1,42 @@
+package tenancy
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestANewPrimaryHoldsEverythingUntilOldSessionsHaveReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tuning := config.DefaultTuning()
+		k := New(nil, tuning, slog.New(slog.DiscardHandler))
+		expect := func(ino, version uint64, held bool) {
+			t.Helper()
+			if v, h := k.Held(ino); v != version || h != held {
+				t.Fatalf("Held(%d) = %d, %v", ino, v, h)
+			}
+		}
+		expect(7, 0, true)
+		k.survey(map[uint64]bool{1: true, 2: true, 3: true}, time.Now())
+
+		time.Sleep(tuning.SessionTimeout / 2)
+		k.Keep(1, []*wire.Hold{{Ino: 7, Version: 5}})
+		k.Keep(2, []*wire.Hold{{Ino: 7, Version: 3}})
+		expect(8, 0, true) // session 3 may have it open
+
+		time.Sleep(tuning.SessionTimeout)
+		if silent := k.survey(map[uint64]bool{1: true, 2: true, 3: true}, time.Now()); !slices.Equal(silent, []uint64{3}) {
+			t.Fatalf("the silent sessions are %v", silent)
+		}
+		k.survey(map[uint64]bool{1: true, 2: true}, time.Now())
+		expect(8, 0, false)
+		expect(7, 3, true)
+		k.Keep(2, nil)
+		expect(7, 5, true)
+	})
+}

@@ -13,7 +13,7 @@ import (
 
 // FS returns the directory as a read-only [fs.FS], whose calls ctx governs. It is
 // also an [fs.StatFS] and an [fs.ReadLinkFS]. Its regular files can Seek and
-// ReadAt, and every FileInfo and DirEntry that it returns is an [*Info].
+// ReadAt, and every FileInfo that it returns is an [*Info].
 func (d *Dir) FS(ctx context.Context) fs.FS { return &dirFS{ctx: ctx, dir: d} }
 
 type dirFS struct {
@@ -100,10 +100,23 @@ func (d *openDir) ReadDir(n int) (entries []fs.DirEntry, err error) {
 		if info == nil {
 			break
 		}
-		entries = append(entries, info)
+		entries = append(entries, dirEntry{info, d})
 	}
 	if n > 0 && len(entries) == 0 {
 		return nil, io.EOF
 	}
 	return entries, nil
+}
+
+type dirEntry struct {
+	fs.DirEntry
+	parent *openDir
+}
+
+// Info asks again about a directory, whose times in a listing may lag.
+func (e dirEntry) Info() (fs.FileInfo, error) {
+	if !e.IsDir() {
+		return e.DirEntry.Info()
+	}
+	return e.parent.fs.Lstat(path.Join(e.parent.name, e.Name()))
 }

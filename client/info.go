@@ -105,7 +105,8 @@ func (at *place) info(ctx context.Context, name string) (*Info, error) {
 
 // ReadDir lists a directory in order of name, a page at a time, so its size does
 // not matter. An error is the last thing yielded. A name that is there from start
-// to end is seen exactly once, whatever else changes.
+// to end is seen exactly once, whatever else changes. The times of directories in
+// a listing may lag behind those that Stat gives.
 func (d *Dir) ReadDir(ctx context.Context, name string) iter.Seq2[*Info, error] {
 	return func(yield func(*Info, error) bool) {
 		at, err := d.walk(ctx, name, true)

@@ -27,10 +27,11 @@ through those at the other, and then removes its files. With --on and --from it
 runs on any file system, and leaves its folder behind.`
 
 const benchExamples = `  twinfs bench
-  twinfs bench --workers 1 --files 500
+  twinfs bench --workers 1 --dirs 1 --files 500
+  twinfs bench --workers 512 --dirs 1 --files 200000 --limit 120s
   twinfs bench --workers 512 --dirs 64 --files 200000 --census --size 64KiB --rate 10000
   twinfs bench mix --workers 256 --files 20000 --dirs 200
-  twinfs bench append --files 300 --size 1GiB
+  twinfs bench append --dirs 1 --files 300 --size 1GiB
   twinfs bench --on /gfarm/near --from /gfarm/far --settle 5s`
 
 func benchCommand(a *app) *cobra.Command {
@@ -48,7 +49,7 @@ func benchCommand(a *app) *cobra.Command {
 	flags.IntVar(&o.Files, "files", 2000, "files to save; for append, records to add")
 	size := flags.String("size", "4KiB", "the size of a file")
 	flags.BoolVar(&o.Census, "census", false, "draw sizes up to --size from a real file system's census")
-	flags.IntVar(&o.Dirs, "dirs", 1, "directories that share the files")
+	flags.IntVar(&o.Dirs, "dirs", 64, "directories that share the files")
 	flags.BoolVar(&o.Zipf, "zipf", false, "put most files in a few of the directories")
 	flags.IntVar(&o.Workers, "workers", 64, "parallel callers")
 	flags.Float64Var(&o.Rate, "rate", 0, "files offered a second, each timed from when it is due (default: flat out)")

@@ -1,0 +1,170 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/fileio"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func engineAt(t *testing.T, g *gridtest.Grid, site string) *fileio.Engine {
+	dialer := g.Dialer(site)
+	router := route.New(route.Options{Dialer: dialer})
+	e := fileio.New(fileio.Options{Router: router, Dialer: dialer, SpoolDir: t.TempDir()})
+	t.Cleanup(func() {
+		e.Close()
+		router.Close()
+	})
+	return e
+}
+
+func openInRoot(ctx context.Context, e *fileio.Engine, name string) (*fileio.Handle, error) {
+	file := fileio.NewFile{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte(name), Mode: 0o644}
+	return e.Create(ctx, &wire.Caller{}, file, fileio.Flags{Read: true, Write: true, Exclusive: true})
+}
+
+// appender grows one file by appends and syncs. An append that is repeated or
+// lost in a failover shows in the contents.
+type appender struct {
+	handle *fileio.Handle
+	source *rand.ChaCha8
+	record int
+	want   []byte
+	saves  atomic.Int64
+}
+
+func (a *appender) run(ctx context.Context, stop *atomic.Bool) error {
+	for record := make([]byte, a.record); !stop.Load(); a.saves.Add(1) {
+		a.source.Read(record)
+		for part := range slices.Chunk(record, 128<<10) {
+			if err := a.handle.Append(ctx, part); err != nil {
+				return fmt.Errorf("append: %w", err)
+			}
+		}
+		if err := a.handle.Sync(ctx); err != nil {
+			return fmt.Errorf("sync: %w", err)
+		}
+		a.want = append(a.want, record...)
+	}
+	return nil
+}
+
+func (a *appender) verify(ctx context.Context, e *fileio.Engine) error {
+	h, err := e.Open(ctx, &wire.Caller{}, a.handle.Attr().Ref(), fileio.Flags{Read: true, Private: true})
+	if err != nil {
+		return err
+	}
+	defer h.Discard()
+	got := make([]byte, len(a.want)+1)
+	n, err := h.ReadAt(ctx, got, 0)
+	if err == nil && (!bytes.Equal(got[:n], a.want) || h.Stale()) {
+		err = fmt.Errorf("read %d bytes that are not the %d saved (stale: %v)", n, len(a.want), h.Stale())
+	}
+	return err
+}
+
+func TestSavesInFlightHappenExactlyOnceThroughAFault(t *testing.T) {
+	kill, pause := (*gridtest.Grid).Kill, (*gridtest.Grid).Pause
+	for _, fault := range []struct {
+		name    string
+		do      func(*gridtest.Grid, ...string)
+		targets []string
+		long    bool
+	}{
+		{"the lease holder's site is killed", kill, []string{gridtest.North}, false},
+		{"the lease holder's site is paused", pause, []string{gridtest.North}, true},
+		{"the other site is killed", kill, []string{gridtest.South}, true},
+		{"the other site is paused", pause, []string{gridtest.South}, true},
+		{"the primary is killed", kill, []string{"northgate-meta1"}, true},
+		{"the primary is paused", pause, []string{"northgate-meta1"}, true},
+		{"a store is killed", kill, []string{"southmere-store1"}, true},
+		{"a store is paused", pause, []string{"northgate-store2"}, true},
+	} {
+		t.Run(fault.name, func(t *testing.T) {
+			if fault.long {
+				gridtest.Long(t)
+			}
+			g := gridtest.Start(t, "--mounts=0")
+			appendThrough(t, g, func() { fault.do(g, fault.targets...) })
+		})
+	}
+}
+
+func appendThrough(t *testing.T, g *gridtest.Grid, fault func()) {
+	engines := []*fileio.Engine{engineAt(t, g, gridtest.North), engineAt(t, g, gridtest.South)}
+	group, ctx := errgroup.WithContext(t.Context())
+	var stop atomic.Bool
+	var appenders []*appender
+	for i, record := range []int{100, 100, 100, 100, 5000, 5000, 70_000, 70_000, 1 << 20, 1 << 20} {
+		h, err := openInRoot(ctx, engines[i%2], fmt.Sprint("log", i))
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := &appender{handle: h, source: rand.NewChaCha8([32]byte{byte(i)}), record: record}
+		appenders = append(appenders, a)
+		group.Go(func() error { return a.run(ctx, &stop) })
+	}
+	awaitSaves := func() {
+		for _, a := range appenders {
+			want := a.saves.Load() + 3
+			gridtest.Eventually(t, "more saves", func() error {
+				if a.saves.Load() < want && ctx.Err() == nil {
+					return errors.New("a writer is stuck")
+				}
+				return nil
+			})
+		}
+	}
+	awaitSaves()
+	fault()
+	awaitSaves()
+	stop.Store(true)
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	for i, a := range appenders {
+		if err := a.verify(t.Context(), engines[1-i%2]); err != nil {
+			t.Errorf("log%d: %v", i, err)
+		}
+	}
+}
+
+func TestASaveThatIsCutOffFailsAndIsNeverAppliedLater(t *testing.T) {
+	gridtest.Long(t)
+	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
+	north := engineAt(t, g, gridtest.North)
+	h, err := openInRoot(ctx, north, "file")
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved := &appender{handle: h, want: []byte("saved")}
+	if err := errors.Join(h.Append(ctx, saved.want), h.Sync(ctx), h.Append(ctx, []byte(" and lost"))); err != nil {
+		t.Fatal(err)
+	}
+	g.Cut(gridtest.North, gridtest.South)
+	g.Cut(gridtest.North, gridtest.Witness)
+	if err := h.Sync(ctx); !errors.Is(err, wire.ReadOnly) {
+		t.Fatalf("the save at the site that is cut off gave %v", err)
+	}
+	reader, err := north.Open(ctx, &wire.Caller{}, h.Attr().Ref(), fileio.Flags{Read: true, Private: true})
+	if err != nil || !reader.Stale() {
+		t.Fatalf("an open there should succeed, flagged stale: %v", err)
+	}
+	g.Heal()
+	g.WaitHealthy()
+	if err := h.Flush(ctx); !errors.Is(err, wire.ReadOnly) {
+		t.Errorf("after healing, the failed handle's close gave %v", err)
+	}
+	gridtest.Eventually(t, "the saved contents, current", func() error { return saved.verify(ctx, north) })
+}

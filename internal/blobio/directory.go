@@ -105,17 +105,19 @@ func (d *directory) want() {
 	}
 }
 
-// listing returns the cached listing, unless there is none or it lacks one of the
-// stores. Then it waits for a new one, which may lack them too.
+// listing returns the cached listing, unless there is none or it lacks all of the
+// given stores. Then it waits for a new one, which may lack them too.
 func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error) {
 	d := c.directory
 	l := d.current.Load()
-	complete := l != nil
+	known := 0
 	for _, id := range stores {
-		complete = complete && l.byID[id] != nil
+		if l != nil && l.byID[id] != nil {
+			known++
+		}
 	}
-	if complete {
-		if time.Now().After(l.staleAt) {
+	if l != nil && (known > 0 || len(stores) == 0) {
+		if known < len(stores) || time.Now().After(l.staleAt) {
 			d.want()
 		}
 		return l, nil

@@ -19,6 +19,7 @@ import (
 const (
 	tick        = 100 * time.Millisecond
 	quietTicks  = 2   // of silence from a store that is in use, before it is pinged
+	spareTicks  = 5   // of silence, before it is also pinged on a connection with no data
 	checkTicks  = 20  // between pings in any case, since a store's disk can hang alone
 	silentTicks = 15  // of silence, before it is given up
 	shunTicks   = 20  // for which a store that refused a copy is the last choice
@@ -35,8 +36,11 @@ type peer struct {
 	client      *Client
 	name        string
 	far         bool
-	conns       [2]*grpc.ClientConn
+	conns       []*grpc.ClientConn
 	quick, bulk wire.StoreClient
+	// spare connects only when a ping is overdue. On a slow link that ping may just
+	// be waiting behind our own data.
+	spare wire.StoreClient
 
 	load  atomic.Int32 // operations in progress
 	heard atomic.Bool  // since the last tick
@@ -45,7 +49,7 @@ type peer struct {
 	alive   lifetime // ends, and is replaced, when the store is given up
 	lanes   [2]*lane // on quick, and on bulk
 	failing bool     // until it answers a ping
-	pinging bool
+	pinging [2]bool  // on quick, and on spare
 	closed  bool
 
 	silent, sincePing, idle, shunned int // in ticks
@@ -76,21 +80,22 @@ func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
 
 func (p *peer) release() { p.load.Add(-1) }
 
-func (c *Client) newPeer(store *wire.StoreInfo) (p *peer, err error) {
+func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	sites := c.opts.Dialer.Grid.Sites
 	if int(store.Site) >= len(sites) {
 		return nil, wire.Errorf(wire.Invalid, "%s is at no known site", store.Name)
 	}
 	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
-	p = &peer{client: c, name: store.Name, far: int(store.Site) != c.site}
-	if p.conns[0], err = c.opts.Dialer.Dial(node); err != nil {
-		return nil, err
-	}
-	if p.conns[1], err = c.opts.Dialer.Dial(node); err != nil {
-		return nil, errors.Join(err, p.conns[0].Close())
-	}
-	p.quick, p.bulk = wire.NewStoreClient(p.conns[0]), wire.NewStoreClient(p.conns[1])
+	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site}
 	p.alive = newLifetime(c.ctx)
+	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
+		conn, err := c.opts.Dialer.Dial(node)
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
+	}
 	return p, nil
 }
 
@@ -182,23 +187,31 @@ func (p *peer) tick() (unused bool) {
 	if p.silent >= silentTicks {
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
 	}
-	due := p.silent >= quietTicks || busy && p.sincePing >= checkTicks || p.failing && p.sincePing >= quietTicks
-	if due && !p.pinging {
-		p.pinging, p.sincePing = true, 0
-		alive := p.alive
-		p.client.tasks.Go(func() { p.ping(alive) })
+	if p.silent >= quietTicks || busy && p.sincePing >= checkTicks || p.failing && p.sincePing >= quietTicks {
+		p.startPingLocked(p.quick, &p.pinging[0])
+	}
+	if p.silent >= spareTicks {
+		p.startPingLocked(p.spare, &p.pinging[1])
 	}
 	return p.idle >= idleTicks
 }
 
+func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
+	if !*pinging {
+		*pinging, p.sincePing = true, 0
+		alive := p.alive
+		p.client.tasks.Go(func() { p.ping(alive, via, pinging) })
+	}
+}
+
 // ping has no deadline of its own. It ends when the store is given up, or when the
 // transport closes a silent connection.
-func (p *peer) ping(alive context.Context) {
-	_, err := p.quick.Ping(alive, &wire.StorePing{})
+func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) {
+	_, err := via.Ping(alive, &wire.StorePing{})
 	err = transport.FromError(err)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.pinging = false
+	*pinging = false
 	switch {
 	case alive.Err() != nil:
 	case err == nil:

@@ -63,7 +63,7 @@ type reading struct {
 	Range
 	client  *Client
 	take    func([]byte) error
-	hopeful bool // a store that failed is still listed as up
+	hopeful bool // a store that failed is still listed as up, or one is not listed yet
 }
 
 // round tries each copy once.
@@ -86,7 +86,7 @@ func (r *reading) round(ctx context.Context) error {
 	}
 	failure := wire.Errorf(wire.Unreachable, "no known store holds the contents of inode %d", r.Ino)
 	bad := 0
-	r.hopeful = false
+	r.hopeful = len(holders) < len(r.Blob.Copies)
 	for _, h := range holders {
 		err := r.from(ctx, h)
 		if final, ok := err.(finalError); ok {

@@ -45,6 +45,8 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		return nil, err
 	}
 	defer s.Close()
+	// Headers say that it is this upload's turn. If it is refused, the next Send says why.
+	_, _ = s.parts.Header()
 	var sent int64
 	var sum uint32
 	for last := false; !last; {

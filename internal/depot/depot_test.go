@@ -362,3 +362,13 @@ func TestFullDiskRefusesCopiesAndStillDeletes(t *testing.T) {
 	f.losePower()
 	f.expect(c, wire.NotFound)
 }
+
+func TestAFrameWithTornDataNeverCounts(t *testing.T) {
+	f := newFixture(t)
+	whole, torn := f.add(100), f.add(blockSize)
+	f.flip(torn, 5000) // as if its header had reached the disk and this page had not
+	f.losePower()
+	if copies := f.all(); len(copies) != 1 || copies[0] != whole || f.LastSerial() != whole.Serial {
+		t.Errorf("the depot holds %v", copies)
+	}
+}

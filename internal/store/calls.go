@@ -44,20 +44,18 @@ type answer struct {
 // Calls implements wire.StoreServer.
 func (s *server) Calls(stream wire.Store_CallsServer) error {
 	peer := transport.Peer(stream.Context())
-	quotas := s.limits.of(peer)
-	release, err := quotas.callStreams.try(peer.Holder())
+	shared, err := s.limits.of(peer).callBytes.join(peer.Holder())
 	if err != nil {
 		return transport.Error(err)
 	}
 	return s.attend(func(timer peerTimer) error {
-		defer release()
+		defer shared.leave()
 		c := &calls{
 			server: s, stream: stream, peer: peer,
 			own:     semaphore.NewWeighted(streamMemory),
-			shared:  quotas.callBytes.join(peer.Holder()),
+			shared:  shared,
 			answers: make(chan answer, streamMemory/requestCost),
 		}
-		defer c.shared.leave()
 		var sender, workers sync.WaitGroup
 		sender.Go(func() { c.send(timer) })
 		err := c.receive(&workers)

@@ -91,8 +91,11 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 func fixedCost(cost int64) func(int) int64 { return func(int) int64 { return cost } }
 
 func costOf(items []*wire.InodeBlob) func(int) int64 {
-	return func(i int) int64 { return itemCost + int64(min(items[i].Blob.GetSize(), largeItemCost-itemCost)) }
+	return func(i int) int64 { return fetchCost(items[i].Blob.GetSize()) }
 }
+
+// fetchCost is about the most memory that fetching a blob takes.
+func fetchCost(size uint64) int64 { return itemCost + int64(min(size, largeItemCost-itemCost)) }
 
 // eachItem does n items at once, within memory, so that they share syncs and round trips.
 func eachItem(ctx context.Context, memory *semaphore.Weighted, n int, cost func(int) int64, do func(int) (*wire.Receipt, error)) []*wire.Placed {

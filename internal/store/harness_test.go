@@ -32,7 +32,7 @@ const (
 // A rig is real stores on disks in memory, a client at site 0, and a stand-in for
 // the metadata servers that only registers and lists.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	grid    *testgrid.Grid
 	seal    *auth.Seal
 	nodes   []*node // by store id
@@ -64,8 +64,10 @@ type node struct {
 }
 
 // newRig starts a store at each of the given sites.
-func newRig(t *testing.T, sites ...uint32) *rig {
-	t.Parallel()
+func newRig(t testing.TB, sites ...uint32) *rig {
+	if t, ok := t.(*testing.T); ok {
+		t.Parallel()
+	}
 	r := &rig{t: t, grid: testgrid.New(t)}
 	r.seal = r.grid.Seal()
 	r.sites.Store(uint32(wire.BothSites))
@@ -146,6 +148,9 @@ func (n *node) start() {
 	r.check(err)
 	ctx, cancel := context.WithCancel(context.Background())
 	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: n.fs, Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
+	if b, ok := r.t.(*testing.B); ok {
+		o.FS, o.Dir = nil, b.TempDir()
+	}
 	done := make(chan error, 1)
 	go func() { done <- Serve(ctx, listener{l, n}, o) }()
 	n.stop = sync.OnceFunc(func() {

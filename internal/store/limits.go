@@ -17,25 +17,26 @@ import (
 type limits struct{ clients, servers quotas }
 
 type quotas struct {
-	callStreams *quota
-	callBytes   *quota
-	reads       *quota
+	callBytes  *quota
+	topUpBytes *quota
+	reads      *quota
 	// Uploads that are still being written can pause for hours. They have their own
 	// quota, so that they never keep a closed file from being saved.
 	uploads, growing *quota
 }
 
 func newLimits() limits {
-	fresh := func() quotas {
+	fresh := func(uploads int64) quotas {
 		return quotas{
-			callStreams: newQuota(2048, 32<<10),
-			callBytes:   newQuota(64<<20, 256<<20),
-			reads:       newQuota(128, 1024),
-			uploads:     newQuota(32, 256),
-			growing:     newQuota(32, 256),
+			topUpBytes: newQuota(128<<20, 512<<20),
+			callBytes:  newQuota(64<<20, 256<<20),
+			reads:      newQuota(128, 1024),
+			uploads:    newQuota(uploads, 8*uploads),
+			growing:    newQuota(uploads, 8*uploads),
 		}
 	}
-	return limits{fresh(), fresh()}
+	// First hops do not spread their second hops evenly, so those get more room.
+	return limits{clients: fresh(32), servers: fresh(64)}
 }
 
 func (l *limits) of(peer auth.Identity) *quotas {
@@ -62,11 +63,18 @@ type share struct {
 	users  int
 }
 
+const maxUsers = 2048
+
+func overLimit(holder string) error {
+	return wire.Errorf(wire.OverLimit, "the store is busy with other calls from %s", holder)
+}
+
 func newQuota(each, all int64) *quota {
 	return &quota{each: each, all: semaphore.NewWeighted(all), shares: map[string]*share{}}
 }
 
-func (q *quota) join(holder string) *share {
+// join fails with OverLimit if too many of the holder's calls use or await the quota.
+func (q *quota) join(holder string) (*share, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	s := q.shares[holder]
@@ -74,8 +82,11 @@ func (q *quota) join(holder string) *share {
 		s = &share{quota: q, holder: holder, own: semaphore.NewWeighted(q.each)}
 		q.shares[holder] = s
 	}
+	if s.users >= maxUsers {
+		return nil, overLimit(holder)
+	}
 	s.users++
-	return s
+	return s, nil
 }
 
 func (s *share) leave() {
@@ -102,20 +113,25 @@ func (s *share) release(n int64) {
 	s.own.Release(n)
 }
 
-// await takes one unit, waiting for it if need be.
-func (q *quota) await(ctx context.Context, holder string) (release func(), err error) {
-	s := q.join(holder)
-	if err := s.acquire(ctx, 1); err != nil {
+// await takes n units, waiting for them if need be.
+func (q *quota) await(ctx context.Context, holder string, n int64) (release func(), err error) {
+	s, err := q.join(holder)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.acquire(ctx, n); err != nil {
 		s.leave()
 		return nil, err
 	}
-	return func() { s.release(1); s.leave() }, nil
+	return func() { s.release(n); s.leave() }, nil
 }
 
-// try takes one unit, or fails with OverLimit. A stream that waited instead would
-// fill its flow-control window meanwhile, and so hold memory all the same.
+// try takes one unit, or fails with OverLimit.
 func (q *quota) try(holder string) (release func(), err error) {
-	s := q.join(holder)
+	s, err := q.join(holder)
+	if err != nil {
+		return nil, err
+	}
 	if s.own.TryAcquire(1) {
 		if q.all.TryAcquire(1) {
 			return func() { s.release(1); s.leave() }, nil
@@ -123,7 +139,7 @@ func (q *quota) try(holder string) (release func(), err error) {
 		s.own.Release(1)
 	}
 	s.leave()
-	return nil, wire.Errorf(wire.OverLimit, "the store is busy with other streams of %s", holder)
+	return nil, overLimit(holder)
 }
 
 // A peerTimer runs while a stream waits for its peer.

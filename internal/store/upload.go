@@ -26,11 +26,14 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 		if err != nil {
 			return err
 		}
-		release, err := s.admit(transport.Peer(ctx), first.Header)
+		release, err := s.admit(ctx, first.Header)
 		if err != nil {
 			return err
 		}
 		defer release()
+		if err := stream.SendHeader(nil); err != nil {
+			return err
+		}
 		reply, err := s.receive(ctx, first.Header, next)
 		if err != nil {
 			return err
@@ -40,7 +43,8 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 }
 
 // admit checks a large upload's grant, and gives it a turn.
-func (s *server) admit(peer auth.Identity, h *wire.UploadHeader) (release func(), err error) {
+func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(), err error) {
+	peer := transport.Peer(ctx)
 	switch {
 	case h == nil:
 		return nil, wire.Errorf(wire.Invalid, "an upload must start with its header")
@@ -54,10 +58,14 @@ func (s *server) admit(peer auth.Identity, h *wire.UploadHeader) (release func()
 		return nil, err
 	}
 	// A forwarded upload counts against the client that it came from.
-	if h.Growing {
-		return s.limits.of(peer).growing.try(h.Grant.GetHolder())
+	quotas, holder := s.limits.of(peer), h.Grant.GetHolder()
+	switch {
+	case h.Growing: // it can come back as a closed file, which may get a turn sooner
+		return quotas.growing.try(holder)
+	case isServer(peer): // waiting would hold up the first hop, which has its turn
+		return quotas.uploads.try(holder)
 	}
-	return s.limits.of(peer).uploads.try(h.Grant.GetHolder())
+	return quotas.uploads.await(ctx, holder, 1)
 }
 
 // A relay is an upload's second hop. Its failure does not stop the first: the
@@ -132,21 +140,12 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 	if err := s.mayWrite(peer, req.Grant, from.Ino, from.Blob); err != nil {
 		return nil, err
 	}
-	// When a site fails, thousands of small saves need a copy at once.
-	if quotas := s.limits.of(peer); from.Size <= blobio.SmallBlob {
-		share, cost := quotas.callBytes.join(peer.Holder()), requestCost+int64(from.Size)
-		defer share.leave()
-		if err := share.acquire(ctx, cost); err != nil {
-			return nil, err
-		}
-		defer share.release(cost)
-	} else {
-		release, err := quotas.uploads.await(ctx, peer.Holder())
-		if err != nil {
-			return nil, err
-		}
-		defer release()
+	// Counted in bytes, since when a site fails thousands of small saves come at once.
+	release, err := s.limits.of(peer).topUpBytes.await(ctx, peer.Holder(), fetchCost(from.Size))
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	blob := &wire.Blob{Id: from.Blob, Size: from.Size, Checksum: from.Checksum, Copies: []*wire.Copy{from.Copy}}
 	return s.fetch(ctx, blobio.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
 }

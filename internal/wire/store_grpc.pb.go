@@ -39,8 +39,8 @@ type StoreClient interface {
 	Ping(ctx context.Context, in *StorePing, opts ...grpc.CallOption) (*StorePing, error)
 	// Calls carries any number of small requests at once, answered in any order.
 	Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StoreRequests, StoreReplies], error)
-	// Upload takes one large blob, and forwards it as it arrives. OverLimit means
-	// that it is not this upload's turn yet.
+	// Upload takes one large blob, and forwards it as it arrives. The response's
+	// headers come when it is this upload's turn. OverLimit means "ask again".
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error)
 	// Read streams a range of a copy.
 	Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
@@ -146,8 +146,8 @@ type StoreServer interface {
 	Ping(context.Context, *StorePing) (*StorePing, error)
 	// Calls carries any number of small requests at once, answered in any order.
 	Calls(grpc.BidiStreamingServer[StoreRequests, StoreReplies]) error
-	// Upload takes one large blob, and forwards it as it arrives. OverLimit means
-	// that it is not this upload's turn yet.
+	// Upload takes one large blob, and forwards it as it arrives. The response's
+	// headers come when it is this upload's turn. OverLimit means "ask again".
 	Upload(grpc.ClientStreamingServer[UploadPart, UploadReply]) error
 	// Read streams a range of a copy.
 	Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error

@@ -1,0 +1,84 @@
+package blobio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Uploads and reads are tested against real stores, in package store.
+
+// placer returns a way to count where many placements go among these stores.
+func placer(t *testing.T, stores ...*wire.StoreInfo) func(placement) (map[uint32]int, error) {
+	for i, s := range stores {
+		s.Id, s.Name = uint32(i), fmt.Sprint("store", i)
+	}
+	c := New(Options{
+		Dialer: testgrid.New(t).Dialer(config.Admin),
+		Stores: func(context.Context) ([]*wire.StoreInfo, error) { return stores, nil },
+	})
+	t.Cleanup(func() { c.Close() })
+	l, err := c.listing(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return func(want placement) (map[uint32]int, error) {
+		chosen := map[uint32]int{}
+		for range 3000 {
+			s, err := c.pick(l, want)
+			if err != nil {
+				return nil, err
+			}
+			chosen[s.Id]++
+		}
+		return chosen, nil
+	}
+}
+
+func TestPlacementFollowsFreeSpaceWithoutStarvingAnyStore(t *testing.T) {
+	chosen, _ := placer(t, &wire.StoreInfo{Free: 9 << 30}, &wire.StoreInfo{Free: 3 << 30}, &wire.StoreInfo{Free: 1 << 30})(placement{})
+	if chosen[0] <= chosen[1] || chosen[1] <= chosen[2] || chosen[2] == 0 {
+		t.Errorf("chose %v", chosen)
+	}
+}
+
+func TestPlacementPassesOverUnfitStores(t *testing.T) {
+	const free = 1 << 30
+	place := placer(t,
+		&wire.StoreInfo{Free: free},
+		&wire.StoreInfo{Free: free, State: wire.StoreInfo_DOWN},
+		&wire.StoreInfo{Free: free, State: wire.StoreInfo_DRAINING},
+		&wire.StoreInfo{Free: free, State: wire.StoreInfo_GONE},
+		&wire.StoreInfo{Free: free, Site: 1},
+		&wire.StoreInfo{Free: 10},
+		&wire.StoreInfo{Full: true},
+	)
+	if chosen, _ := place(placement{size: 100}); len(chosen) != 1 || chosen[0] == 0 {
+		t.Errorf("with a good store, chose %v", chosen)
+	}
+	// The listing lags, so a store that seems down or full is still worth asking.
+	if chosen, _ := place(placement{size: 100, not: []uint32{0}}); len(chosen) != 3 || chosen[1]*chosen[5]*chosen[6] == 0 {
+		t.Errorf("with no good store, chose %v", chosen)
+	}
+	if _, err := place(placement{size: 100, refused: []uint32{0, 1, 5}}); !errors.Is(err, wire.NoSpace) {
+		t.Errorf("with the site full, got %v", err)
+	}
+	if _, err := place(placement{site: 1, not: []uint32{4}}); !errors.Is(err, wire.Unreachable) {
+		t.Errorf("with no other store, got %v", err)
+	}
+}
+
+func TestAClientWritesToFewOfALargeSitesStores(t *testing.T) {
+	var stores []*wire.StoreInfo
+	for range 500 {
+		stores = append(stores, &wire.StoreInfo{Free: 1 << 30})
+	}
+	if chosen, _ := placer(t, stores...)(placement{window: 497}); len(chosen) != windowStores {
+		t.Errorf("chose %v", chosen)
+	}
+}

@@ -1,0 +1,47 @@
+package depot
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// BenchmarkFillAndRestart puts b.N tiny copies on the real disk, and times a restart.
+func BenchmarkFillAndRestart(b *testing.B) {
+	check := func(err error) {
+		if err != nil {
+			b.Error(err)
+		}
+	}
+	dir, data := b.TempDir(), make([]byte, 100)
+	d, err := Open(vfs.Default, dir, Options{})
+	check(err)
+	check(d.Begin(1))
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range 1000 {
+		workers.Go(func() {
+			for n := next.Add(1); n <= uint64(b.N); n = next.Add(1) {
+				_, err := d.Put(Blob{Ino: n, Session: 1, Number: n}, data, wire.Checksum(0, data))
+				check(err)
+			}
+		})
+	}
+	workers.Wait()
+	check(d.Close())
+	b.StopTimer()
+
+	began := time.Now()
+	d, err = Open(vfs.Default, dir, Options{})
+	check(err)
+	first, _, err := d.List(0, 1<<62, 1)
+	check(err)
+	check(d.Verify(b.Context(), first[0].Name))
+	b.ReportMetric(time.Since(began).Seconds(), "restart-s")
+	check(d.Close())
+}

@@ -240,7 +240,7 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 	}
 	reply, err := send(ctx, first, header)
 	if source, ok := err.(sourceError); ok {
-		return finalError{source.error}
+		return finalError(source)
 	}
 	err = u.note(first, reply.GetReceipt(), err)
 	if forwarded := reply.GetForwarded(); forwarded != nil && second != nil {

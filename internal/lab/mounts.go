@@ -36,11 +36,10 @@ func CheckFUSE(dir string) error {
 	if err != nil {
 		return fmt.Errorf("a trial mount failed: %s", strings.TrimSpace(err.Error()))
 	}
-	if err := detach(point); err != nil {
-		return err
-	}
-	server.Serve() // finds the mount gone, and closes the device
-	return nil
+	// This ends when the kernel lets go of the mount. That is not waited for,
+	// since any process that happened to look at the folder can delay it.
+	go server.Serve()
+	return detach(point)
 }
 
 // mountPoints lists the FUSE mounts. It asks the kernel's table and not the

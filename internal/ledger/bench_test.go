@@ -75,18 +75,37 @@ func BenchmarkTransaction(b *testing.B) {
 		l.Append(fileRecord(file+1, file, 10))
 		l.Commit(l.Synced())
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N), "caller-ns/op")
 	settle(b, l)
 }
 
+// BenchmarkRestart replays a tail that nearly fills the largest memtable.
+func BenchmarkRestart(b *testing.B) {
+	disk := newCrashable()
+	l := openLedger(b, disk, Options{Log: small.Log})
+	for file := range uint64(100_000) {
+		l.Append(fileRecord(file+1, file, keysPerFile))
+	}
+	settle(b, l)
+	must(b, l.writeAll())
+	for b.Loop() {
+		b.StopTimer()
+		fs := disk.crash(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		b.StartTimer()
+		openLedger(b, fs, Options{Log: small.Log})
+	}
+}
+
 func BenchmarkCatchUp(b *testing.B) {
-	for name, since := range map[string]uint64{"whole": 0, "changed": 1} {
+	for name, since := range map[string]uint64{"whole": 0, "from the journal": 1, "from the index": 1} {
 		b.Run(name, func(b *testing.B) {
 			for range b.N {
 				b.StopTimer()
 				source, target := withFiles(b), onDisk(b)
 				target.Append(fileRecord(1, 0, keysPerFile))
 				settle(b, target)
+				if name == "from the index" {
+					export(b, source, since)
+				}
 				b.StartTimer()
 				chunks, exported := make(chan *wire.StateChunk, 8), make(chan error, 1)
 				go func() {

@@ -175,6 +175,37 @@ func TestNoRoomToFlushKeepsTheJournal(t *testing.T) {
 	}
 }
 
+func TestNearlyFullDiskIsNoticed(t *testing.T) {
+	fs := vfs.NewMem()
+	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: reserveBytes - 1, TotalBytes: 1 << 40})
+	eventually(t, "the reserve is reached", openLedger(t, fs, small).NearlyFull)
+}
+
+func TestSyncedIsHeldWhilePebbleLags(t *testing.T) {
+	l, err := open(vfs.NewMem(), "disk", Options{Log: small.Log}.withDefaults()) // with no goroutines
+	must(t, err)
+	defer l.Close()
+	run := func(step func() (bool, error)) {
+		for more := true; more; {
+			more, err = step()
+			must(t, err)
+		}
+	}
+	large := changes("a", strings.Repeat("x", 1<<20))
+	const records = maxBacklogBytes>>20 + 8
+	for seq := range uint64(records) {
+		l.Append([]*wire.Record{{Epoch: 1, Seq: seq + 1, Changes: large}})
+	}
+	l.Commit(records)
+	if run(l.writeBatch); l.Synced() == records {
+		t.Fatal("nothing was held back")
+	}
+	run(l.applyBatch)
+	if run(l.writeBatch); l.Synced() != records {
+		t.Fatalf("only %d records are synced", l.Synced())
+	}
+}
+
 func TestJournalStaysWithinItsBound(t *testing.T) {
 	l := openLedger(t, vfs.NewMem(), small)
 	fill(t, l, "a", 2000)

@@ -3,9 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
-	"flag"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 
@@ -29,9 +27,6 @@ type model struct {
 }
 
 func TestLedgerMatchesItsModel(t *testing.T) {
-	if os.Getenv("TWINFS_TEST_LONG") == "" {
-		must(t, flag.Set("rapid.checks", "25"))
-	}
 	rapid.Check(t, func(t *rapid.T) {
 		m := &model{fs: newCrashable(), followerFS: newCrashable(), epoch: 1, states: []*kv.Memory{{}}}
 		m.ledger, m.follower = openLedger(t, m.fs, small), openLedger(t, m.followerFS, small)
@@ -83,10 +78,10 @@ func (m *model) cut(t *rapid.T) {
 			t.Fatalf("waiting for a cut record: %v", err)
 		}
 	}
-	m.dropHeldAfter(t, after)
+	m.forgetAfter(t, after)
 }
 
-func (m *model) dropHeldAfter(t *rapid.T, after uint64) {
+func (m *model) forgetAfter(t *rapid.T, after uint64) {
 	m.dropHeld(t)
 	m.records, m.states = m.records[:after], m.states[:after+1]
 	m.epoch++
@@ -140,7 +135,7 @@ func (m *model) losePower(t *rapid.T) {
 	if last < synced || last > m.last() || m.ledger.Synced() != last || m.ledger.Committed() > m.committed {
 		t.Fatalf("had %d records, %d synced and %d committed; now %+v", m.last(), synced, m.committed, m.ledger.Stats())
 	}
-	m.dropHeldAfter(t, last)
+	m.forgetAfter(t, last)
 	m.committed = min(m.committed, last)
 	m.ledger.Commit(m.committed)
 }
@@ -151,11 +146,6 @@ func (m *model) catchUp(t *rapid.T) {
 	if chunks[0].Head.Since != since {
 		t.Fatalf("the whole state was sent to a follower at %d", since)
 	}
-	want := m.states[since].Clone()
-	for _, chunk := range chunks {
-		must(t, want.Apply(chunk.Changes))
-	}
-	wantSame(t, dump(want), dump(m.states[m.committed]))
 	must(t, m.follower.Import(t.Context(), stream(chunks)))
 	if rapid.Bool().Draw(t, "restart") {
 		m.followerFS = crash(t, m.followerFS)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -29,7 +30,11 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 		Logger:                     pebbleLog{l},
 		EventListener: &pebble.EventListener{
 			// Pebble would try again for ever, on a full disk too.
-			BackgroundError: func(err error) { l.stop(fmt.Errorf("writing the namespace: %w", err)) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					l.stop(fmt.Errorf("writing the namespace: %w", err))
+				}
+			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				l.stop(fmt.Errorf("%w: %w", errStateDamaged, info.Details))
 			},

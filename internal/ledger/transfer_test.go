@@ -53,6 +53,15 @@ func TestCatchUpCostsOnlyWhatChanged(t *testing.T) {
 	}
 }
 
+func TestImportedDeleteHidesAFlushedValue(t *testing.T) {
+	primary, away := openLedger(t, vfs.NewMem(), small), openLedger(t, vfs.NewMem(), small)
+	fill(t, primary, "a", 2)
+	catchUp(t, primary, away)
+	propose(primary, "a000000", "-", "a000001", "")
+	settle(t, primary)
+	catchUp(t, primary, away)
+}
+
 func TestImporterDoesNotClaimToKnowEarlierChanges(t *testing.T) {
 	first, second, third := openLedger(t, vfs.NewMem(), small), openLedger(t, vfs.NewMem(), small), openLedger(t, vfs.NewMem(), small)
 	fill(t, first, "a", 10)

@@ -1,0 +1,29 @@
+# Catching up when the journal no longer reaches
+
+The journal's size is fixed, but a site may be away for days. Before a segment that somebody still needs is dropped, its
+keys go into an index in Pebble. Updating the index with every record would double the writes of a healthy grid; this
+way a healthy grid pays nothing. The index is written as ingested tables, which are durable at once, so dropping a segment
+needs no flush for it. An export first adds the rest of the journal to the index and then reads only that, which gives
+key order in bounded memory with one mechanism.
+
+`BenchmarkCatchUp` in internal/ledger: export and import in one process, 400,000 files of 5 keys, 8 threads of a busy
+machine, single runs.
+
+| | files a second |
+|---|---|
+| the whole state | 475,000; 341,000 |
+| changes that are already in the index, as most are after a long outage | 244,000 |
+| changes that are all still in the journal | 88,000; 83,000; 67,000 |
+
+The last row misses the goal of 200,000: collecting, sorting and writing the keys runs on one goroutine before the first
+chunk is sent. That part is bounded by the journal's size, not by the outage.
+
+A key that was made and deleted during the outage is still sent, as a delete. Records do not say whether a key existed.
+
+What went wrong, or was avoided:
+
+- Imported tables were first written with the options of Pebble's last level. Those mark deletes as obsolete, so deleted
+  keys came back on the importer. The model test found it at once, and the hand-written tests had not.
+- A whole import was meant to excise the old keys. Excising ignores snapshots, so open views would lose keys. Each table
+  carries a range tombstone instead.
+- Pebble may queue an ingestion behind a memtable and rely on its own log, which is off here. That is disabled.

@@ -41,11 +41,13 @@ type call struct {
 func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
 	c := &call{fs: fs, from: header.Caller, patience: p, interrupted: interrupted}
 	c.Context, c.cancel = context.WithCancel(context.Background())
+	fs.calls.Add(1)
 	c.watch = time.AfterFunc(signalCheckEvery, c.watchSignals)
 	return c
 }
 
 func (c *call) end() {
+	c.fs.calls.Add(-1)
 	c.watch.Stop()
 	c.cancel()
 }

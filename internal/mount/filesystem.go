@@ -36,8 +36,10 @@ type fileSystem struct {
 
 	// changes counts the changes made through this mount. An answer is used a
 	// second time only while the count stands still.
-	changes  atomic.Uint64
-	stopping atomic.Bool
+	changes atomic.Uint64
+
+	calls    atomic.Int64 // in progress
+	stopping atomic.Bool  // they are to give up
 }
 
 func newFileSystem(o Options) *fileSystem {

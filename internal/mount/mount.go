@@ -95,17 +95,27 @@ func Run(ctx context.Context, dir string, o Options) error {
 		}
 	}
 	err = errors.Join(err, Detach(dir))
-	for range 2 {
+	if !fs.drain(served) {
+		o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
+	}
+	return err
+}
+
+// drain lets the calls in progress on a detached mount finish, and reports
+// whether the kernel has let go of it. While a program has a file open there,
+// only this process's exit will make it.
+func (fs *fileSystem) drain(served <-chan struct{}) bool {
+	for start := time.Now(); ; {
 		select {
 		case <-served:
-			return err
-		case <-time.After(drainTime):
+			return true
+		case <-time.After(signalCheckEvery):
+		}
+		if fs.calls.Load() == 0 || time.Since(start) > drainTime {
 			fs.stopping.Store(true)
+			return false
 		}
 	}
-	// Without root nothing but this process's exit ends a mount that is in use.
-	o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
-	return err
 }
 
 func kernelOptions(o Options) *fuse.MountOptions {

@@ -156,11 +156,11 @@ func (t thread) isApartFrom(other thread) bool {
 		exists(t.path("")) && exists(other.path(""))
 }
 
-// redirectsTo reports whether one of the descriptors that a shell can redirect,
-// 0 to 9, is open for writing on the inode.
+// redirectsTo reports whether one of the descriptors that a shell uses is open
+// for writing on the inode. It redirects 0 to 9, and parks copies just above.
 func (t thread) redirectsTo(ino uint64) bool {
 	want := strconv.FormatUint(ino, 10)
-	for fd := range 10 {
+	for fd := range 20 {
 		info := t.read("fdinfo/" + strconv.Itoa(fd))
 		flags, _ := strconv.ParseUint(field(info, "flags"), 8, 64)
 		if field(info, "ino") == want && flags&unix.O_ACCMODE != unix.O_RDONLY {

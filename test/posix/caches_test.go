@@ -1,0 +1,184 @@
+package posix
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// An open sees the last close, whatever its own mount has just seen.
+var cacheTests = []twinTest{
+	{"an absent name appears", absentNameAppears},
+	{"a name follows a rename", nameFollowsRename},
+	{"size and pages follow a close", sizeAndPagesFollowClose},
+	{"reads in flight bring no old pages back", readsInFlightBringNothingBack},
+	{"a mapping follows the next open", mappingFollowsNextOpen},
+	{"a listing hides nothing from an open", listingHidesNothingFromOpen},
+	{"a reader at the end follows a synced file", readerFollowsSyncedFile},
+	{"state attributes are shown but not listed", stateAttributes},
+}
+
+func absentNameAppears(t *testing.T, dir twins) {
+	file := dir.join("file")
+	for range 5 {
+		_, err := os.Open(file.here)
+		wantError(t, err, fs.ErrNotExist)
+		save(t, file.there, "now")
+		wantContents(t, file.here, "now")
+		must(t, os.Remove(file.there))
+	}
+}
+
+func nameFollowsRename(t *testing.T, dir twins) {
+	for round := range 5 {
+		text := fmt.Sprint("round ", round)
+		must(t, os.Mkdir(dir.join("next").there, 0o755))
+		save(t, dir.join("next/file").there, text)
+		if round > 0 {
+			must(t, os.Rename(dir.join("current").there, dir.join(text).there))
+		}
+		must(t, os.Rename(dir.join("next").there, dir.join("current").there))
+		wantContents(t, dir.join("current/file").here, text)
+	}
+}
+
+func sizeAndPagesFollowClose(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, "")
+	open(t, file.here, os.O_RDONLY) // keeps the inode and its view alive
+	for i, size := range []int{10_000, 10_000, 100, 0, 300_000, 4096} {
+		text := strings.Repeat(string(rune('a'+i)), size)
+		save(t, file.there, text)
+		// With the same size and time, only the open can tell the kernel of the change.
+		must(t, unix.Utimes(file.there, []unix.Timeval{{Sec: 1}, {Sec: 1}}))
+		wantContents(t, file.here, text)
+		if info, err := os.Stat(file.here); err != nil || info.Size() != int64(size) {
+			t.Fatalf("stat gave %v, %v; want %d bytes", info, err, size)
+		}
+	}
+}
+
+func readsInFlightBringNothingBack(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, "first")
+	ctx, stop := context.WithCancel(t.Context())
+	var readers errgroup.Group
+	defer func() {
+		stop()
+		must(t, readers.Wait())
+	}()
+	for range 3 {
+		f := open(t, file.here, os.O_RDONLY)
+		readers.Go(func() error {
+			for buffer := make([]byte, 1<<18); ctx.Err() == nil; {
+				_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+				if _, err := f.ReadAt(buffer, 0); err != nil && err != io.EOF {
+					return err
+				}
+				if _, err := f.Stat(); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for round := range 20 {
+		text := strings.Repeat(string(rune('a'+round)), 50_000+round%3*70_000)
+		save(t, file.there, text)
+		wantContents(t, file.here, text)
+	}
+}
+
+func mapFile(t *testing.T, f *os.File, size, protection int) []byte {
+	t.Helper()
+	mapped, err := unix.Mmap(int(f.Fd()), 0, size, protection, unix.MAP_SHARED)
+	must(t, err)
+	t.Cleanup(func() { _ = unix.Munmap(mapped) })
+	return mapped
+}
+
+func mappingFollowsNextOpen(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, strings.Repeat("a", 20_000))
+	mapped := mapFile(t, open(t, file.here, os.O_RDONLY), 20_000, unix.PROT_READ)
+	for _, letter := range []byte("abc") {
+		want := bytes.Repeat([]byte{letter}, len(mapped))
+		save(t, file.there, string(want))
+		open(t, file.here, os.O_RDONLY)
+		if !bytes.Equal(mapped, want) {
+			t.Fatalf("the mapping starts %q, want %c", mapped[:8], letter)
+		}
+	}
+}
+
+func listingHidesNothingFromOpen(t *testing.T, dir twins) {
+	runtime.LockOSThread() // the mount fetches ahead for one thread
+	defer runtime.UnlockOSThread()
+	name := func(i int) twins { return dir.join(fmt.Sprintf("%02d", i)) }
+	for i := range 20 {
+		save(t, name(i).there, "old")
+	}
+	_, err := os.ReadDir(dir.here)
+	must(t, err)
+	save(t, name(99).there, "new contents")
+
+	// Examine the first entries over and over while a later one is replaced.
+	replaced := make(chan error, 1)
+	go func() { replaced <- os.Rename(name(99).there, name(15).there) }()
+	for done := false; !done; done = len(replaced) > 0 {
+		for i := range 15 {
+			_, err := os.Lstat(name(i).here)
+			must(t, err)
+		}
+	}
+	must(t, <-replaced)
+	wantContents(t, name(15).here, "new contents")
+}
+
+func readerFollowsSyncedFile(t *testing.T, dir twins) {
+	log := dir.join("log")
+	writer := open(t, log.there, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+	must(t, writer.Sync())
+	reader := bufio.NewReader(open(t, log.here, os.O_RDONLY))
+	for i := range 5 {
+		_, err := reader.ReadString('\n')
+		wantError(t, err, io.EOF)
+		want := fmt.Sprintln("line", i)
+		write(t, writer, want)
+		must(t, writer.Sync())
+		if got, err := reader.ReadString('\n'); got != want {
+			t.Fatalf("got %q, %v; want %q", got, err, want)
+		}
+	}
+}
+
+func stateAttributes(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, "one")
+	first := xattr(t, file.here, "user.twinfs.generation")
+	save(t, file.there, "two")
+	if next := xattr(t, file.here, "user.twinfs.generation"); next == first {
+		t.Errorf("the generation stayed at %s", first)
+	}
+	if sites := xattr(t, file.here, "user.twinfs.sites"); sites != "northgate,southmere" {
+		t.Errorf("sites is %q", sites)
+	}
+	stale := make([]byte, 1)
+	_, err := unix.Fgetxattr(int(open(t, file.here, os.O_RDONLY).Fd()), "user.twinfs.stale", stale)
+	if err != nil || stale[0] != '0' {
+		t.Errorf("stale is %q, %v", stale, err)
+	}
+	if n, err := unix.Listxattr(file.here, nil); n != 0 || err != nil {
+		t.Errorf("listed %d bytes, %v", n, err)
+	}
+}

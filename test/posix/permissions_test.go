@@ -1,0 +1,100 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+const team = 5000
+
+var (
+	member   = &syscall.Credential{Uid: 1001, Gid: 1001, Groups: []uint32{team}}
+	stranger = &syscall.Credential{Uid: 1002, Gid: 1002}
+)
+
+// runPermissionTests checks what the kernel would leave unchecked, or cannot tell
+// the mount. The rules themselves are tested with the namespace.
+func runPermissionTests(t *testing.T, mounts twins) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can act as other users")
+	}
+	runEach(t, mounts, []twinTest{
+		{"supplementary groups allow and forbid", supplementaryGroups},
+		{"search, chdir, exec and access are checked", searchAndExecute},
+		{"a FIFO is guarded", fifoIsGuarded},
+		{"an ACL holds at once on the other mount", aclHoldsAtOnce},
+		{"a write clears set-user-ID", writeClearsSetUserID},
+	})
+}
+
+// may checks whether a user can run a script. It starts in dir, as the test's own
+// directories are closed to other users.
+func may(t *testing.T, want bool, user *syscall.Credential, dir *os.File, text string) {
+	t.Helper()
+	cmd := script(text)
+	cmd.Dir = fmt.Sprint("/proc/self/fd/", dir.Fd())
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: user}
+	out, err := cmd.CombinedOutput()
+	if (err == nil) != want || cmd.ProcessState == nil {
+		t.Errorf("user %d ran %q: %v %s", user.Uid, text, err, strings.TrimSpace(string(out)))
+	}
+}
+
+func openToAll(t *testing.T, dir twins) *os.File {
+	must(t, os.Chmod(dir.there, 0o755))
+	return open(t, dir.here, os.O_RDONLY)
+}
+
+func supplementaryGroups(t *testing.T, dir twins) {
+	start, file := openToAll(t, dir), dir.join("file")
+	save(t, file.there, "secret")
+	must(t, os.Chown(file.there, 0, team))
+	for mode, forMember := range map[os.FileMode]bool{0o640: true, 0o604: false} {
+		must(t, os.Chmod(file.there, mode))
+		may(t, forMember, member, start, "cat file")
+		may(t, !forMember, stranger, start, "cat file")
+	}
+}
+
+func searchAndExecute(t *testing.T, dir twins) {
+	start := openToAll(t, dir)
+	shell(t, `cd "$1"; mkdir -m 750 sub; echo >sub/file; cp /bin/true run; chmod 710 run; chgrp 5000 sub run`, dir.there)
+	for _, text := range []string{"env -C sub true", "cat sub/file", "ls sub", "./run", "test -x run"} {
+		may(t, true, member, start, text)
+		may(t, false, stranger, start, text)
+	}
+	may(t, false, member, start, "cat run")
+}
+
+func fifoIsGuarded(t *testing.T, dir twins) {
+	start, fifo := openToAll(t, dir), dir.join("fifo")
+	must(t, unix.Mkfifo(fifo.there, 0o600))
+	must(t, os.Chown(fifo.there, int(member.Uid), 0))
+	may(t, true, member, start, "true <>fifo")
+	may(t, false, stranger, start, "true <>fifo")
+	may(t, true, stranger, start, "test -p fifo")
+}
+
+func aclHoldsAtOnce(t *testing.T, dir twins) {
+	gridtest.Need(t, "setfacl", "getfacl")
+	start := openToAll(t, dir)
+	shell(t, `cd "$1"; setfacl -d -m u:1002:r,o::- .; umask 077; echo >file`, dir.there)
+	may(t, true, stranger, start, "cat file; getfacl -n file | grep user:1002:r")
+	shell(t, `setfacl -x u:1002 "$1/file"`, dir.there)
+	may(t, false, stranger, start, "cat file")
+	may(t, false, stranger, start, "getfacl -n file | grep user:1002")
+}
+
+func writeClearsSetUserID(t *testing.T, dir twins) {
+	start, file := openToAll(t, dir), dir.join("file")
+	save(t, file.there, "")
+	must(t, unix.Chmod(file.there, 0o4777))
+	may(t, true, stranger, start, "exec >>file; test -u file; echo; test ! -u file")
+}

@@ -69,7 +69,7 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 		switch {
 		case b.live >= largeEnough && !b.mostlyDead():
 		case b.Inline == 0 && b.sites() == sites && b.covers(sites, f.readable):
-			ready = append(ready, b)
+			ready = append(ready, f.withoutLost(b))
 		case b.mostlyDead():
 			waiting += fanIn
 		default:

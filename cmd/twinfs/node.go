@@ -1,0 +1,245 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/provision"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func init() { register(groupGrid, nodeFamily) }
+
+func nodeFamily(a *app) *cobra.Command {
+	list := registryListing(a, &cobra.Command{
+		Use:     "list",
+		Short:   "List the stores that have joined the grid",
+		Example: "  twinfs node list --json",
+		Args:    argCount(0, 0),
+	}, "STORE\tSITE\tADDRESS\tSTATE\tCAPACITY\tFREE", listStores)
+	undrain := a.registryCommand(&cobra.Command{
+		Use:     "undrain STORE",
+		Short:   "Put a draining store back in service",
+		Example: "  twinfs node undrain northgate-store2",
+		Args:    argCount(1, 1),
+	}, func(r *registry, args []string) error {
+		_, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_RESTORE})
+		return err
+	})
+	release := a.registryCommand(&cobra.Command{
+		Use:   "release SITE",
+		Short: "Let deletion go on at a site that a forced promotion left behind",
+		Long: `Let deletion go on at a site that a forced promotion left behind.
+
+Until then its stores delete nothing, since copies that the grid does not know
+may be of files that only that site had. Recover what you need first: after this
+they are deleted.`,
+		Example: "  twinfs node release southmere",
+		Args:    argCount(1, 1),
+	}, func(r *registry, args []string) error {
+		site, ok := r.grid.SiteIndex(args[0])
+		if !ok {
+			return fmt.Errorf("the grid has no site %q; choose %s or %s", args[0], r.grid.Sites[0], r.grid.Sites[1])
+		}
+		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseStrays{ReleaseStrays: &wire.ReleaseStrays{Site: uint32(site)}}})
+		return err
+	})
+	return registryFamily("node", "Add, drain, remove and list stores on a live grid",
+		"  twinfs node add northgate-store4 --site northgate --address n6:7400\n"+
+			"  twinfs node drain northgate-store1\n  twinfs node remove northgate-store1",
+		nodeAddCommand(a), nodeDrainCommand(a), undrain, nodeRemoveCommand(a), list, release)
+}
+
+func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {
+	reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: req}})
+	return reply.GetUpkeep(), err
+}
+
+func (r *registry) changeStore(change *wire.ChangeStore) (*wire.StoreReport, error) {
+	if node, ok := r.grid.Node(change.Name); ok && node.Role != config.RoleStore {
+		return nil, fmt.Errorf("%s is not a store; to replace it, start it on an empty disk, and it catches up by itself", node.Name)
+	}
+	reply, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: change}})
+	if err != nil {
+		return nil, err
+	}
+	if len(reply.GetStores()) != 1 {
+		return nil, wire.Errorf(wire.Internal, "the primary said nothing of %s", change.Name)
+	}
+	return reply.Stores[0], nil
+}
+
+func nodeAddCommand(a *app) *cobra.Command {
+	node := config.Node{Role: config.RoleStore}
+	cmd := a.registryCommand(&cobra.Command{
+		Use:   "add STORE --site SITE --address HOST:PORT",
+		Short: "Give a new store its credential and its entry in cluster.toml",
+		Long: `Give a new store its credential and its entry in cluster.toml.
+
+Only the new store needs the changed file. It joins the grid when it starts, and
+the other nodes learn of it from the primary.`,
+		Example: "  twinfs node add northgate-store4 --site northgate --address n6:7400 --data /srv/twinfs",
+		Args:    argCount(1, 1),
+	}, func(r *registry, args []string) error {
+		node.Name, node.Site = args[0], a.site
+		node.Data = cmp.Or(node.Data, filepath.Join("nodes", node.Name))
+		return addStore(r, node)
+	})
+	cmd.Flags().StringVar(&node.Address, "address", "", "where others reach it, as `HOST:PORT`")
+	cmd.Flags().StringVar(&node.Data, "data", "", "its data `folder` (otherwise nodes/STORE beside cluster.toml)")
+	cmd.MarkFlagsOneRequired("address")
+	return cmd
+}
+
+func addStore(r *registry, node config.Node) error {
+	grid := *r.grid
+	grid.Nodes = append(slices.Clone(grid.Nodes), node)
+	if err := grid.Validate(); err != nil {
+		return err
+	}
+	path := grid.Credential(node.Name)
+	if old, err := auth.Inspect(path); err == nil && (old.Role != auth.RoleStore || old.Site != node.Site) {
+		return fmt.Errorf("%s is the credential of %s at %s; choose another name", path, old.Holder(), cmp.Or(old.Site, "no site"))
+	}
+	authority, err := auth.LoadAuthority(grid.AuthorityPath())
+	if err != nil {
+		return err
+	}
+	credential, err := authority.Issue(auth.RoleStore, node.Name, node.Site, provision.DefaultLifetime)
+	if err != nil {
+		return err
+	}
+	// A store of that name may have been removed, and its credentials revoked.
+	_, err = r.changeStore(&wire.ChangeStore{Name: node.Name, Action: wire.ChangeStore_RESTORE})
+	if err != nil && !errors.Is(err, wire.NotFound) {
+		return err
+	}
+	id := credential.Identity()
+	issue := &wire.AccountChange_Issue{Holder: id.Holder(), Serial: id.Serial, Expires: id.Expires.UnixNano()}
+	if err := r.change(&wire.AccountChange{Op: &wire.AccountChange_Issue_{Issue: issue}}); err != nil {
+		return err
+	}
+	if err := errors.Join(credential.Save(path), grid.Save()); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(r.out, "Copy %s and %s to its machine, keeping their layout. There, run:\n\n  twinfs store %s\n", grid.Path(), path, node.Name)
+	return err
+}
+
+func nodeDrainCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain STORE",
+		Short: "Move a store's copies to the others at its site",
+		Long: `Move a store's copies to the others at its site. It takes no new ones, and serves
+each old one until that has been replaced. Draining goes on if this is interrupted.`,
+		Example: "  twinfs node drain northgate-store1",
+		Args:    argCount(1, 1),
+	}
+	wait := cmd.Flags().Bool("wait", true, "wait until it is empty")
+	return a.registryCommand(cmd, func(r *registry, args []string) error {
+		if _, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_DRAIN}); err != nil || !*wait {
+			return err
+		}
+		for said := ""; ; {
+			report, err := r.changeStore(&wire.ChangeStore{Name: args[0]})
+			if err != nil {
+				return err
+			}
+			switch left := copiesLeft(report); {
+			case !report.Draining:
+				return fmt.Errorf("%s was put back in service", args[0])
+			case report.Copies == 0:
+				_, err := fmt.Fprintf(r.out, "%s is drained; `twinfs node remove %[1]s` takes it out of the grid\n", args[0])
+				return err
+			case left != said:
+				fmt.Fprintf(cmd.ErrOrStderr(), "copies left: %s\n", left)
+				said = left
+			}
+			select {
+			case <-time.After(time.Second):
+			case <-r.ctx.Done():
+				return fmt.Errorf("%s goes on draining: %w", args[0], context.Cause(r.ctx))
+			}
+		}
+	})
+}
+
+func copiesLeft(report *wire.StoreReport) string {
+	if report.MoreCopies {
+		return "over " + human.Number(report.Copies)
+	}
+	return human.Number(report.Copies)
+}
+
+func nodeRemoveCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "remove STORE",
+		Short:   "Take a drained or dead store out of the grid, and out of cluster.toml",
+		Example: "  twinfs node remove northgate-store1\n  twinfs node remove southmere-store2 --force",
+		Args:    argCount(1, 1),
+	}
+	force := cmd.Flags().Bool("force", false, "give up the copies that it still has; a file with no other copy becomes unreadable")
+	return a.registryCommand(cmd, func(r *registry, args []string) error {
+		name, grid := args[0], *r.grid
+		grid.Nodes = slices.DeleteFunc(slices.Clone(grid.Nodes), func(n config.Node) bool {
+			return n.Name == name && n.Role == config.RoleStore
+		})
+		if err := grid.Validate(); err != nil {
+			return fmt.Errorf("without %s: %w", name, err)
+		}
+		_, err := r.changeStore(&wire.ChangeStore{Name: name, Action: wire.ChangeStore_REMOVE, Force: *force})
+		switch neverJoined := errors.Is(err, wire.NotFound) && len(grid.Nodes) < len(r.grid.Nodes); {
+		case errors.Is(err, wire.NotPermitted):
+			return fmt.Errorf("%w; run `twinfs node drain %s` first, or add --force if it is dead", err, name)
+		case err != nil && !neverJoined:
+			return err
+		}
+		if err := grid.Save(); err != nil {
+			return err
+		}
+		_, err = fmt.Fprintf(r.out, "%s is out of the grid; stop it, and its disk can be reused\n", name)
+		return err
+	})
+}
+
+type storeRow struct {
+	Name     string `json:"name"`
+	Site     string `json:"site"`
+	Address  string `json:"address"`
+	State    string `json:"state"`
+	Capacity uint64 `json:"capacity"`
+	Free     uint64 `json:"free"`
+}
+
+func (s storeRow) cells() string {
+	return strings.Join([]string{s.Name, s.Site, s.Address, s.State, human.Bytes(s.Capacity), human.Bytes(s.Free)}, "\t")
+}
+
+func listStores(r *registry, _ []string) (rows []storeRow, err error) {
+	reply, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_SurveyStores{SurveyStores: &wire.SurveyStores{}}})
+	for _, report := range reply.GetStores() {
+		info := report.GetInfo()
+		state := strings.ToLower(info.GetState().String())
+		if report.Removed {
+			state = "removed"
+		} else if info.GetState() == wire.StoreInfo_UP && info.GetFull() {
+			state = "full"
+		}
+		rows = append(rows, storeRow{info.GetName(), r.grid.Sites[info.GetSite()%2], info.GetAddress(), state, info.GetCapacity(), info.GetFree()})
+	}
+	slices.SortFunc(rows, func(a, b storeRow) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+	})
+	return rows, err
+}

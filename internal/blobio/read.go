@@ -15,6 +15,9 @@ import (
 // for a store that is still listed as up, as one is during a quick restart.
 const readPatienceDivisor = 4
 
+// checksumBlock is how many bytes a store verifies as one.
+const checksumBlock = 64 << 10
+
 // A Range is some bytes of a blob, and the authority to read them.
 type Range struct {
 	Grant          *wire.Grant // a server needs none
@@ -46,7 +49,7 @@ func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob
 	}
 }
 
-// Copy writes a range to w in order, trying each copy of the blob once. An error
+// Copy writes a range to w in order, without waiting for a failed store. An error
 // from w is returned as it is.
 func (c *Client) Copy(ctx context.Context, w io.Writer, from Range) error {
 	r := &reading{Range: from, client: c}
@@ -64,10 +67,31 @@ type reading struct {
 	client  *Client
 	take    func([]byte) error
 	hopeful bool // a store that failed is still listed as up, or one is not listed yet
+	allBad  bool // every copy was damaged or missing
 }
 
-// round tries each copy once.
+// round tries each copy. If all are damaged, it may be in different blocks, so it
+// goes on a block at a time until it is past the part that failed.
 func (r *reading) round(ctx context.Context) error {
+	for {
+		err := r.tryEach(ctx)
+		if !r.allBad || len(r.Blob.Copies) < 2 || r.Offset%checksumBlock+r.Length <= checksumBlock {
+			return err
+		}
+		end := r.Offset + r.Length
+		for past := min(end, r.Offset+PartSize); r.Offset < past; {
+			r.Length = min(end-r.Offset, checksumBlock-r.Offset%checksumBlock)
+			err := r.tryEach(ctx)
+			if r.Length = end - r.Offset; err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// tryEach tries each copy once.
+func (r *reading) tryEach(ctx context.Context) error {
+	r.allBad = false
 	size := int64(r.Blob.GetSize())
 	switch {
 	case r.Offset < 0 || r.Length < 0 || r.Offset > size || r.Length > size-r.Offset:
@@ -100,6 +124,7 @@ func (r *reading) round(ctx context.Context) error {
 		case errors.Is(err, wire.Damaged), errors.Is(err, wire.NotFound):
 			r.client.reports.add(&wire.ReportCopy{Ino: r.Ino, Blob: r.Blob.Id, Copy: h.copy})
 			if bad++; bad == len(r.Blob.Copies) {
+				r.allBad = true
 				failure = wire.Errorf(wire.Damaged, "no copy is good: %s: %v", h.store.Name, err)
 			}
 		case errors.Is(err, wire.Unauthorized):

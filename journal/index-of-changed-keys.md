@@ -24,6 +24,8 @@ What went wrong, or was avoided:
 
 - Imported tables were first written with the options of Pebble's last level. Those mark deletes as obsolete, so deleted
   keys came back on the importer. The model test found it at once, and the hand-written tests had not.
+- The index was capped by Pebble's estimate of its size, which includes a dropped index until compaction. A small new
+  index was then sometimes thrown away, and the whole state sent. It now also counts its own bytes.
 - A whole import was meant to excise the old keys. Excising ignores snapshots, so open views would lose keys. Each table
   carries a range tombstone instead.
 - Pebble may queue an ingestion behind a memtable and rely on its own log, which is off here. That is disabled.

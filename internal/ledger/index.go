@@ -18,12 +18,15 @@ import (
 const foldBytes = 32 << 20
 
 // An indexSpan says that the index has every key written in (after, through].
-type indexSpan struct{ after, through uint64 }
+type indexSpan struct {
+	after, through uint64
+	keyBytes       uint64 // put in since it was last empty, repeats included
+}
 
-func (s indexSpan) encode() []byte { return encodeNumbers(s.after, s.through) }
+func (s indexSpan) encode() []byte { return encodeNumbers(s.after, s.through, s.keyBytes) }
 
 func decodeIndexSpan(b []byte) (s indexSpan, err error) {
-	err = decodeFields(b, &s.after, &s.through)
+	err = decodeFields(b, &s.after, &s.through, &s.keyBytes)
 	return s, err
 }
 
@@ -38,7 +41,7 @@ func (l *Ledger) indexReaches(after uint64) bool {
 func (l *Ledger) indexThrough(ctx context.Context, after, through uint64) error {
 	span, afresh := l.index, !l.indexReaches(after)
 	if afresh {
-		span = indexSpan{after, after}
+		span = indexSpan{after: after, through: after}
 	}
 	for span.through < through {
 		if err := ctx.Err(); err != nil {
@@ -93,6 +96,7 @@ func (l *Ledger) writeIndex(changed map[string]uint64, span indexSpan, afresh bo
 		entry = append(entry[:len(indexStart)], key...)
 		value = binary.AppendUvarint(value[:0], changed[key])
 		s.put(entry, value)
+		span.keyBytes += uint64(len(key))
 	}
 	s.put(indexKey, span.encode())
 	if err := s.seal(); err != nil {
@@ -116,6 +120,8 @@ func (l *Ledger) pruneIndex() error {
 		if err != nil {
 			return err
 		}
+		// The estimate also counts an earlier index that has not been compacted away.
+		indexBytes = min(indexBytes, l.index.keyBytes)
 		stateBytes, err := l.db.EstimateDiskUsage(stateStart, stateEnd)
 		if err != nil || indexBytes <= max(stateBytes, uint64(l.options.JournalBytes)) {
 			return err

@@ -30,6 +30,8 @@ const (
 	SmallBlob = 256 << 10
 	// PartSize is how many bytes of a stream travel in one message.
 	PartSize = 256 << 10
+	// FirstWindow is how much of a stream may be under way at its start.
+	FirstWindow = 2 << 20
 
 	defaultPatience = 15 * time.Second
 )

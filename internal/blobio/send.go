@@ -1,6 +1,7 @@
 package blobio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -45,8 +46,6 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		return nil, err
 	}
 	defer s.Close()
-	// Headers say that it is this upload's turn. If it is refused, the next Send says why.
-	_, _ = s.parts.Header()
 	var sent int64
 	var sum uint32
 	for last := false; !last; {
@@ -96,6 +95,8 @@ type Stream struct {
 	op    *operation
 	flow  Flow
 	parts wire.Store_UploadClient
+
+	sent, allowed uint64
 }
 
 func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
@@ -118,26 +119,42 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 
 // Send passes on one part, and blocks while the store or the link is behind.
 func (s *Stream) Send(part *wire.UploadPart) error {
+	for len(part.Data) > 0 && s.sent >= s.allowed {
+		if _, err := s.receive(); err != nil {
+			return err
+		}
+	}
 	if p := s.op.peer; p.far && len(part.Data) > 0 {
 		if err := p.client.Pace(s.op, s.flow, len(part.Data)); err != nil {
 			return s.op.outcome(err)
 		}
 	}
+	s.sent += uint64(len(part.Data))
 	err := s.parts.Send(part)
-	if errors.Is(err, io.EOF) { // the store has ended the stream, and the reply says why
-		if _, err = s.parts.CloseAndRecv(); err == nil {
-			err = wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name)
-		}
-	}
-	if err != nil {
+	if errors.Is(err, io.EOF) { // the store has ended the stream, and its replies say why
+		_, err = s.finish()
+		return cmp.Or(err, wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name))
+	} else if err != nil {
 		return s.op.outcome(err)
 	}
 	return nil
 }
 
-func (s *Stream) finish() (*wire.UploadReply, error) {
-	reply, err := s.parts.CloseAndRecv()
+func (s *Stream) receive() (*wire.UploadReply, error) {
+	reply, err := s.parts.Recv()
+	if errors.Is(err, io.EOF) {
+		err = wire.Errorf(wire.Internal, "%s ended an upload with no outcome", s.op.peer.name)
+	}
+	s.allowed = max(s.allowed, reply.GetAllow())
 	return reply, s.op.outcome(err)
+}
+
+func (s *Stream) finish() (*wire.UploadReply, error) {
+	for {
+		if reply, err := s.receive(); err != nil || reply.Receipt != nil {
+			return reply, err
+		}
+	}
 }
 
 // Receipt waits for the store's answer to the last part.
@@ -159,7 +176,11 @@ func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (
 	if err != nil {
 		return nil, err
 	}
-	return c.openStream(ctx, to, forwardedHeader(header))
+	s, err := c.openStream(ctx, to, forwardedHeader(header))
+	if err == nil {
+		s.allowed = FirstWindow // waiting to be told would cost a round trip of the link
+	}
+	return s, err
 }
 
 // ForwardPut is for a store: it makes the second hop of a small upload.

@@ -102,18 +102,12 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 			continue
 		}
 		pause := min(max(spent/8, minRetryPause), maxRetryPause)
-		if errors.Is(err, wire.OverLimit) {
-			pause, spent = turnPause/2+rand.N(turnPause), 0
-		}
-		if spent += min(time.Since(began), maxAttemptCharge) + pause; spent > u.client.opts.Patience && !errors.Is(err, wire.OverLimit) {
-			if u.final {
-				return nil, u.exhausted(err)
-			}
-			// Nobody waits for the outcome yet, and the stores may be back by then.
-			if err := u.awaitSource(ctx, MaxBlob); err != nil {
-				return nil, err
-			}
-			spent = 0
+		// Turns for whole blobs come by themselves. Those that growing ones hold may
+		// never be given up, if their program is waiting for this one.
+		if errors.Is(err, wire.OverLimit) && u.final {
+			pause = turnPause/2 + rand.N(turnPause)
+		} else if spent += min(time.Since(began), maxAttemptCharge) + pause; spent > u.client.opts.Patience {
+			return nil, u.exhausted(err)
 		}
 		if err := u.client.pause(ctx, pause); err != nil {
 			return nil, err

@@ -72,26 +72,33 @@ func TestBadStreamsGetNoReceipt(t *testing.T) {
 	r.nodes[0].powerCycle()
 	store, data := r.raw(0), random(large)
 	header := &wire.UploadHeader{Grant: r.grant(nil), Ino: ino, Blob: &wire.BlobID{Session: session}, Forward: new(uint32(99))}
-	start := func(parts ...*wire.UploadPart) wire.Store_UploadClient {
+	upload := func(closed bool, parts ...*wire.UploadPart) (reply *wire.UploadReply, err error) {
 		stream, err := store.Upload(t.Context())
 		r.check(err)
 		for _, part := range parts {
 			_ = stream.Send(part) // the reply has the reason for any failure
 		}
-		return stream
+		if closed {
+			r.check(stream.CloseSend())
+		}
+		for err == nil && reply.GetReceipt() == nil {
+			reply, err = stream.Recv()
+		}
+		return reply, err
 	}
 	head := &wire.UploadPart{Header: header}
 
-	_, err := start(&wire.UploadPart{Data: data}).CloseAndRecv()
+	_, err := upload(true, &wire.UploadPart{Data: data})
 	r.expectError("no header", err, wire.Invalid)
-	_, err = start(head, &wire.UploadPart{Data: data}).CloseAndRecv()
+	_, err = upload(true, head, &wire.UploadPart{Data: data})
 	r.expectError("no last part", err, wire.Invalid)
-	_, err = start(head, &wire.UploadPart{Data: data, Last: true, Size: large}).CloseAndRecv()
+	_, err = upload(true, head, &wire.UploadPart{Data: data, Last: true, Size: large})
 	r.expectError("the wrong checksum", err, wire.Damaged)
-	r.expectError("silence", start(head, &wire.UploadPart{Data: data}).RecvMsg(&wire.UploadReply{}), wire.Unreachable)
+	_, err = upload(false, head, &wire.UploadPart{Data: data})
+	r.expectError("silence", err, wire.Unreachable)
 	r.eventually("the partial copies are gone", func() bool { return len(r.nodes[0].files("/data/blobs")) == 0 })
 
-	reply, err := start(head, &wire.UploadPart{Last: true}).CloseAndRecv()
+	reply, err := upload(true, head, &wire.UploadPart{Last: true})
 	r.check(err)
 	r.expectError("forwarding to an unlisted store", reply.Forwarded.Failure.Err(), wire.Unreachable)
 }

@@ -21,7 +21,8 @@ type quotas struct {
 	topUpBytes *quota
 	reads      *quota
 	// Uploads that are still being written can pause for hours. They have their own
-	// quota, so that they never keep a closed file from being saved.
+	// quota, so that they never keep a closed file from being saved, and a large one,
+	// since a single program may write to hundreds of files in turn.
 	uploads, growing *quota
 }
 
@@ -32,7 +33,7 @@ func newLimits() limits {
 			callBytes:  newQuota(64<<20, 256<<20),
 			reads:      newQuota(128, 1024),
 			uploads:    newQuota(uploads, 8*uploads),
-			growing:    newQuota(uploads, 8*uploads),
+			growing:    newQuota(32*uploads, 128*uploads),
 		}
 	}
 	// First hops do not spread their second hops evenly, so those get more room.

@@ -104,6 +104,7 @@ type server struct {
 	damage   chan depot.Name
 
 	limits         limits
+	crowd          crowd
 	repair, urgent *semaphore.Weighted // memory for commands
 }
 

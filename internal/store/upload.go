@@ -31,14 +31,22 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 			return err
 		}
 		defer release()
-		if err := stream.SendHeader(nil); err != nil {
-			return err
-		}
-		reply, err := s.receive(ctx, first.Header, next)
+		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
+		w := window{crowd: &s.crowd}
+		reply, err := s.receive(ctx, first.Header, func() (*wire.UploadPart, error) {
+			if allow, raised := w.open(); raised {
+				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
+					return nil, err
+				}
+			}
+			part, err := next()
+			w.taken += uint64(len(part.GetData()))
+			return part, err
+		})
 		if err != nil {
 			return err
 		}
-		return timer.during(func() error { return stream.SendAndClose(reply) })
+		return send(reply)
 	})
 }
 

@@ -164,18 +164,18 @@ func TestFullStoreIsPassedOverAndAFullSiteRefuses(t *testing.T) {
 	r.expectCopies(r.save(random(large)), random(large), 0, 2)
 }
 
-func TestPausedUploadsDoNotHoldUpClosedFiles(t *testing.T) {
+func TestPausedUploadsHoldUpNoOthers(t *testing.T) {
 	r := newRig(t, 0, 1)
 	const written = blobio.SmallBlob + 1
 	data := random(written + 1)
-	limit := newLimits().clients.growing.each
+	paused := newLimits().clients.uploads.each + 3
 	var sources []*spool
 	var waits []func() *wire.Upload
-	for range limit + 3 {
+	for range paused {
 		sources = append(sources, newSpool(data, written))
 		waits = append(waits, r.saving(sources[len(sources)-1]))
 	}
-	r.eventually("every turn is taken", func() bool { return int64(len(r.nodes[0].files("/data/blobs"))) == limit })
+	r.eventually("all are under way", func() bool { return int64(len(r.nodes[0].files("/data/blobs"))) == paused })
 	r.expectCopies(r.save(data), data, 0, 1)
 	for _, source := range sources {
 		source.finish()
@@ -262,5 +262,17 @@ func TestStoreRegistersAgainWhenAsked(t *testing.T) {
 		if life := receipt.Copy.Serial >> 40; life != r.nodes[receipt.Copy.Store].life.Load() {
 			t.Errorf("store %d numbers its copies in life %d", receipt.Copy.Store, life)
 		}
+	}
+}
+
+func TestUploadsBeyondTheQuotaWaitTheirTurn(t *testing.T) {
+	r := newRig(t, 0, 1)
+	data := random(blobio.SmallBlob + 1)
+	var waits []func() *wire.Upload
+	for range 2 * newLimits().clients.uploads.each {
+		waits = append(waits, r.saving(blobio.Bytes(data)))
+	}
+	for _, wait := range waits {
+		r.expectBytes(blobio.BlobOf(wait()), data)
 	}
 }

@@ -657,10 +657,12 @@ func (x *UploadPart) GetChecksum() uint32 {
 	return 0
 }
 
+// UploadReply has allow, except the last, which has the outcome.
 type UploadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Forwarded     *Placed                `protobuf:"bytes,2,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	Allow         uint64                 `protobuf:"varint,3,opt,name=allow,proto3" json:"allow,omitempty"` // the sender may start a part at any offset below this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,13 @@ func (x *UploadReply) GetForwarded() *Placed {
 		return x.Forwarded
 	}
 	return nil
+}
+
+func (x *UploadReply) GetAllow() uint64 {
+	if x != nil {
+		return x.Allow
+	}
+	return 0
 }
 
 // ReadCopy asks for a range, which must lie within the blob.
@@ -1328,10 +1337,11 @@ const file_store_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"l\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x82\x01\n" +
 	"\vUploadReply\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
-	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\"\xb5\x01\n" +
+	"\tforwarded\x18\x02 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12\x14\n" +
+	"\x05allow\x18\x03 \x01(\x04R\x05allow\"\xb5\x01\n" +
 	"\bReadCopy\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12'\n" +
 	"\x04copy\x18\x02 \x01(\v2\x13.twinfs.v1.CopyNameR\x04copy\x12\x16\n" +
@@ -1378,11 +1388,11 @@ const file_store_proto_rawDesc = "" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
-	"lastSerial2\xde\x02\n" +
+	"lastSerial2\xe0\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
-	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x129\n" +
-	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x01\x12/\n" +
+	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12;\n" +
+	"\x06Upload\x12\x15.twinfs.v1.UploadPart\x1a\x16.twinfs.v1.UploadReply(\x010\x01\x12/\n" +
 	"\x04Read\x12\x13.twinfs.v1.ReadCopy\x1a\x10.twinfs.v1.Chunk0\x01\x123\n" +
 	"\x05TopUp\x12\x17.twinfs.v1.TopUpRequest\x1a\x11.twinfs.v1.Placed\x12@\n" +
 	"\aCommand\x12\x17.twinfs.v1.StoreCommand\x1a\x1c.twinfs.v1.StoreCommandReplyB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"

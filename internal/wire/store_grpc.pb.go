@@ -39,9 +39,9 @@ type StoreClient interface {
 	Ping(ctx context.Context, in *StorePing, opts ...grpc.CallOption) (*StorePing, error)
 	// Calls carries any number of small requests at once, answered in any order.
 	Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StoreRequests, StoreReplies], error)
-	// Upload takes one large blob, and forwards it as it arrives. The response's
-	// headers come when it is this upload's turn. OverLimit means "ask again".
-	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error)
+	// Upload takes one large blob, and forwards it as it arrives. The first reply
+	// comes when it is this upload's turn. OverLimit means "ask again".
+	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPart, UploadReply], error)
 	// Read streams a range of a copy.
 	Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// TopUp makes one more copy of an upload, from a store that has it. A failure
@@ -82,7 +82,7 @@ func (c *storeClient) Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_CallsClient = grpc.BidiStreamingClient[StoreRequests, StoreReplies]
 
-func (c *storeClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[UploadPart, UploadReply], error) {
+func (c *storeClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadPart, UploadReply], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_Upload_FullMethodName, cOpts...)
 	if err != nil {
@@ -93,7 +93,7 @@ func (c *storeClient) Upload(ctx context.Context, opts ...grpc.CallOption) (grpc
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Store_UploadClient = grpc.ClientStreamingClient[UploadPart, UploadReply]
+type Store_UploadClient = grpc.BidiStreamingClient[UploadPart, UploadReply]
 
 func (c *storeClient) Read(ctx context.Context, in *ReadCopy, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -146,9 +146,9 @@ type StoreServer interface {
 	Ping(context.Context, *StorePing) (*StorePing, error)
 	// Calls carries any number of small requests at once, answered in any order.
 	Calls(grpc.BidiStreamingServer[StoreRequests, StoreReplies]) error
-	// Upload takes one large blob, and forwards it as it arrives. The response's
-	// headers come when it is this upload's turn. OverLimit means "ask again".
-	Upload(grpc.ClientStreamingServer[UploadPart, UploadReply]) error
+	// Upload takes one large blob, and forwards it as it arrives. The first reply
+	// comes when it is this upload's turn. OverLimit means "ask again".
+	Upload(grpc.BidiStreamingServer[UploadPart, UploadReply]) error
 	// Read streams a range of a copy.
 	Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error
 	// TopUp makes one more copy of an upload, from a store that has it. A failure
@@ -172,7 +172,7 @@ func (UnimplementedStoreServer) Ping(context.Context, *StorePing) (*StorePing, e
 func (UnimplementedStoreServer) Calls(grpc.BidiStreamingServer[StoreRequests, StoreReplies]) error {
 	return status.Error(codes.Unimplemented, "method Calls not implemented")
 }
-func (UnimplementedStoreServer) Upload(grpc.ClientStreamingServer[UploadPart, UploadReply]) error {
+func (UnimplementedStoreServer) Upload(grpc.BidiStreamingServer[UploadPart, UploadReply]) error {
 	return status.Error(codes.Unimplemented, "method Upload not implemented")
 }
 func (UnimplementedStoreServer) Read(*ReadCopy, grpc.ServerStreamingServer[Chunk]) error {
@@ -235,7 +235,7 @@ func _Store_Upload_Handler(srv interface{}, stream grpc.ServerStream) error {
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Store_UploadServer = grpc.ClientStreamingServer[UploadPart, UploadReply]
+type Store_UploadServer = grpc.BidiStreamingServer[UploadPart, UploadReply]
 
 func _Store_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadCopy)
@@ -314,6 +314,7 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Upload",
 			Handler:       _Store_Upload_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 		{

@@ -255,6 +255,7 @@ func (m *UploadReply) CloneVT() *UploadReply {
 	r := new(UploadReply)
 	r.Receipt = m.Receipt.CloneVT()
 	r.Forwarded = m.Forwarded.CloneVT()
+	r.Allow = m.Allow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -786,6 +787,9 @@ func (this *UploadReply) EqualVT(that *UploadReply) bool {
 		return false
 	}
 	if !this.Forwarded.EqualVT(that.Forwarded) {
+		return false
+	}
+	if this.Allow != that.Allow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1792,6 +1796,11 @@ func (m *UploadReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Allow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Allow))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Forwarded != nil {
 		size, err := m.Forwarded.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2610,6 +2619,9 @@ func (m *UploadReply) SizeVT() (n int) {
 	if m.Forwarded != nil {
 		l = m.Forwarded.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Allow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Allow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4329,6 +4341,25 @@ func (m *UploadReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Allow", wireType)
+			}
+			m.Allow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Allow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,57 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/blobio"
+)
+
+// What a sender has sent and the store has not yet taken sits in the store's memory.
+// The transport allows each stream enough to fill the link alone, which is far too
+// much for hundreds at once. So the uploads that are moving share one budget.
+const (
+	windowBudget = 128 << 20
+	maxWindow    = 8 << 20
+)
+
+// A crowd counts the uploads that moved in this second, or in the one before.
+type crowd struct {
+	mu              sync.Mutex
+	since           time.Time
+	round           int
+	current, recent int
+}
+
+// size counts the upload whose last round is given, and returns the crowd's size.
+func (c *crowd) size(round *int) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.since) >= time.Second {
+		c.since, c.round, c.current, c.recent = time.Now(), c.round+1, 0, c.current
+	}
+	if *round != c.round {
+		*round = c.round
+		c.current++
+	}
+	return max(c.current, c.recent)
+}
+
+// A window is how far one upload's sender may run ahead.
+type window struct {
+	crowd          *crowd
+	round          int
+	taken, allowed uint64
+}
+
+// open returns the offset that the sender may reach, if it is worth telling. The
+// window starts small, so that uploads which pause early hold no large claim.
+func (w *window) open() (allow uint64, raised bool) {
+	share := uint64(windowBudget / w.crowd.size(&w.round))
+	width := max(min(share, blobio.FirstWindow+w.taken, maxWindow), blobio.PartSize)
+	if w.taken+width < w.allowed+width/8 {
+		return 0, false
+	}
+	w.allowed = w.taken + width
+	return w.allowed, true
+}

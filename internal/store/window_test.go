@@ -1,0 +1,38 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/blobio"
+)
+
+func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c crowd
+		windows := make([]window, 256)
+		move := func(windows []window) (ahead uint64) {
+			for i := range windows {
+				w := &windows[i]
+				w.crowd, w.taken = &c, w.allowed
+				if _, raised := w.open(); !raised {
+					t.Fatal("a sender that has used its window is left waiting")
+				}
+				ahead += w.allowed - w.taken
+			}
+			return ahead
+		}
+		move(windows)
+		if ahead := move(windows); ahead > windowBudget || ahead < 256*blobio.PartSize {
+			t.Errorf("a crowd may be %d bytes ahead", ahead)
+		}
+		for range 5 {
+			time.Sleep(time.Second)
+			move(windows[:1])
+		}
+		if ahead := move(windows[:1]); ahead != maxWindow {
+			t.Errorf("a lone upload may be %d bytes ahead", ahead)
+		}
+	})
+}

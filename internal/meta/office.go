@@ -115,6 +115,11 @@ const maxRepairs = 4
 
 // change runs a client's change, and answers it once that is safe.
 func (o *office) change(c call, repairs int) {
+	// A retry goes through, as it may have happened already.
+	if o.standing.Load().Full && !c.Retry && takesSpace(c.Request) {
+		c.refuse(wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full"))
+		return
+	}
 	var reply *wire.Reply
 	o.submit(&job{
 		from: c.from,
@@ -138,6 +143,11 @@ func (o *office) change(c call, repairs int) {
 			}
 		},
 	})
+}
+
+func takesSpace(req *wire.Request) bool {
+	return req.GetCreate() != nil || req.GetLink() != nil || len(req.GetSave().GetUploads()) > 0 ||
+		len(req.GetSetXattr().GetValue()) > 0
 }
 
 // repairFirst copies the generation that a save builds on, then tries the save

@@ -136,7 +136,7 @@ func (r *Replica) ack(now time.Duration, refused bool) {
 	f.acked = min(f.matched, r.journal.Synced())
 	ack := &wire.Ack{
 		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
-		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused,
+		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused, NearlyFull: r.journal.NearlyFull(),
 	}
 	if refused {
 		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()

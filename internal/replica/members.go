@@ -52,6 +52,17 @@ func (p *primary) writable(now time.Duration) bool {
 	return p.phase == serving && now < p.voter.LeaseEnd() && p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
 }
 
+// full reports whether a server that commits wait for is running out of disk. It is
+// better to refuse new files than to lose that server, and perhaps its site.
+func (p *primary) full() bool {
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		if p.peers[seat].full {
+			return true
+		}
+	}
+	return p.journal.NearlyFull()
+}
+
 // mayShrinkTo reports whether the grid may go on with only these servers: on two
 // machines at least, and at a single site only with the witness.
 func (p *primary) mayShrinkTo(now time.Duration, seats roster.Seats) bool {

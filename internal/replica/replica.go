@@ -41,6 +41,7 @@ type Journal interface {
 	Retained() uint64
 	Whole() bool
 	SetWhole() error
+	NearlyFull() bool
 }
 
 // A Host does the rest of a replica's I/O.

@@ -19,6 +19,8 @@ type Standing struct {
 	Sites    wire.Sites
 	Writable bool
 	LeftOut  bool
+	// Full means that an awaited server's disk has room only for deletions.
+	Full bool
 	// Until is when a primary's or follower's lease ends. An answer is current if
 	// the lease still holds, in the same epoch, after the answer has been read.
 	Until time.Duration
@@ -43,7 +45,7 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	switch p, f := r.primary, &r.following; {
 	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
 		s.Role, s.Until = wire.Standing_PRIMARY, r.voter.LeaseEnd()
-		s.Sites, s.Writable = p.waitFor.Sites(), p.writable(now)
+		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now), p.full()
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false

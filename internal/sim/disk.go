@@ -59,6 +59,7 @@ func (d *disk) Commit(seq uint64)        { d.committed = seq }
 func (d *disk) Retain(seq uint64)        { d.retained = seq }
 func (d *disk) Retained() uint64         { return d.retained }
 func (d *disk) Whole() bool              { return d.whole }
+func (d *disk) NearlyFull() bool         { return false }
 func (d *disk) SetWhole() error          { d.whole = true; return nil }
 
 func (d *disk) Append(records []*wire.Record) {

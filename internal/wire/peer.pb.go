@@ -775,6 +775,7 @@ type Ack struct {
 	Last          *Position              `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	Whole         bool                   `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	NearlyFull    bool                   `protobuf:"varint,11,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	Refused       bool                   `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"` // it lacks prev; the rest says where to start instead
 	Committed     uint64                 `protobuf:"varint,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position            `protobuf:"bytes,10,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -857,6 +858,13 @@ func (x *Ack) GetWhole() bool {
 func (x *Ack) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *Ack) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
 	}
 	return false
 }
@@ -1009,7 +1017,7 @@ const file_peer_proto_rawDesc = "" +
 	"leaseNanos\x12\x16\n" +
 	"\x06revoke\x18\v \x01(\bR\x06revoke\x12\x18\n" +
 	"\arestore\x18\f \x01(\bR\arestore\x12\x1a\n" +
-	"\bdiverged\x18\r \x01(\bR\bdiverged\"\x9b\x02\n" +
+	"\bdiverged\x18\r \x01(\bR\bdiverged\"\xbc\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -1017,7 +1025,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x06synced\x18\x04 \x01(\x04R\x06synced\x12'\n" +
 	"\x04last\x18\x05 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\x12\x18\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1f\n" +
+	"\vnearly_full\x18\v \x01(\bR\n" +
+	"nearlyFull\x12\x18\n" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +

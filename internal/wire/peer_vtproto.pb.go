@@ -246,6 +246,7 @@ func (m *Ack) CloneVT() *Ack {
 	r.Last = m.Last.CloneVT()
 	r.Whole = m.Whole
 	r.Revoked = m.Revoked
+	r.NearlyFull = m.NearlyFull
 	r.Refused = m.Refused
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
@@ -682,6 +683,9 @@ func (this *Ack) EqualVT(that *Ack) bool {
 				return false
 			}
 		}
+	}
+	if this.NearlyFull != that.NearlyFull {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1440,6 +1444,16 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NearlyFull {
+		i--
+		if m.NearlyFull {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.Epochs) > 0 {
 		for iNdEx := len(m.Epochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Epochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1868,6 +1882,9 @@ func (m *Ack) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NearlyFull {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3884,6 +3901,26 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NearlyFull", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NearlyFull = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,9 @@ func (a *app) fileCommand(cmd *cobra.Command, run func(ctx context.Context, c *c
 		}
 		defer c.Close()
 		if err := run(ctx, c, args); err != nil {
+			if failed, ok := err.(*fs.PathError); ok && failed.Op == cmd.Name() { // no need to say it twice
+				err = fmt.Errorf("%s: %w", failed.Path, failed.Err)
+			}
 			return advise(ctx, err)
 		}
 		if c.StaleAnswers() > 0 {

@@ -124,6 +124,9 @@ func (s *survey) explainLostSite(r *Report, lost int) {
 	case len(r.names("meta", here, Down)) > 0:
 		r.why("%s is down or out of reach, and %s has one metadata server left. A change must be put on two machines.", away, here)
 		r.todo("Bring back %s, or %s's other metadata server. Nothing saved is lost.", away, here)
+	case wire.Sites(s.best.Sites) == wire.BothSites && len(r.names("witness", "", CatchingUp)) > 0:
+		r.why("%s is down or out of reach, and the witness, having restarted, cannot vouch that %s has the newest changes.", away, here)
+		r.todo("Bring %s back. If it is gone for good, `twinfs promote %s` says what going on without it would risk.", away, here)
 	default:
 		r.why("%s is down or out of reach, and %s has yet to take over.", away, here)
 		r.todo("Ask again shortly: writes resume by themselves once the nodes at %s and the witness have caught up.", here)

@@ -94,6 +94,8 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		return nil, fmt.Errorf("%s holds the lease already; see `twinfs status`", site)
 	case r.LeaseSite != "":
 		return nil, fmt.Errorf("%s is serving, so nothing need be lost; use `twinfs switchover %s`", r.LeaseSite, site)
+	case len(r.names("witness", "", Down)) > 0:
+		return nil, fmt.Errorf("cannot promote %s without the witness; start it, which may be all that is needed", site)
 	}
 	for _, answer := range s.answers {
 		if answer.Committed.Compare(p.committed) > 0 {

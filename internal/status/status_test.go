@@ -140,6 +140,8 @@ var faults = []struct {
 		ReadOnly, list{"must be put on two machines", "northgate-meta1 reports: too few servers are in sync"}},
 	{"a site is down, and the witness restarts", scene{sites: northOnly, down: list{"southmere"}, recovering: list{"witness"}},
 		ReadOnly, list{"writes resume by themselves", "The witness has restarted"}},
+	{"the witness restarts before a dead site is dropped", scene{down: list{"southmere"}, recovering: list{"witness"}},
+		ReadOnly, list{"cannot vouch that northgate has the newest changes", "Bring southmere back"}},
 	{"the single-site holder dies, and the stale site returns", scene{sites: southOnly, down: list{"southmere"}},
 		ReadOnly, list{"it alone has the newest changes", "twinfs promote northgate --lose southmere"}},
 	{"the holder dies while the other site lacks contents", scene{primary: north1, sites: northOnly, down: list{"southmere"}, debts: &wire.Debts{UnreachableFiles: 7}},

@@ -1,7 +1,7 @@
 # `twinfs cp` keeps no state, yet can be run again
 
 **Problem.** A copy of a million files will be interrupted. Running the same command again must finish it, and no
-partial file may pass for a whole one. The choices below were reasoned, not measured.
+partial file may pass for a whole one. The choices below were reasoned; no rival was built.
 
 **Files.** A journal of finished files would go stale and need a home. Instead a file's name, contents and time
 arrive in one step: one commit on the grid, or sync and rename on a local disk. So "same size and time" means
@@ -23,3 +23,13 @@ nests. That is the job of `twinfs sync`, which never nests.
 
 **Speed.** A save waits for the link, so 512 are kept in flight (`internal/crew`). Large files weigh up to 32 of
 those places, so that 16 share the link rather than 512.
+
+One run each, of 100,000 files of 4 KiB in 100 directories, with `twinfs up` (9 ms) on a busy 32-core machine:
+
+| command | seconds | files a second |
+|---|---|---|
+| `cp -r` in | 7.8 | 12,800 |
+| the same again, with nothing to do | 0.25 | |
+| `cp -r` out, at the other site | 8.9 | 11,200 |
+| `cp -r` within the grid | 8.1 | 12,300 |
+| `rm -r` | 3.1 | 32,000 |

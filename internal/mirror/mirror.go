@@ -6,7 +6,7 @@
 //   - A file gets its name, contents and time in one step. So one that has its
 //     source's size and time is whole, and is skipped.
 //   - A directory is made with a mode of its own, unfinished, and gets its
-//     source's mode and time only when all that is under it has arrived.
+//     source's mode and time only when all that is under it has arrived or failed.
 //
 // The two sides of a directory are read in order of name and merged, so there is
 // no request for a file that needs no work, and no list of the whole tree.
@@ -119,7 +119,7 @@ func (j *Job) Copy(ctx context.Context, sources []string, dest string) error {
 
 // resumes reports whether the directory to is an earlier copy of from. A finished
 // one has the same time, to the nanosecond. Local clocks tick coarsely enough for
-// that to be chance, so it must also begin with the same name.
+// that to be chance, so its first name must also be one of the source's.
 func resumes(ctx context.Context, from, to entry) bool {
 	if !from.isDir() {
 		return false
@@ -127,13 +127,18 @@ func resumes(ctx context.Context, from, to entry) bool {
 	if to.info.Mode()&keptDirBits&^fs.ModeSetgid == unfinished {
 		return true
 	}
-	return from.info.ModTime().Equal(to.info.ModTime()) && firstName(ctx, from) == firstName(ctx, to)
+	if !from.info.ModTime().Equal(to.info.ModTime()) {
+		return false
+	}
+	first := firstName(ctx, to, "")
+	return firstName(ctx, from, first) == first
 }
 
-func firstName(ctx context.Context, e entry) string {
+// firstName returns a directory's first name that is not below least, if any.
+func firstName(ctx context.Context, e entry, least string) string {
 	if d, err := e.dir.sub(ctx, e.name); err == nil {
 		for info, err := range d.list(ctx) {
-			if err == nil {
+			if err == nil && info.Name() >= least {
 				return info.Name()
 			}
 		}

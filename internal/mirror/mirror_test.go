@@ -149,3 +149,16 @@ func TestOneBadFileDoesNotStopTheRest(t *testing.T) {
 		t.Errorf("dst is %v", got)
 	}
 }
+
+func TestACopyThatLeftOutItsFirstFileIsStillContinued(t *testing.T) {
+	plant(t, "src/b")
+	must(t, syscall.Mkfifo("src/a", 0o644))
+	for range 2 {
+		if err := New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"); err == nil {
+			t.Error("a pipe was left out in silence")
+		}
+	}
+	if got := picture(t, "dst"); len(got) != 2 {
+		t.Errorf("dst is %v", got)
+	}
+}

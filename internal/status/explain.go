@@ -36,15 +36,19 @@ func (s *survey) explain(r *Report) {
 		s.explainReadOnly(r)
 	case r.Mode == SingleSite:
 		s.explainSingleSite(r)
-	case r.SingleSiteFiles > 0:
+	case r.SingleSiteFiles > 0 || r.StoresInSurvey > 0:
 		r.Summary = "New saves are safe at both sites. Older files are still being copied."
 	default:
 		r.Summary = "Every saved file is safe at both sites."
 	}
-	for _, site := range s.grid.Sites {
+	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {
 			explainServers(r, site)
 			explainStores(r, site)
+		}
+		if wire.Sites(s.best.Debts.GetKeptSites()).Has(i) {
+			r.why("Since a forced promotion, %s deletes nothing, so that what was given up can be recovered.", site)
+			r.todo("When you have what you need from there, run `twinfs node release %s`.", site)
 		}
 	}
 	explainWitness(r)
@@ -198,6 +202,9 @@ func explainWitness(r *Report) {
 }
 
 func explainDebts(r *Report) {
+	if r.StoresInSurvey > 0 {
+		r.risk("The copies lost or leaving from %s are still being counted.", human.Count(r.StoresInSurvey, "store"))
+	}
 	if r.SingleSiteFiles > 0 {
 		r.risk("%s would be lost with a site, having no copy at the other.", human.Count(r.SingleSiteFiles, "file"))
 	}

@@ -46,6 +46,8 @@ type Report struct {
 	AtRisk  []string `json:"at_risk"`
 	ToDo    []string `json:"to_do"`
 
+	// While StoresInSurvey is above zero, the counts of files may be too low.
+	StoresInSurvey   int     `json:"stores_in_survey"`
 	UnreachableFiles uint64  `json:"unreachable_files"`
 	CatchUp          CatchUp `json:"catch_up"`
 	Events           []Event `json:"events"` // the last roster changes, oldest first
@@ -96,8 +98,8 @@ func (s *survey) report() *Report {
 	r := &Report{
 		Mode: ReadOnly, Epoch: best.Epoch, Console: s.grid.Console,
 		SingleSiteFiles: debts.GetSingleSiteFiles(), UnreachableFiles: debts.GetUnreachableFiles(),
-		CatchUp: catchUpOf(debts),
-		Why:     []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
+		CatchUp: catchUpOf(debts), StoresInSurvey: int(debts.GetStoresInSurvey()),
+		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
 	if r.Console != "" && !strings.Contains(r.Console, "://") {
 		r.Console = "http://" + r.Console

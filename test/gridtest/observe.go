@@ -58,5 +58,5 @@ func (g *Grid) WaitFor(what string, condition func(*status.Report) bool) *status
 // WaitHealthy waits until every node is up and every file is at both sites.
 func (g *Grid) WaitHealthy() {
 	g.t.Helper()
-	g.WaitFor("a healthy grid", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == 0 })
+	g.WaitFor("a healthy grid", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == 0 && r.StoresInSurvey == 0 })
 }

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -167,4 +170,65 @@ func TestASaveThatIsCutOffFailsAndIsNeverAppliedLater(t *testing.T) {
 		t.Errorf("after healing, the failed handle's close gave %v", err)
 	}
 	gridtest.Eventually(t, "the saved contents, current", func() error { return saved.verify(ctx, north) })
+}
+
+func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
+	gridtest.Long(t)
+	g, ctx := gridtest.Start(t, "--mounts=0", "--set=grace=3s"), t.Context()
+	north, south := engineAt(t, g, gridtest.North), engineAt(t, g, gridtest.South)
+	old := bytes.Repeat([]byte("old "), 1<<18)
+	h, err := openInRoot(ctx, north, "replaced")
+	if err == nil {
+		err = errors.Join(h.Append(ctx, old), h.Sync(ctx))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	pinned, err := south.Open(ctx, &wire.Caller{}, h.Attr().Ref(), fileio.Flags{Read: true, Private: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	slow := &appender{handle: h, want: bytes.Repeat([]byte("slow"), 1<<18)}
+	if err := errors.Join(h.Truncate(ctx, 0), h.Sync(ctx), h.Append(ctx, slow.want)); err != nil {
+		t.Fatal(err)
+	}
+
+	time.Sleep(25 * time.Second) // for what is not held to be deleted, and an idle upload to be doubted
+
+	got := make([]byte, len(old))
+	if _, err := pinned.ReadAt(ctx, got, 0); err != nil || !bytes.Equal(got, old) {
+		t.Errorf("the reader lost its generation: %v", err)
+	}
+	if err := errors.Join(h.Sync(ctx), slow.verify(ctx, south)); err != nil {
+		t.Errorf("the slow writer: %v", err)
+	}
+}
+
+func TestASaveThatAFullSiteRefusesStaysFailed(t *testing.T) {
+	gridtest.Long(t)
+	g, ctx := gridtest.Start(t, "--mounts=0", "--stores=2"), t.Context()
+	north := engineAt(t, g, gridtest.North)
+	for _, store := range []string{"southmere-store1", "southmere-store2"} {
+		if err := os.WriteFile(filepath.Join(g.Disk(store), "capacity"), []byte("1"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var h *fileio.Handle
+	attempt := 0
+	gridtest.Eventually(t, "a save to be refused", func() (err error) {
+		attempt++
+		if h, err = openInRoot(ctx, north, fmt.Sprint("file", attempt)); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(h.Append(ctx, []byte("contents")), h.Sync(ctx)); !errors.Is(err, wire.NoSpace) {
+			return fmt.Errorf("it gave %v", err)
+		}
+		return nil
+	})
+	if err := h.Append(ctx, []byte("more")); !errors.Is(err, wire.NoSpace) {
+		t.Errorf("a later write gave %v", err)
+	}
+	if err := h.Flush(ctx); !errors.Is(err, wire.NoSpace) || h.Attr().Size != 0 {
+		t.Errorf("close gave %v, and left %d bytes in view", err, h.Attr().Size)
+	}
 }

@@ -53,6 +53,21 @@ func (c *cache) key(ino uint64, blob *wire.Blob, at int64) blockKey {
 	return blockKey{ino, keyOf(blob), at - at%c.blockSize}
 }
 
+// density returns a test of whether the pieces use enough of one piece's block
+// for all of that to be worth fetching. After random writes they do not: what is
+// near in the blob is far away in the file.
+func (c *cache) density(pieces []piece) func(piece) bool {
+	used := map[blockKey]int64{}
+	for _, x := range pieces {
+		if x.blob != nil {
+			used[c.key(0, x.blob, x.at)] += x.length
+		}
+	}
+	return func(x piece) bool {
+		return x.blob != nil && 4*used[c.key(0, x.blob, x.at)] >= min(c.blockSize, int64(x.blob.Size))
+	}
+}
+
 // find returns the block that has an offset, ready or not, or nil.
 func (c *cache) find(ino uint64, blob *wire.Blob, at int64) *block {
 	c.mu.Lock()

@@ -61,7 +61,8 @@ type Engine struct {
 	limits limits
 	space  *space
 	ahead  *cache // large blocks, fetched for sequential readers
-	recent *cache // small blocks, for small reads and fragmented files
+	recent *cache // middling blocks, for small reads and interleaved writers' files
+	scraps *cache // small blocks, fetched for sequential readers of randomly written files
 
 	ctx     context.Context // of work that outlives the call which began it
 	stop    context.CancelFunc
@@ -82,6 +83,7 @@ func New(o Options) *Engine {
 		space:  &space{dir: o.SpoolDir, memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
 		ahead:  newCache(1<<20, 64<<20),
 		recent: newCache(64<<10, 32<<20),
+		scraps: newCache(4<<10, 8<<20),
 		shared: map[uint64]*view{},
 		views:  map[*view]int{},
 	}

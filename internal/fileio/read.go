@@ -11,7 +11,7 @@ import (
 
 const (
 	maxFetch        = 2 << 20 // bytes in one request to a store
-	parallelFetches = 16      // for one read
+	parallelFetches = 64      // for one read
 	maxRelocations  = 3       // of one range of a read
 )
 
@@ -132,25 +132,27 @@ func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece
 	}
 	clear(p[next-off:])
 	if len(remote) == 1 {
-		return h.fetch(ctx, p[remote[0].off-off:remote[0].end()-off], remote[0])
+		return h.fetch(ctx, p[remote[0].off-off:remote[0].end()-off], remote[0], true)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
+	dense := h.view.engine.recent.density(remote)
 	for _, x := range remote {
-		group.Go(func() error { return h.fetch(ctx, p[x.off-off:x.end()-off], x) })
+		group.Go(func() error { return h.fetch(ctx, p[x.off-off:x.end()-off], x, dense(x)) })
 	}
 	return group.Wait()
 }
 
-// fetch fills p from a piece that is on the stores.
-func (h *Handle) fetch(ctx context.Context, p []byte, x piece) error {
+// fetch fills p from a piece that is on the stores. Nearby says whether the
+// bytes around it are likely to be wanted too.
+func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) error {
 	blob := x.blob
 	if x.log != nil {
 		if blob = x.log.stored(ctx); blob == nil {
 			return &lostPiece{x, errFreed}
 		}
 	}
-	err := h.readBlob(ctx, blob, p, x.at)
+	err := h.readBlob(ctx, blob, p, x.at, nearby)
 	if errors.Is(err, wire.Damaged) || errors.Is(err, wire.Unreachable) || errors.Is(err, wire.Unauthorized) {
 		return &lostPiece{x, err}
 	}

@@ -10,8 +10,7 @@ import (
 const (
 	minStreak = 128 << 10 // bytes read in order before reading ahead begins
 	maxAhead  = 16 << 20
-	// maxSmallFetches bounds one step of reading ahead in a fragmented file.
-	maxSmallFetches = 64
+	aheadStep = 2 << 20 // planned at once, beyond what the reader has just used up
 )
 
 // stream follows a handle's reads, to notice when they are sequential.
@@ -35,10 +34,10 @@ func (s *stream) advance(off, end int64) (from, length int64) {
 	s.next = max(s.next, end)
 	s.fetched = max(s.fetched, s.next)
 	window, have := min(4*s.streak, maxAhead), s.fetched-s.next
-	if s.streak < minStreak || window-have < window/8 {
+	if s.streak < minStreak || window-have < window/16 {
 		return 0, 0
 	}
-	return s.fetched, window - have
+	return s.fetched, min(window-have, aheadStep+end-off)
 }
 
 func (s *stream) reached(from, to int64) {
@@ -57,21 +56,22 @@ func (h *Handle) readAhead(off, end int64) {
 		return
 	}
 	e := h.view.engine
-	pieces, to, _ := h.view.locate(from, length)
-	small := 0
+	pieces, to, gap := h.view.locate(from, length)
+	if gap >= 0 {
+		to = gap // the reader fetches that page when it gets there
+	}
+	dense := e.recent.density(pieces)
 	for _, x := range pieces {
-		if x.blob == nil || len(x.blob.Inline) > 0 {
+		c := e.scraps
+		switch {
+		case x.blob == nil || len(x.blob.Inline) > 0:
 			continue
-		}
-		c := e.ahead
-		if x.length < 2*e.recent.blockSize {
+		case x.length >= e.ahead.blockSize/4:
+			c = e.ahead
+		case x.length >= e.recent.blockSize/4 || dense(x):
 			c = e.recent
 		}
-		started, ok := h.prefetch(c, x)
-		if c == e.recent {
-			small += started
-		}
-		if !ok || small > maxSmallFetches {
+		if !h.prefetch(c, x) {
 			to = x.off
 			break
 		}
@@ -79,47 +79,51 @@ func (h *Handle) readAhead(off, end int64) {
 	h.stream.reached(from, max(from, to))
 }
 
-func (h *Handle) prefetch(c *cache, x piece) (started int, ok bool) {
+// prefetch reports whether the cache had room for all of the piece.
+func (h *Handle) prefetch(c *cache, x piece) bool {
 	for at := x.at - x.at%c.blockSize; at < x.at+x.length; at += c.blockSize {
-		b, isNew := c.claim(h.permit.file.Ino, x.blob, at)
-		if b == nil {
-			return started, false
-		}
-		if isNew {
-			started++
-			h.fill(c, b, x.blob)
+		if h.view.engine.ahead.find(h.permit.file.Ino, x.blob, at) == nil && h.load(c, x.blob, at) == nil {
+			return false
 		}
 	}
-	return started, true
+	return true
 }
 
-// fill fetches a block in the background, so that it does not fail for all its
-// readers when the first one is interrupted.
-func (h *Handle) fill(c *cache, b *block, blob *wire.Blob) {
+// load returns the block that has an offset, or nil if the cache has no room. A
+// new one is fetched in the background, so that it does not fail for all its
+// readers when the first is interrupted.
+func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
 	e := h.view.engine
-	e.spawn(func() {
-		b.data = make([]byte, b.size)
-		c.filled(b, h.readStores(e.ctx, blob, b.data, b.key.at))
-	})
+	b, isNew := c.claim(h.permit.file.Ino, blob, at)
+	if isNew {
+		e.spawn(func() {
+			b.data = make([]byte, b.size)
+			c.filled(b, h.readStores(e.ctx, blob, b.data, b.key.at))
+		})
+	}
+	return b
+}
+
+// cached returns a block that has an offset, and the cache that it is in.
+func (h *Handle) cached(blob *wire.Blob, at int64) (*cache, *block) {
+	e := h.view.engine
+	for _, c := range [...]*cache{e.ahead, e.recent, e.scraps} {
+		if b := c.find(h.permit.file.Ino, blob, at); b != nil {
+			return c, b
+		}
+	}
+	return nil, nil
 }
 
 // readBlob fills p from the caches where they have it, and else from the stores.
-func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int64) error {
-	e, ino := h.view.engine, h.permit.file.Ino
+func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int64, nearby bool) error {
+	e := h.view.engine
 	// Caching is of no use for a blob that is read whole, or that is here already.
-	small := int64(len(p)) < e.recent.blockSize && uint64(len(p)) < blob.Size && len(blob.Inline) == 0
+	small := nearby && int64(len(p)) < e.recent.blockSize && uint64(len(p)) < blob.Size && len(blob.Inline) == 0
 	for len(p) > 0 {
-		c := e.ahead
-		b := c.find(ino, blob, at)
-		if b == nil {
-			c = e.recent
-			b = c.find(ino, blob, at)
-		}
+		c, b := h.cached(blob, at)
 		if b == nil && small {
-			var isNew bool
-			if b, isNew = c.claim(ino, blob, at); isNew {
-				h.fill(c, b, blob)
-			}
+			c, b = e.recent, h.load(e.recent, blob, at)
 		}
 		if b == nil {
 			break
@@ -132,7 +136,7 @@ func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int
 		}
 		n := copy(p, b.data[at-b.key.at:])
 		p, at = p[n:], at+int64(n)
-		c.used(b, c == e.ahead && at == b.key.at+b.size)
+		c.used(b, c == e.scraps || c == e.ahead && at == b.key.at+b.size)
 	}
 	if len(p) == 0 {
 		return nil

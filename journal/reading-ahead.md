@@ -3,7 +3,7 @@
 Blobs never change, so blocks of them can be cached with no invalidation. The
 first design had two caches: 1 MiB blocks fetched up to 16 MiB ahead of a
 sequential reader, and 64 KiB blocks for everything smaller. It read a 2,500 MiB
-file from the other site's stores at 840 MiB/s, in a process of 233 MiB.
+file at 840 MiB/s, in a process of 233 MiB.
 
 All figures here are single runs of one reader, asking for 128 KiB at a time, on
 a 32-core machine that other work kept at a load of 80 to 180. They show which

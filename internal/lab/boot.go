@@ -71,13 +71,14 @@ func (l *lab) crashed(err error) {
 
 func (l *lab) serversReady(ctx context.Context) error {
 	report := status.Collect(ctx, l.grid, l.router)
-	if !report.Healthy() {
-		var late []string
-		for _, n := range report.Nodes {
-			if n.State != "up" {
-				late = append(late, n.Name+" is "+string(n.State))
-			}
+	var late []string
+	for _, n := range report.Nodes {
+		// An operator may have drained or removed a store in an earlier run.
+		if n.State != status.Up && n.State != status.Draining && n.State != status.Gone {
+			late = append(late, n.Name+" is "+n.State)
 		}
+	}
+	if report.Mode != status.TwoSite || len(late) > 0 {
 		return fmt.Errorf("the grid is %s", strings.Join(slices.Insert(late, 0, string(report.Mode)), "; "))
 	}
 	// After a restart, the roster and the list of stores still tell of the last run.

@@ -51,7 +51,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	gauge(singleSiteMetric, report.SingleSiteFiles)
 	for _, n := range report.Nodes {
 		var up uint64
-		if n.State == "up" {
+		if n.State == status.Up {
 			up = 1
 		}
 		gauge(nodeMetric, up, n.Name, n.Site, n.Role)

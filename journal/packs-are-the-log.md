@@ -16,6 +16,14 @@ every 2 MiB so that the first is short.
 Packs are rewritten, deadest first, while dead bytes exceed a twelfth of the live ones. Deletions that are spread evenly
 can therefore make each freed byte cost up to twelve rewritten. That is the price of staying within 10% of the live data.
 
+## A full disk
+
+On a real 64 MiB file system, the first version failed. Reclaiming began to move a pack that was larger than the room left,
+used up the reserve and the ballast, freed nothing, and then deletions failed too. Now a pack is at most a quarter of the
+reserve, and is moved only if all of it fits. With another program filling that disk to the last byte, deletions then
+succeeded and the space came back. If the ballast is taken as well, Pebble may end the process, and the store does not start
+until a little space is freed.
+
 ## Measured
 
 One run each, on a shared 32-core machine whose one disk other programs were using. `BenchmarkUpload` and `BenchmarkRead`

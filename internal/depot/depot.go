@@ -64,7 +64,8 @@ type Options struct {
 	Log *slog.Logger
 	// OnDamage hears of each copy that a read finds damaged. It must not block.
 	OnDamage func(Name)
-	// PackBytes is the size at which a pack is closed. Zero means 64 MiB.
+	// PackBytes is the size at which a pack is closed. Zero means 64 MiB, or
+	// less on a disk whose reserve could not take in so large a pack.
 	PackBytes int64
 }
 
@@ -110,9 +111,6 @@ func Open(fs vfs.FS, dir string, o Options) (*Depot, error) {
 	}
 	if o.OnDamage == nil {
 		o.OnDamage = func(Name) {}
-	}
-	if o.PackBytes == 0 {
-		o.PackBytes = defaultPackBytes
 	}
 	d := &Depot{
 		fs: fs, dir: dir, opts: o,

@@ -372,3 +372,20 @@ func TestAFrameWithTornDataNeverCounts(t *testing.T) {
 		t.Errorf("the depot holds %v", copies)
 	}
 }
+
+func TestReclaimingNeverTakesTheLastOfTheDisk(t *testing.T) {
+	f := newFixture(t)
+	kept, dead := f.add(blockSize), f.add(MaxPacked)
+	f.check(f.Delete(0, []Name{dead.Name}))
+	home, _ := f.locate(kept)
+	for _, c := range []struct {
+		room  uint64
+		moves bool
+	}{{ballastBytes, false}, {minReserve, true}} {
+		f.mem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: c.room})
+		f.check(f.Tend(t.Context()))
+		if now, _ := f.locate(kept); (now != home) != c.moves {
+			t.Errorf("with %d bytes of room, the copy went from %s to %s", c.room, home, now)
+		}
+	}
+}

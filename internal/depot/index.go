@@ -63,6 +63,9 @@ func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format
 
 // flushIndex makes all that has been applied so far durable in the index.
 func (d *Depot) flushIndex(ctx context.Context) error {
+	if err := d.checkRoom(); err != nil {
+		return err
+	}
 	frame := d.checkpoint().frame
 	done, err := d.index.AsyncFlush()
 	if err != nil {

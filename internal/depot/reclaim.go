@@ -12,7 +12,8 @@ import (
 
 const (
 	// Packs are rewritten, deadest first, while their dead bytes come to more than
-	// a sixteenth of a pack's size plus this fraction of all live bytes.
+	// a sixteenth of a pack's size plus this fraction of all live bytes, or
+	// while the disk is full.
 	deadDivisor = 12
 
 	moveBytes  = 1 << 20 // in one job, so that uploads never wait behind much
@@ -55,15 +56,17 @@ func (d *Depot) deadestPack() (deadest uint64) {
 	var dead int64
 	worst := 1.0 / (deadDivisor + 1)
 	for number, use := range d.packs {
-		if use.size <= use.live || time.Since(use.failedAt) < retryAfter {
+		if use.size-use.live <= headerSize || time.Since(use.failedAt) < retryAfter {
 			continue
 		}
 		dead += use.size - use.live
-		if share := float64(use.size-use.live) / float64(use.size); share > worst {
+		// Half a move frees nothing, and would use up the room that deletions need.
+		fits := use.live == 0 || use.live+ballastBytes <= d.space.room()
+		if share := float64(use.size-use.live) / float64(use.size); share > worst && fits {
 			deadest, worst = number, share
 		}
 	}
-	if dead <= d.opts.PackBytes/16+int64(d.head.used)/deadDivisor {
+	if d.space.free >= fullBelow && dead <= d.opts.PackBytes/16+int64(d.head.used)/deadDivisor {
 		return 0
 	}
 	return deadest

@@ -25,6 +25,12 @@ func (d *Depot) recover() error {
 		}
 	}
 	d.measure()
+	if d.opts.PackBytes == 0 {
+		d.opts.PackBytes = min(defaultPackBytes, d.space.reserve/4)
+	}
+	if err := d.checkRoom(); err != nil {
+		return err
+	}
 	if err := d.openIndex(); err != nil {
 		return err
 	}

@@ -16,6 +16,10 @@ const (
 	// and is given up when there is no other way to log a deletion.
 	ballastBytes = 2 << 20
 
+	// flushRoom is the least room in which the index is flushed. Pebble retries a
+	// failed flush without a pause, and cannot go on after a failed manifest.
+	flushRoom = 256 << 10
+
 	fullBelow = 64 << 10
 	unbounded = math.MaxInt64 / 4
 )
@@ -26,8 +30,12 @@ type space struct {
 	capacity int64 // a limit on the sum of the copies' sizes, or zero
 	pending  int64 // promised to copies that are being written
 	total    int64 // of the disk
+	reserve  int64
 	free     int64 // on the disk, less the reserve and what was promised since it was measured
 }
+
+// room returns what is left on the disk, the reserve included.
+func (s *space) room() int64 { return s.free + s.reserve }
 
 // Space is how much a depot can hold.
 type Space struct {
@@ -92,19 +100,30 @@ func (d *Depot) release(bytes int64) {
 
 // measure looks at the disk's free space, and takes or gives up the ballast.
 func (d *Depot) measure() {
-	total, free := int64(unbounded), int64(unbounded)
+	total, free, reserve := int64(unbounded), int64(unbounded), int64(maxReserve)
 	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil {
 		total = int64(usage.TotalBytes)
-		free = int64(usage.AvailBytes) - min(max(total/50, minReserve), maxReserve)
-		if usage.AvailBytes < ballastBytes {
-			d.dropBallast()
-		} else if free > ballastBytes {
+		reserve = min(max(total/50, minReserve), maxReserve)
+		free = int64(usage.AvailBytes) - reserve
+		if usage.AvailBytes < ballastBytes && d.dropBallast() {
+			free += ballastBytes
+		} else if usage.AvailBytes > minReserve/2 {
 			d.takeBallast()
 		}
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.space.total, d.space.free = total, free
+	d.space.total, d.space.free, d.space.reserve = total, free, reserve
+}
+
+func (d *Depot) checkRoom() error {
+	d.measure()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.space.room() < flushRoom {
+		return wire.Errorf(wire.NoSpace, "the disk is full even of its reserve; free a few MiB on it")
+	}
+	return nil
 }
 
 func (d *Depot) ballastPath() string { return d.fs.PathJoin(d.dir, "ballast") }

@@ -33,3 +33,9 @@ it would let the second half of a file commit without the first.
 **`chmod` and `utimes`** ride in the save only if they come from the process that
 is writing. The owner's `chmod` from another shell, on the output of a job that
 runs for hours, must be safe when it returns.
+
+**A wrong answer that the property test missed.** Random operations through a real
+mount read zeros after an append and a truncation, at the 6,935th operation. The
+mount passed attributes that already showed unsaved work back to the engine, which
+took their size for the committed one and so misplaced the append. The saved file
+was right. Such attributes are now marked, and are never adopted as the base.

@@ -12,7 +12,8 @@ const setID = 0o6000 // the setuid and setgid bits, which writes and chown clear
 
 // Overlay returns a server's attributes as this client must show them: with its
 // unsaved work, and no older than its view. If they are newer than the view, the
-// next read brings that up to date.
+// next read brings that up to date. Attributes that the Engine itself has
+// returned may be passed in again.
 func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	v := e.find(a.GetIno())
 	if v == nil {
@@ -20,11 +21,13 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.base.attr == nil {
+	if v.base.attr == nil || a.Unsaved && a.Generation > v.base.generation() {
 		return a
 	}
-	v.adoptAttr(a)
-	if a.Generation < v.base.generation() {
+	if !a.Unsaved {
+		v.adoptAttr(a)
+	}
+	if a.Generation <= v.base.generation() {
 		a = v.base.attr
 	}
 	return v.show(a)
@@ -47,6 +50,7 @@ func (v *view) show(committed *wire.Attr) *wire.Attr {
 		return committed
 	}
 	a := committed.CloneVT()
+	a.Unsaved = true
 	size := v.unsaved().size(int64(a.Size))
 	if d := v.saving; d != nil && d.sent && a.Generation > v.base.generation() && !d.truncates() {
 		// The draft's appends may be in the committed size already.

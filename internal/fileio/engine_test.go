@@ -70,6 +70,8 @@ func randomEdits(t *testing.T, g *grid, here, there *Engine) {
 			check(t, h.WriteAt(ctx, data, off))
 			want = want.write(data, off)
 		}
+		// What the view shows must not be taken for what a server has committed.
+		here.Overlay(here.Overlay(h.Attr()))
 		wantContents(t, h, want)
 	}
 }

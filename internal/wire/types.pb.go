@@ -270,6 +270,7 @@ type Attr struct {
 	Ctime         int64                  `protobuf:"varint,12,opt,name=ctime,proto3" json:"ctime,omitempty"`
 	Generation    uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
 	HasXattrs     bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
+	Unsaved       bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +399,13 @@ func (x *Attr) GetGeneration() uint64 {
 func (x *Attr) GetHasXattrs() bool {
 	if x != nil {
 		return x.HasXattrs
+	}
+	return false
+}
+
+func (x *Attr) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
 	}
 	return false
 }
@@ -1152,7 +1160,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xbf\x02\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xd9\x02\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
@@ -1171,7 +1179,8 @@ const file_types_proto_rawDesc = "" +
 	"generation\x18\r \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\":\n" +
+	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x18\n" +
+	"\aunsaved\x18\x0f \x01(\bR\aunsaved\":\n" +
 	"\x06BlobID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"4\n" +

@@ -99,6 +99,7 @@ func (m *Attr) CloneVT() *Attr {
 	r.Ctime = m.Ctime
 	r.Generation = m.Generation
 	r.HasXattrs = m.HasXattrs
+	r.Unsaved = m.Unsaved
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -473,6 +474,9 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		return false
 	}
 	if this.HasXattrs != that.HasXattrs {
+		return false
+	}
+	if this.Unsaved != that.Unsaved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1013,6 +1017,16 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unsaved {
+		i--
+		if m.Unsaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.HasXattrs {
 		i--
@@ -1820,6 +1834,9 @@ func (m *Attr) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	if m.HasXattrs {
+		n += 2
+	}
+	if m.Unsaved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2734,6 +2751,26 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasXattrs = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,236 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/check"
+)
+
+func init() { register(groupLab, checkCommand) }
+
+func checkCommand(*app) *cobra.Command {
+	var o check.Options
+	var names, known, tuning []string
+	for _, f := range check.Faults {
+		known = append(known, f.Name)
+	}
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Break a grid under load, and check every call against the promises",
+		Long: `Break a grid under load, and check every call against the promises.
+
+It starts a grid of its own, unless --dir names one that is running. Clients work
+at both sites, through mounts and the Go client, while faults strike one after
+another. The record and the logs of a failure are kept.
+
+The faults are: ` + strings.Join(known, ", ") + ".",
+		Example: "  twinfs check --for 5m\n  twinfs check --seed 7 --faults site-dies,link-cut",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if o.Faults, err = check.FaultsNamed(names...); err != nil {
+				return fmt.Errorf("%w; `twinfs check --help` lists them", err)
+			}
+			o.Seed, o.Out = cmp.Or(o.Seed, 1+rand.Uint64N(1e9)), cmd.OutOrStdout()
+			return runCheck(cmd.Context(), o, tuning)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.Dir, "dir", "", "the folder of a running `twinfs up`, whose disks may be wiped")
+	flags.Uint64Var(&o.Seed, "seed", 0, "decides the faults and the work; by default a random one")
+	flags.DurationVar(&o.Duration, "for", time.Minute, "how long to draw faults for")
+	flags.StringSliceVar(&names, "faults", nil, "inflict these, in order, instead")
+	flags.IntVar(&o.Workers, "workers", 6, "workers on each mount and each Go client")
+	flags.StringArrayVar(&tuning, "set", nil, "put `KEY=VALUE` in the tuning of its own grid")
+	cmd.AddCommand(recordCommand(), auditCommand(), judgeCommand())
+	return cmd
+}
+
+func runCheck(ctx context.Context, o check.Options, tuning []string) error {
+	if o.Workers < 1 {
+		return errors.New("give --workers 1 or more")
+	}
+	dir, err := os.MkdirTemp("", "twinfs-check-")
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(o.Out, "seed %d, in %s\n", o.Seed, dir)
+	h, err := recordTo(filepath.Join(dir, "record.jsonl"), func(r *check.Recorder) error {
+		if o.Dir == "" {
+			o.Dir = filepath.Join(dir, "grid")
+			stop, err := startGrid(o.Dir, tuning)
+			if err != nil {
+				return err
+			}
+			defer stop()
+		}
+		return check.Run(ctx, o, r)
+	})
+	if err == nil {
+		err = judge(o.Out, h, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("seed %d: %w; the record and logs are in %s", o.Seed, err, dir)
+	}
+	return os.RemoveAll(dir)
+}
+
+// startGrid runs `twinfs up` as a child. Were the lab in this process, each node
+// that it started would inherit the workers' open files, and close them.
+func startGrid(dir string, tuning []string) (stop func(), err error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	// A short grace period brings deletion into even a short run.
+	up := exec.Command(self, "up", "--dir", dir, "--set=grace=10s")
+	for _, setting := range tuning {
+		up.Args = append(up.Args, "--set="+setting)
+	}
+	up.Stderr = os.Stderr
+	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	runtime.LockOSThread() // Pdeathsig follows the thread
+	output, err := up.StdoutPipe()
+	if err == nil {
+		err = up.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "ready") {
+			return func() {
+				up.Process.Signal(syscall.SIGTERM)
+				io.Copy(io.Discard, output)
+				up.Wait()
+			}, nil
+		}
+	}
+	return nil, fmt.Errorf("the grid did not start: %w", up.Wait())
+}
+
+func recordTo(path string, work func(*check.Recorder) error) (*check.History, error) {
+	f, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	recorder := check.NewRecorder(f)
+	err = work(recorder)
+	h, flushErr := recorder.Flush()
+	return h, errors.Join(err, flushErr, f.Close())
+}
+
+func judge(out io.Writer, h *check.History, skew time.Duration) error {
+	verdict := check.Judge(h, skew)
+	verdict.WriteText(out)
+	switch {
+	case len(verdict.Violations) > 0:
+		return errors.New("promises were broken")
+	case verdict.Confirmed == 0:
+		return errors.New("no change was confirmed, so nothing was shown")
+	}
+	return nil
+}
+
+// recordFlags adds what record and audit share. The front exists once they are parsed.
+func recordFlags(cmd *cobra.Command) (out *string, front func(dir string) *check.Front) {
+	host, _ := os.Hostname()
+	name := cmd.Flags().String("name", host, "this client's name, which no other may have")
+	out = cmd.Flags().String("out", "record.jsonl", "where to write the record; not in the grid")
+	return out, func(dir string) *check.Front { return check.Mount(*name, cmd.Flag("site").Value.String(), dir) }
+}
+
+func recordCommand() *cobra.Command {
+	var load check.Load
+	cmd := &cobra.Command{
+		Use:   "record FOLDER",
+		Short: "Work in a folder of a mount, and record every call",
+		Long: `Work in a folder of a mount, and record every call, while something else injects faults.
+
+Run one on each mount, all on the same new folder. When the faults have stopped,
+run audit, and give all the records to judge. Ctrl-C ends it early, in good order.`,
+		Args: argCount(1, 1),
+	}
+	out, front := recordFlags(cmd)
+	duration := cmd.Flags().Duration("for", time.Minute, "how long to work")
+	cmd.Flags().IntVar(&load.Workers, "workers", 8, "workers")
+	cmd.Flags().Uint64Var(&load.Seed, "seed", 1, "decides the work, along with the name")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		_, err := recordTo(*out, func(r *check.Recorder) error {
+			load.Fronts, load.Recorder = []*check.Front{front(args[0])}, r
+			stop, err := load.Start(cmd.Context())
+			if err != nil {
+				return err
+			}
+			defer stop()
+			select {
+			case <-time.After(*duration):
+			case <-cmd.Context().Done():
+			}
+			return nil
+		})
+		return err
+	}
+	return cmd
+}
+
+func auditCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit FOLDER RECORD...",
+		Short: "Read back all that some records changed, as one more record",
+		Args:  cobra.MinimumNArgs(2),
+	}
+	out, front := recordFlags(cmd)
+	cmd.Flag("out").DefValue, *out = "audit.jsonl", "audit.jsonl"
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		h, err := check.ReadFiles(args[1:]...)
+		if err != nil {
+			return err
+		}
+		_, err = recordTo(*out, func(r *check.Recorder) error {
+			check.Audit(cmd.Context(), front(args[0]), h, r)
+			return cmd.Context().Err()
+		})
+		return err
+	}
+	return cmd
+}
+
+func judgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "judge RECORD...",
+		Short: "Check records against the promises; it needs those of every client",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	skew := cmd.Flags().Duration("skew", 0, "how far the recording machines' clocks may differ, such as 30ms")
+	allow := cmd.Flags().String("allow", "errors", "what faults that are not in the records excuse: pauses, single-site or errors")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		allowance, ok := map[string]check.Allowance{"pauses": {}, "single-site": {SingleSite: true}, "errors": check.Anything}[*allow]
+		if !ok {
+			return fmt.Errorf("--allow cannot be %q; choose pauses, single-site or errors", *allow)
+		}
+		h, err := check.ReadFiles(args...)
+		if err != nil {
+			return err
+		}
+		if len(h.Episodes) == 0 {
+			h.AllowAnyFault(allowance)
+		}
+		return judge(cmd.OutOrStdout(), h, *skew)
+	}
+	return cmd
+}

@@ -1,0 +1,255 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// caller makes calls through a front, and records them.
+type caller struct {
+	*Front
+	recorder *Recorder
+	audit    bool
+}
+
+// do times and records a call. The body fills in what it saw.
+func (k caller) do(op Op, name string, body func(*Call) error) *Call {
+	c := &Call{Client: k.name, Site: k.site, Op: op, Path: name, Audit: k.audit, Start: k.recorder.now()}
+	if err := body(c); err != nil {
+		c.Errno, c.Detail = errnoOf(err), err.Error()
+	}
+	c.End = k.recorder.now()
+	k.recorder.add(entry{Call: c})
+	return c
+}
+
+// slotOf splits "file#3", which stands for the fourth slot of a file that many
+// writers change in place. The offset of a whole file is -1.
+func slotOf(name string) (file string, offset int64) {
+	file, slot, ok := strings.Cut(name, "#")
+	if !ok {
+		return name, -1
+	}
+	n, _ := strconv.Atoi(slot)
+	return file, int64(n) * slotBytes
+}
+
+// write stores a save's bytes in two halves, with a pause between them.
+func (k caller) write(name string, value uint64, size int, pause func()) error {
+	name, offset := slotOf(name)
+	flag := os.O_WRONLY | os.O_CREATE
+	if offset < 0 {
+		flag, offset = flag|os.O_TRUNC, 0
+	}
+	f, err := k.open(name, flag)
+	if err != nil {
+		return err
+	}
+	data := contents(value, size)
+	if _, err = f.WriteAt(data[:size/2], offset); err == nil {
+		pause()
+		_, err = f.WriteAt(data[size/2:], offset+int64(size/2))
+	}
+	return cmp.Or(f.Close(), err)
+}
+
+func (k caller) save(name string, value uint64, size int, pause func()) *Call {
+	file, _ := slotOf(name)
+	defer k.own(file)()
+	return k.do(Save, name, func(c *Call) error {
+		c.Value = value
+		return k.write(name, value, size, pause)
+	})
+}
+
+func (k caller) mark(save *Call) {
+	k.do(Mark, save.Path, func(c *Call) (err error) {
+		c.Start = save.Start
+		c.Stale, err = k.flagged(c.Path, func() (err error) {
+			c.Sites, err = k.sites(c.Path)
+			return err
+		})
+		return err
+	})
+}
+
+// moveIn renames a saved file over another. That is a save of the one name and
+// a removal of the other, and both are recorded.
+func (k caller) moveIn(from *Call, to string) {
+	moved := *k.do(Save, to, func(c *Call) error {
+		c.Value = from.Value
+		return k.rename(from.Path, to)
+	})
+	moved.Op, moved.Path, moved.Value, moved.End = Remove, from.Path, 0, k.recorder.now()
+	k.recorder.add(entry{Call: &moved})
+}
+
+// byName records a call that may be declined with the given error.
+func (k caller) byName(op Op, name string, declined error, call func() error) *Call {
+	return k.do(op, name, func(c *Call) error {
+		stale, err := k.flagged(name, call)
+		if errors.Is(err, declined) {
+			c.Negative, c.Stale = true, stale
+			return nil
+		}
+		return err
+	})
+}
+
+func (k caller) removeFile(name string) *Call {
+	return k.byName(Remove, name, fs.ErrNotExist, func() error { return k.remove(name, false) })
+}
+
+func isDirName(name string) bool { return strings.HasSuffix(name, ".d") }
+
+func (k caller) make(name string) {
+	k.byName(Make, name, fs.ErrExist, func() error {
+		if isDirName(name) {
+			return k.mkdir(name)
+		}
+		f, err := k.open(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		if err == nil {
+			f.Close() // the name was safe before this
+		}
+		return err
+	})
+}
+
+func (k caller) unmake(name string) {
+	k.byName(Unmake, name, fs.ErrNotExist, func() error { return k.remove(name, isDirName(name)) })
+}
+
+func (k caller) probe(name string) {
+	k.do(Probe, name, func(c *Call) (err error) {
+		if c.Stale, err = k.flagged(name, func() error { return k.stat(name) }); err == nil {
+			c.Value = 1
+		} else if isAbsent(err) {
+			return nil
+		}
+		return err
+	})
+}
+
+// fetch returns a file's bytes, or none if it is absent. It never reads past
+// the end, which on a mount would move on to a newer generation.
+func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err error) {
+	f, err := k.open(name, os.O_RDONLY)
+	if isAbsent(err) {
+		c.Stale, err = k.flagged(name, func() (err error) {
+			f, err = k.open(name, os.O_RDONLY)
+			return err
+		})
+		if isAbsent(err) {
+			return nil, nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	meanwhile()
+	size, err := f.size()
+	if err != nil {
+		return nil, err
+	}
+	data = make([]byte, size)
+	n, err := f.ReadAt(data, 0)
+	if err != nil && err != io.EOF {
+		return nil, err
+	}
+	c.Stale, err = f.stale()
+	return data[:n], err
+}
+
+func (k caller) read(name string, meanwhile func()) *Call {
+	file, offset := slotOf(name)
+	defer k.own(file)()
+	return k.do(Read, name, func(c *Call) error {
+		data, err := k.fetch(c, file, meanwhile)
+		if size := int64(len(data)); offset >= 0 {
+			data = data[min(offset, size):min(offset+slotBytes, size)]
+			if len(bytes.Trim(data, "\x00")) == 0 {
+				data = nil // a hole
+			}
+		}
+		c.Value, c.Torn = identify(data)
+		return err
+	})
+}
+
+func (k caller) readLog(name string) {
+	defer k.own(name)()
+	k.do(ReadLog, name, func(c *Call) error {
+		data, err := k.fetch(c, name, atOnce)
+		c.Records, c.Torn = identifyAll(data)
+		return err
+	})
+}
+
+// appendTo adds a record through *f, which it opens if need be, and gives up
+// after a failure.
+func (k caller) appendTo(f *file, name string, value uint64) {
+	defer k.own(name)()
+	k.do(Append, name, func(c *Call) error {
+		c.Value = value
+		if *f == nil {
+			opened, err := k.open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+			if err != nil {
+				return err
+			}
+			*f = opened
+		}
+		_, err := (*f).Write(contents(value, recordBytes))
+		if err == nil {
+			err = (*f).Sync()
+		}
+		if err != nil {
+			(*f).Close()
+			*f = nil
+		}
+		return err
+	})
+}
+
+func (k caller) hasLocks() bool {
+	_, ok := k.door.(*mountDoor)
+	return ok
+}
+
+// count adds one to a number, guarded only by flock.
+func (k caller) count(name string) *Call {
+	return k.do(Count, name, func(c *Call) error {
+		f, err := k.open(name, os.O_RDWR|os.O_CREATE)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		fd := int(f.(mountFile).Fd())
+		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err == unix.EWOULDBLOCK {
+			c.Negative = true
+			return nil
+		} else if err != nil {
+			return err
+		}
+		var number [8]byte
+		if _, err := f.ReadAt(number[:], 0); err != nil && err != io.EOF {
+			return err
+		}
+		c.Value = binary.LittleEndian.Uint64(number[:]) + 1
+		if _, err := f.WriteAt(binary.LittleEndian.AppendUint64(nil, c.Value), 0); err != nil {
+			return err
+		}
+		return unix.Flock(fd, unix.LOCK_UN)
+	})
+}
+
+func atOnce() {}

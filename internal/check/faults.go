@@ -1,0 +1,294 @@
+package check
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/status"
+)
+
+// Fault is a way to break a healthy grid that it must survive. Its steps also
+// wait for what the grid must do about it.
+type Fault struct {
+	Name   string
+	allows Allowance
+	steps  func(*nemesis)
+}
+
+var (
+	aPause     = Allowance{}
+	singleSite = Allowance{SingleSite: true}
+	refusals   = Allowance{SingleSite: true, Refusals: true}
+	anOutage   = Allowance{SingleSite: true, Refusals: true, NoReads: true}
+	// Anything is what is allowed when nothing is known of the faults.
+	Anything = Allowance{SingleSite: true, Refusals: true, NoReads: true, NoSpace: true, OldDisks: true}
+)
+
+// Faults lists them all. A store that loses copies leaves those files at one
+// site for a while, so it too allows the mark.
+var Faults = []Fault{
+	{"store-dies", aPause, func(n *nemesis) { n.do(lab.Kill, n.anyStore()); n.goesOn(status.TwoSite) }},
+	{"store-hangs", aPause, func(n *nemesis) { n.do(lab.Pause, n.anyStore()); n.goesOn(status.TwoSite) }},
+	{"store-fills", aPause, storeFills},
+	{"store-rots", singleSite, storeRots},
+	{"store-loses-disk", singleSite, func(n *nemesis) { n.loseDisk(n.anyStore()); n.linger() }},
+	{"site-fills", Allowance{NoSpace: true}, siteFills},
+	{"meta-dies", aPause, func(n *nemesis) { n.do(lab.Kill, n.anyMeta()); n.goesOn(status.TwoSite) }},
+	{"meta-hangs", aPause, func(n *nemesis) { n.do(lab.Pause, n.anyMeta()); n.goesOn(status.TwoSite) }},
+	{"meta-stutters", aPause, metaStutters},
+	{"voter-loses-disk", Allowance{OldDisks: true}, func(n *nemesis) { n.loseDisk(n.pick(n.anyMeta(), n.anyMeta(), witness)); n.linger() }},
+	{"witness-then-meta", aPause, witnessThenMeta},
+	{"witness-path-cut", aPause, func(n *nemesis) { n.cut(n.anySite(), witness); n.outlastLeases(); n.noFailover() }},
+	{"switchover", aPause, switchover},
+	{"bad-link", aPause, badLink},
+	{"site-dies", singleSite, func(n *nemesis) { n.siteDown(n.anySite(), lab.Kill) }},
+	{"site-hangs", singleSite, func(n *nemesis) { n.siteDown(n.anySite(), lab.Pause) }},
+	{"site-loses-disks", Allowance{SingleSite: true, OldDisks: true}, siteLosesDisks},
+	{"link-cut", refusals, func(n *nemesis) { n.cut(n.home, n.away); n.split("") }},
+	{"link-cut-one-way", refusals, func(n *nemesis) { from := n.anySite(); n.cutOneWay(from, n.other(from)); n.split("") }},
+	{"holder-cut-off", refusals, func(n *nemesis) { n.cut(n.home, witness); n.cut(n.home, n.away); n.split(n.away) }},
+	{"link-flaps", anOutage, linkFlaps},
+	{"cut-in-failover", anOutage, cutInFailover},
+	{"site-and-witness", refusals, siteAndWitness},
+	{"sole-site-loses-meta", refusals, soleSiteLosesMeta},
+	{"sole-site-restarts", anOutage, soleSiteRestarts},
+	{"stale-site-returns", anOutage, staleSiteReturns},
+	{"old-witness", Anything, oldWitness},
+	{"holder-dies-in-catch-up", anOutage, holderDiesInCatchUp},
+	{"everything-dies", anOutage, func(n *nemesis) { n.do(lab.Kill, n.home, n.away, witness); n.linger() }},
+}
+
+func (n *nemesis) outlastLeases() {
+	n.wait(3*time.Second, 4*time.Second)
+	n.goesOn(status.TwoSite)
+}
+
+func noRoom(t *config.Tuning) { t.StoreCapacity = 1 }
+
+func storeFills(n *nemesis) {
+	store := n.anyStore()
+	n.restartWith(noRoom, store)
+	n.goesOn(status.TwoSite)
+	n.restart(store)
+}
+
+func siteFills(n *nemesis) {
+	stores := n.nodes(config.RoleStore, n.anySite())
+	n.restartWith(noRoom, stores...)
+	n.awaitCalls("ENOSPC", func(c *Call) bool { return c.Errno == "ENOSPC" }, n.home, n.away)
+	n.awaitCalls("removals", func(c *Call) bool { return c.Op == Unmake && c.confirmed() }, n.home)
+	n.restart(stores...)
+}
+
+// storeRots lets readers meet the damage, and then has a fast scrub find the rest.
+func storeRots(n *nemesis) {
+	store, _ := n.grid.Node(n.anyStore())
+	n.step("flip bytes at "+store.Name, func() error {
+		for _, folder := range []string{"packs", "blobs"} {
+			filepath.WalkDir(filepath.Join(store.Data, folder), func(path string, _ fs.DirEntry, _ error) error {
+				n.flipBytes(path)
+				return nil
+			})
+		}
+		return nil
+	})
+	n.goesOn(status.TwoSite)
+	n.restartWith(func(t *config.Tuning) { t.ScrubRate, t.ScrubRest = 1<<30, 500*time.Millisecond }, store.Name)
+	n.outlastLeases()
+	n.awaitHealth()
+	n.restart(store.Name)
+}
+
+// flipBytes ignores errors: the store may delete the file at any time. It does
+// not draw on the seed, since the number of files differs from run to run.
+func (n *nemesis) flipBytes(path string) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer f.Close()
+	const stride = 300_007
+	var b [1]byte
+	for at := n.recorder.now() % stride; ; at += stride {
+		if _, err := f.ReadAt(b[:], at); err != nil {
+			return
+		}
+		f.WriteAt([]byte{^b[0]}, at)
+	}
+}
+
+// metaStutters wakes a server about when the others are giving it up.
+func metaStutters(n *nemesis) {
+	meta := n.anyMeta()
+	for range 2 {
+		n.do(lab.Pause, meta)
+		n.midFailover()
+		n.do(lab.Resume, meta)
+		n.wait(0, time.Second)
+	}
+}
+
+func witnessThenMeta(n *nemesis) {
+	n.do(n.killOrPause(), witness)
+	n.goesOn(status.TwoSite)
+	n.do(n.killOrPause(), n.anyMeta())
+	n.goesOn(status.TwoSite)
+}
+
+func switchover(n *nemesis) {
+	for range 1 + n.random.IntN(3) {
+		n.step("switchover "+n.away, func() error {
+			_, err := status.Switchover(n.ctx, n.grid, n.router, n.away)
+			return err
+		})
+		n.awaitHealth()
+		n.wait(0, time.Second)
+	}
+}
+
+func badLink(n *nemesis) {
+	bad := n.link
+	bad.LossPercent, bad.Mbit = 1, 100
+	n.setLink(bad)
+	n.outlastLeases()
+	n.noFailover()
+}
+
+func (n *nemesis) siteDown(site string, how lab.Action) {
+	n.do(how, site)
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
+}
+
+func siteLosesDisks(n *nemesis) {
+	site := n.anySite()
+	n.loseDisk(site)
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
+}
+
+// split expects one site to go on, without an error, and the other to be read-only.
+func (n *nemesis) split(winner string) {
+	n.during(Window{Split: true}, func() {
+		r := n.awaitStatus("one site to go on", func(r *status.Report) bool {
+			return r.Mode == status.SingleSite && (winner == "" || r.LeaseSite == winner)
+		})
+		n.episode.Spared = r.LeaseSite
+		n.awaitSaves(r.LeaseSite)
+		n.awaitReadOnly(n.other(r.LeaseSite))
+		n.linger()
+	})
+}
+
+func (n *nemesis) anyCut() {
+	from, to := n.home, n.away
+	if n.chance(0.3) {
+		from, to = n.anySite(), witness
+	}
+	switch n.random.IntN(4) {
+	case 0:
+		n.cutOneWay(from, to)
+	case 1:
+		n.cutOneWay(to, from)
+	default:
+		n.cut(from, to)
+	}
+}
+
+func linkFlaps(n *nemesis) {
+	for range 3 + n.random.IntN(4) {
+		n.anyCut()
+		if n.chance(0.3) {
+			n.anyCut()
+		}
+		n.wait(200*time.Millisecond, 2500*time.Millisecond)
+		n.heal()
+		n.wait(0, time.Second)
+	}
+}
+
+func cutInFailover(n *nemesis) {
+	n.do(n.killOrPause(), n.primary)
+	n.midFailover()
+	n.anyCut()
+	n.wait(0, 4*time.Second)
+	if n.chance(0.5) {
+		n.do(lab.Resume, n.primary)
+		n.do(lab.Start, n.primary)
+		n.linger()
+	}
+}
+
+func siteAndWitness(n *nemesis) {
+	site := n.anySite()
+	n.do(lab.Kill, site, witness)
+	n.during(Window{ReadOnly: true}, func() {
+		n.awaitReadOnly(n.home, n.away)
+		n.restart(n.nodes(config.RoleMeta, n.other(site))...)
+		n.awaitReadOnly(n.home, n.away)
+	})
+}
+
+func soleSiteLosesMeta(n *nemesis) {
+	site := n.anySite()
+	n.siteDown(site, lab.Kill)
+	meta := n.pick(n.nodes(config.RoleMeta, n.other(site))...)
+	n.do(lab.Wipe, meta)
+	n.during(Window{ReadOnly: true}, func() { n.awaitReadOnly(n.home, n.away) })
+	n.do(lab.Start, meta)
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
+}
+
+func soleSiteRestarts(n *nemesis) {
+	site := n.anySite()
+	n.siteDown(site, lab.Kill)
+	sole := n.other(site)
+	n.during(Window{Down: site}, func() {
+		for _, node := range append(n.nodes(config.RoleMeta, sole), witness, n.pick(n.nodes(config.RoleStore, sole)...)) {
+			n.restart(node)
+			n.awaitMode(status.SingleSite)
+			n.awaitSaves(n.home, n.away)
+		}
+	})
+}
+
+func staleSiteReturns(n *nemesis) {
+	stale := n.anySite()
+	n.siteDown(stale, lab.Kill)
+	n.do(lab.Kill, n.other(stale))
+	n.during(Window{ReadOnly: true}, func() {
+		n.do(lab.Start, stale)
+		n.awaitReadOnly(n.home, n.away)
+	})
+}
+
+// oldWitness makes a majority of a site and a witness that missed a failover.
+func oldWitness(n *nemesis) {
+	n.saveDisk(witness)
+	n.siteDown(n.home, lab.Kill)
+	n.do(lab.Kill, n.away)
+	n.rollBack(witness)
+	n.during(Window{ReadOnly: true}, func() {
+		n.do(lab.Start, n.home, witness)
+		n.awaitReadOnly(n.home, n.away)
+	})
+}
+
+// holderDiesInCatchUp narrows the link, so that copies are still owed when the
+// site that has them dies.
+func holderDiesInCatchUp(n *nemesis) {
+	returning := n.anySite()
+	n.siteDown(returning, lab.Kill)
+	narrow := n.link
+	narrow.Mbit = 100
+	n.setLink(narrow)
+	n.do(lab.Start, returning)
+	n.awaitMode(status.TwoSite)
+	n.wait(0, 300*time.Millisecond)
+	n.do(lab.Kill, n.other(returning))
+	n.awaitStatus("the lease to move", func(r *status.Report) bool { return r.LeaseSite == returning })
+	n.awaitSaves(n.home, n.away)
+	n.linger()
+}

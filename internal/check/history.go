@@ -1,0 +1,242 @@
+// Package check tests a grid against its promises, from the outside.
+//
+// It has three parts, which share nothing but a [History]. A [Load] works
+// through mounts and the Go client, and records every call with its result and
+// times. [Run] breaks a lab grid meanwhile, and records what each fault allows.
+// [Judge] reads the history and says which promises were broken. So loads can
+// run on many machines while something else injects the faults.
+//
+// Every save has a number of its own, from which all its bytes follow. A reader
+// can thus tell, with no other knowledge, which save it got and that it is whole.
+package check
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+)
+
+const historyVersion = 1
+
+// Op is a kind of call.
+type Op string
+
+// A file holds the number of a save, or zero if it is absent or empty. A name
+// only exists or does not. A log holds the numbers of its appends.
+const (
+	Save    Op = "save"     // open, write and close; or, rename a saved file into place
+	Remove  Op = "remove"   // of a file
+	Read    Op = "read"     // of a file
+	Mark    Op = "mark"     // a save's user.twinfs.sites; it starts when the save did
+	Make    Op = "make"     // mkdir, or a create with O_EXCL
+	Unmake  Op = "unmake"   // rmdir or unlink of such a name
+	Probe   Op = "probe"    // stat of such a name
+	Append  Op = "append"   // write and fsync, on a file that stays open
+	ReadLog Op = "read-log" // of all the appends
+	Count   Op = "count"    // lock, read a number, write the next, unlock
+)
+
+func (o Op) changes() bool { return o != Read && o != Mark && o != Probe && o != ReadLog }
+
+// Call is one thing that a client did. Times are Unix nanoseconds.
+type Call struct {
+	Client string `json:"client"`
+	Site   string `json:"site"`
+	Op     Op     `json:"op"`
+	Path   string `json:"path"`
+	Start  int64  `json:"start"`
+	End    int64  `json:"end"`
+
+	Value   uint64   `json:"value,omitempty"`   // written or seen
+	Records []uint64 `json:"records,omitempty"` // of a log
+	Sites   []string `json:"sites,omitempty"`
+	Stale   bool     `json:"stale,omitempty"`
+	// Negative means EEXIST from Make, ENOENT from Unmake and Remove, or a busy lock.
+	Negative bool `json:"negative,omitempty"`
+	// Audit marks a call made after the faults, which must succeed.
+	Audit bool `json:"audit,omitempty"`
+
+	Errno  string `json:"errno,omitempty"`
+	Detail string `json:"detail,omitempty"`
+	Torn   string `json:"torn,omitempty"` // what was wrong with the bytes read
+}
+
+func (c *Call) answered() bool  { return c.Errno == "" && c.Torn == "" }
+func (c *Call) current() bool   { return c.answered() && !c.Stale }
+func (c *Call) confirmed() bool { return c.Op.changes() && c.answered() && !c.Negative }
+
+// refused reports whether the caller was told that nothing changed.
+func (c *Call) refused() bool { return c.Errno == "EROFS" || c.Negative }
+
+func (c *Call) String() string {
+	text := fmt.Sprintf("%s %s %s at %s for %v", c.Client, c.Op, c.Path, clock(c.Start), time.Duration(c.End-c.Start).Round(time.Millisecond))
+	switch {
+	case c.Errno != "":
+		return fmt.Sprintf("%s, value %d: %s (%s)", text, c.Value, c.Errno, c.Detail)
+	case c.Negative:
+		return text + ": declined"
+	case c.Op == Mark:
+		text += fmt.Sprint(": ", c.Sites)
+	case c.Op == ReadLog:
+		text += fmt.Sprintf(": %d records", len(c.Records))
+	default:
+		text += fmt.Sprint(": ", c.Value)
+	}
+	if c.Stale {
+		text += ", flagged"
+	}
+	return text
+}
+
+func clock(t int64) string { return time.Unix(0, t).Format("15:04:05.000") }
+
+// Allowance is what a fault excuses. The zero value is a fault that programs may
+// notice only as a pause.
+type Allowance struct {
+	SingleSite bool `json:"single_site,omitempty"` // saves may be marked so
+	// Refusals lets changes fail with EROFS or EIO, except at the site called Spared.
+	Refusals bool   `json:"refusals,omitempty"`
+	Spared   string `json:"spared,omitempty"`
+	NoSpace  bool   `json:"no_space,omitempty"`
+	NoReads  bool   `json:"no_reads,omitempty"` // reads may fail with EIO
+	// OldDisks lets flagged answers be older than the start of the fault.
+	OldDisks bool `json:"old_disks,omitempty"`
+}
+
+// Episode is a fault, from a healthy grid until it is healthy again.
+type Episode struct {
+	Fault string `json:"fault"`
+	Start int64  `json:"start"`
+	End   int64  `json:"end"`
+	// Synced, if later than Start, is until when both sites had every change.
+	Synced int64 `json:"synced,omitempty"`
+	Allowance
+}
+
+// Window is a time in which a fault was wholly in place, and so forbids something.
+type Window struct {
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
+
+	Split    bool   `json:"split,omitempty"`     // neither site's clients can reach the other site
+	Down     string `json:"down,omitempty"`      // this site can take no copy
+	ReadOnly bool   `json:"read_only,omitempty"` // no change can be made safe
+}
+
+// History is all that was recorded.
+type History struct {
+	Calls    []*Call
+	Episodes []Episode
+	Windows  []Window
+	Failures []string // what was seen to go wrong, other than by a call
+}
+
+// entry is a line of a record. The first has only the version.
+type entry struct {
+	Version int      `json:"version,omitempty"`
+	Call    *Call    `json:"call,omitempty"`
+	Episode *Episode `json:"episode,omitempty"`
+	Window  *Window  `json:"window,omitempty"`
+	Failure string   `json:"failure,omitempty"`
+}
+
+func (h *History) add(e entry) {
+	switch {
+	case e.Call != nil:
+		h.Calls = append(h.Calls, e.Call)
+	case e.Episode != nil:
+		h.Episodes = append(h.Episodes, *e.Episode)
+	case e.Window != nil:
+		h.Windows = append(h.Windows, *e.Window)
+	case e.Failure != "":
+		h.Failures = append(h.Failures, e.Failure)
+	}
+}
+
+// Read adds a record to the history.
+func (h *History) Read(r io.Reader) error {
+	decoder := json.NewDecoder(r)
+	for line := 1; ; line++ {
+		var e entry
+		switch err := decoder.Decode(&e); {
+		case err == io.EOF && line > 1:
+			return nil
+		case err != nil:
+			return fmt.Errorf("line %d: %w", line, err)
+		case line == 1 && e.Version != historyVersion:
+			return fmt.Errorf("it is not a record of version %d", historyVersion)
+		}
+		h.add(e)
+	}
+}
+
+// ReadFiles merges records, such as those of several machines.
+func ReadFiles(paths ...string) (*History, error) {
+	h := &History{}
+	for _, path := range paths {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if err = errors.Join(h.Read(f), f.Close()); err != nil {
+			return nil, fmt.Errorf("reading %s: %w", path, err)
+		}
+	}
+	return h, nil
+}
+
+// Recorder writes a record, as lines of JSON. It is safe for concurrent use.
+type Recorder struct {
+	began time.Time
+
+	mu      sync.Mutex
+	out     *bufio.Writer
+	history History
+}
+
+// NewRecorder starts a record. Flush reports any error in writing it.
+func NewRecorder(w io.Writer) *Recorder {
+	r := &Recorder{began: time.Now(), out: bufio.NewWriter(w)}
+	r.add(entry{Version: historyVersion})
+	return r
+}
+
+// now follows the wall clock as it was at the start, and is never stepped.
+func (r *Recorder) now() int64 { return r.began.UnixNano() + int64(time.Since(r.began)) }
+
+func (r *Recorder) add(e entry) {
+	line, _ := json.Marshal(e) // an entry has nothing that JSON cannot hold
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.out.Write(append(line, '\n'))
+	r.history.add(e)
+}
+
+func (r *Recorder) failf(format string, args ...any) {
+	r.add(entry{Failure: clock(r.now()) + " " + fmt.Sprintf(format, args...)})
+}
+
+// Flush writes out the record, and returns the history so far.
+func (r *Recorder) Flush() (*History, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.history
+	return &h, r.out.Flush()
+}
+
+// count returns how many calls that started after a time meet a condition.
+func (r *Recorder) count(since int64, condition func(*Call) bool) (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := len(r.history.Calls) - 1; i >= 0 && r.history.Calls[i].End >= since; i-- {
+		if c := r.history.Calls[i]; c.Start >= since && condition(c) {
+			n++
+		}
+	}
+	return n
+}

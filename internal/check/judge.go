@@ -1,0 +1,189 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
+
+// Promise names what a violation breaks.
+type Promise string
+
+// The promises. docs/promises.md has their limits.
+const (
+	Durable   Promise = "a confirmed change is never lost"
+	Current   Promise = "an answer that is not flagged is current"
+	Whole     Promise = "a read gives one whole generation"
+	Once      Promise = "a change happens exactly once"
+	Refusal   Promise = "a refused change changes nothing"
+	OneWriter Promise = "at most one site takes writes"
+	Marked    Promise = "single-site files are marked, and no others"
+	Exclusion Promise = "a lock has one holder"
+	Available Promise = "only the allowed errors are given"
+	Recovers  Promise = "the grid does what each fault calls for, and recovers"
+)
+
+// Violation is a broken promise.
+type Violation struct {
+	Promise Promise
+	Text    string
+}
+
+// Verdict is what the judge found.
+type Verdict struct {
+	Violations []Violation
+
+	Calls, Confirmed, Flagged int
+	Errors                    map[string]int // by errno
+	Faults                    int
+}
+
+type judge struct {
+	*History
+	Verdict
+	skew int64
+}
+
+// Judge checks a history. Skew is how far any two recorders' clocks may differ.
+func Judge(h *History, skew time.Duration) *Verdict {
+	j := &judge{History: h, skew: int64(skew), Verdict: Verdict{Calls: len(h.Calls), Faults: len(h.Episodes), Errors: map[string]int{}}}
+	for _, failure := range h.Failures {
+		j.broke(Recovers, "%s", failure)
+	}
+	byPath := map[string][]*Call{}
+	for _, c := range slices.SortedStableFunc(slices.Values(h.Calls), func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) }) {
+		j.call(c)
+		if c.Op != Mark {
+			byPath[c.Path] = append(byPath[c.Path], c)
+		}
+	}
+	for _, w := range h.Windows {
+		j.window(w)
+	}
+	for _, name := range slices.Sorted(maps.Keys(byPath)) {
+		switch calls := byPath[name]; calls[0].Op {
+		case Append, ReadLog:
+			j.log(calls)
+		case Count:
+			j.counter(calls)
+		case Make, Unmake, Probe:
+			j.linearizable(calls, Once)
+		default:
+			j.file(calls)
+		}
+	}
+	return &j.Verdict
+}
+
+// AllowAnyFault is for a history whose faults came from outside, unrecorded.
+func (h *History) AllowAnyFault(a Allowance) {
+	h.Episodes = append(h.Episodes, Episode{Fault: "unrecorded", End: math.MaxInt64, Allowance: a})
+}
+
+func (j *judge) broke(p Promise, format string, args ...any) {
+	j.Violations = append(j.Violations, Violation{p, fmt.Sprintf(format, args...)})
+}
+
+// before reports whether a surely ended before b began.
+func (j *judge) before(a, b *Call) bool { return a.End+j.skew < b.Start }
+
+// allowed reports whether some fault that overlaps a call excuses something.
+func (j *judge) allowed(c *Call, excuses func(Allowance) bool) bool {
+	return slices.ContainsFunc(j.Episodes, func(e Episode) bool {
+		return e.Start-j.skew <= c.End && c.Start-j.skew <= e.End && excuses(e.Allowance)
+	})
+}
+
+// horizon is the time before which even a flagged answer must have every
+// confirmed change: both sites had them all when the fault began.
+func (j *judge) horizon(c *Call) int64 {
+	horizon := c.Start
+	for _, e := range j.Episodes {
+		switch {
+		case c.End < e.Start || e.End < c.Start:
+		case e.OldDisks:
+			return 0
+		default:
+			horizon = min(horizon, max(e.Start, e.Synced))
+		}
+	}
+	return horizon - j.skew
+}
+
+// call checks what can be told from one call alone.
+func (j *judge) call(c *Call) {
+	if c.confirmed() {
+		j.Confirmed++
+	}
+	if c.Stale {
+		j.Flagged++
+	}
+	switch {
+	case c.Errno != "":
+		j.Errors[c.Errno]++
+		if c.Audit || !j.allowed(c, func(a Allowance) bool { return a.excuses(c) }) {
+			j.broke(Available, "%v", c)
+		}
+	case c.Torn != "":
+		j.broke(Whole, "%v: %s", c, c.Torn)
+	case c.Op == Mark && len(c.Sites) != 2 && !j.allowed(c, func(a Allowance) bool { return a.SingleSite }):
+		j.broke(Marked, "with both sites up, %v", c)
+	}
+	if time.Duration(c.End-c.Start) > patience {
+		j.broke(Available, "a call hung: %v", c)
+	}
+}
+
+func (a Allowance) excuses(c *Call) bool {
+	switch {
+	case c.Errno == "ENOSPC":
+		return a.NoSpace && c.Op.changes() && c.Op != Remove && c.Op != Unmake
+	case c.Op.changes():
+		return a.Refusals && a.Spared != c.Site && (c.Errno == "EROFS" || c.Errno == "EIO")
+	case c.Op == Mark && c.Errno == "ENOENT":
+		return c.Stale
+	}
+	return a.NoReads && c.Errno == "EIO"
+}
+
+func (j *judge) window(w Window) {
+	writers := map[string]*Call{}
+	for _, c := range j.History.Calls {
+		switch {
+		case c.Start-j.skew < w.Start || w.End < c.End+j.skew:
+		case c.confirmed() && w.ReadOnly:
+			j.broke(Durable, "confirmed with nowhere safe to put it: %v", c)
+		case c.confirmed():
+			writers[c.Site] = c
+		case c.Op == Mark && c.answered() && (slices.Contains(c.Sites, w.Down) || w.Split && len(c.Sites) != 1):
+			j.broke(Marked, "with a site out of reach, %v", c)
+		}
+	}
+	if w.Split && len(writers) > 1 {
+		j.broke(OneWriter, "with the link cut, %v", slices.Collect(maps.Values(writers)))
+	}
+}
+
+const shownPerPromise = 6
+
+// WriteText prints the counts, and the first violations of each promise.
+func (v *Verdict) WriteText(w io.Writer) {
+	broken := map[Promise]int{}
+	for _, violation := range v.Violations {
+		if broken[violation.Promise]++; broken[violation.Promise] <= shownPerPromise {
+			fmt.Fprintf(w, "BROKEN: %s: %s\n", violation.Promise, violation.Text)
+		}
+	}
+	for _, promise := range slices.Sorted(maps.Keys(broken)) {
+		fmt.Fprintf(w, "%6d times: %s\n", broken[promise], promise)
+	}
+	fmt.Fprintf(w, "%d calls: %d changes confirmed, %d answers flagged", v.Calls, v.Confirmed, v.Flagged)
+	for _, errno := range slices.Sorted(maps.Keys(v.Errors)) {
+		fmt.Fprintf(w, ", %d %s", v.Errors[errno], errno)
+	}
+	fmt.Fprintf(w, "; %d faults; %d violations\n", v.Faults, len(v.Violations))
+}

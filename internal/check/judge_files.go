@@ -1,0 +1,215 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// file checks the history of one file. The plain rules come first, since they
+// can name the calls at fault; the search for an order catches the rest.
+func (j *judge) file(calls []*Call) {
+	var changes []*Call
+	saves := map[uint64]*Call{}
+	for _, c := range calls {
+		if c.Op == Save {
+			saves[c.Value] = c
+		}
+		if c.Op.changes() && !c.refused() {
+			changes = append(changes, c)
+		}
+	}
+	found := len(j.Violations)
+	for _, c := range calls {
+		save := saves[c.Value]
+		switch {
+		case !c.answered():
+		case c.Op == Remove && c.Negative:
+			// A removal that found nothing has read the file as absent.
+			j.fresh(c, changes)
+		case c.Op != Read:
+		case c.Value != 0 && (save == nil || j.before(c, save)):
+			j.broke(Whole, "nobody had saved what was read: %v", c)
+		case c.Value != 0 && save.refused():
+			j.broke(Refusal, "%v, and yet %v", save, c)
+		default:
+			j.fresh(c, changes)
+		}
+	}
+	if len(j.Violations) == found {
+		j.linearizable(calls, Current)
+	}
+}
+
+// fresh checks that what a read saw had not been replaced long before.
+func (j *judge) fresh(read *Call, changes []*Call) {
+	limit, promise := read.Start-j.skew, Current
+	if read.Stale {
+		limit = j.horizon(read)
+	}
+	if read.Stale || read.Audit {
+		promise = Durable
+	}
+	madeBy := int64(0) // the latest that the state read can have come about
+	for _, c := range changes {
+		if c.Value != read.Value || j.before(read, c) {
+			continue
+		}
+		if !c.confirmed() {
+			return // it may take effect at any time
+		}
+		madeBy = max(madeBy, c.End+j.skew)
+	}
+	for _, c := range changes {
+		if c.confirmed() && c.Value != read.Value && madeBy < c.Start && c.End < limit {
+			j.broke(promise, "%v, after %v", read, c)
+			return
+		}
+	}
+}
+
+// register is the model of a file or a name. The state is a Call.Value, and is 1
+// for a name that exists. A call whose outcome is unknown can always take effect.
+var register = porcupine.Model{
+	Init: func() any { return uint64(0) },
+	Step: func(state, input, _ any) (bool, any) {
+		value, c := state.(uint64), input.(*Call)
+		switch c.Op {
+		case Save:
+			return true, c.Value
+		case Make:
+			return !c.answered() || c.Negative == (value != 0), uint64(1)
+		case Remove, Unmake:
+			return !c.answered() || c.Negative == (value == 0), uint64(0)
+		}
+		return value == c.Value, value
+	},
+}
+
+// linearizable looks for one order of the calls that explains all their results.
+func (j *judge) linearizable(calls []*Call, promise Promise) {
+	seen := map[uint64]bool{}
+	removed := false
+	for _, c := range calls {
+		seen[c.Value] = seen[c.Value] || c.Op == Read && c.current()
+		removed = removed || c.Op == Remove
+	}
+	var operations []porcupine.Operation
+	for _, c := range calls {
+		end := c.End + j.skew
+		switch {
+		case c.current():
+		case c.answered() || c.refused() || !c.Op.changes():
+			continue
+		case c.Op == Save && !seen[c.Value] && !removed:
+			continue // it explains nothing, and would double the search
+		default:
+			end = math.MaxInt64
+		}
+		operations = append(operations, porcupine.Operation{Input: c, Call: c.Start, Return: end})
+	}
+	if len(operations) < 2 && !slices.ContainsFunc(calls, func(c *Call) bool { return c.Op != Save }) {
+		return
+	}
+	switch porcupine.CheckOperationsTimeout(register, operations, patience) {
+	case porcupine.Illegal:
+		j.broke(promise, "no order explains the %d calls on %s; the trouble is near %v", len(operations), calls[0].Path, stuckAt(operations))
+	case porcupine.Unknown:
+		j.broke(promise, "the %d calls on %s overlap too much to be judged; use fewer workers", len(operations), calls[0].Path)
+	}
+}
+
+// stuckAt returns the first call to end, of those that the best order left out.
+func stuckAt(operations []porcupine.Operation) *Call {
+	_, info := porcupine.CheckOperationsVerbose(register, operations, patience)
+	var best []int
+	for _, order := range info.PartialLinearizations()[0] {
+		if len(order) > len(best) {
+			best = order
+		}
+	}
+	first := porcupine.Operation{Return: math.MaxInt64, Input: operations[0].Input}
+	for i, o := range operations {
+		if o.Return < first.Return && !slices.Contains(best, i) {
+			first = o
+		}
+	}
+	return first.Input.(*Call)
+}
+
+// log checks that appends form one sequence, which every reader sees a start of.
+func (j *judge) log(calls []*Call) {
+	appends := map[uint64]*Call{}
+	longest := &Call{}
+	for _, c := range calls {
+		if c.Op == Append {
+			appends[c.Value] = c
+		} else if c.current() && len(c.Records) > len(longest.Records) {
+			longest = c
+		}
+	}
+	var prior []*Call // earlier reads
+	for _, c := range calls {
+		if c.Op != ReadLog || !c.answered() || !j.logRead(c, appends) || c.Stale {
+			continue
+		}
+		if !slices.Equal(c.Records, longest.Records[:len(c.Records)]) {
+			j.broke(Current, "two histories of one log: %v, and %v", c, longest)
+		}
+		if i := slices.IndexFunc(prior, func(p *Call) bool { return j.before(p, c) && len(p.Records) > len(c.Records) }); i >= 0 {
+			j.broke(Current, "%v, after %v", c, prior[i])
+		}
+		prior = append(prior, c)
+	}
+}
+
+// logRead checks one reading of a log against the appends.
+func (j *judge) logRead(read *Call, appends map[uint64]*Call) (ok bool) {
+	has := make(map[uint64]bool, len(read.Records))
+	latest := &Call{} // of the appends so far, the last to start
+	for _, value := range read.Records {
+		switch c := appends[value]; {
+		case c == nil || j.before(read, c):
+			j.broke(Whole, "nobody had appended %d: %v", value, read)
+		case has[value]:
+			j.broke(Once, "%v is twice in %v", c, read)
+		case c.refused():
+			j.broke(Refusal, "%v, and yet it is in %v", c, read)
+		case c.confirmed() && j.before(c, latest):
+			j.broke(Once, "%v comes after %v in %v", c, latest, read)
+		default:
+			if has[value] = true; c.Start > latest.Start {
+				latest = c
+			}
+			continue
+		}
+		return false
+	}
+	limit, promise := read.Start-j.skew, Current
+	if read.Stale {
+		limit = j.horizon(read)
+	}
+	if read.Stale || read.Audit {
+		promise = Durable
+	}
+	for value, c := range appends {
+		if c.confirmed() && c.End < limit && !has[value] {
+			j.broke(promise, "%v lacks %v", read, c)
+			return false
+		}
+	}
+	return true
+}
+
+// counter checks that no two holders of a lock wrote the same number, and that
+// the numbers rise with time.
+func (j *judge) counter(calls []*Call) {
+	calls = slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return !c.confirmed() })
+	slices.SortStableFunc(calls, func(a, b *Call) int { return int(int64(a.Value - b.Value)) })
+	for i := 1; i < len(calls); i++ {
+		if calls[i].Value == calls[i-1].Value || j.before(calls[i], calls[i-1]) {
+			j.broke(Exclusion, "%v, and %v", calls[i-1], calls[i])
+		}
+	}
+}

@@ -52,6 +52,7 @@ func initCommand(*app) *cobra.Command {
 	flags.StringArrayVar(&machines.Stores, "store", nil, "a site's stores, as `SITE=HOST,...`")
 	flags.StringVar(&machines.Witness, "witness", "", "the witness's `HOST`, which should be at neither site")
 	flags.IntVar(&machines.FirstPort, "port", 7400, "the first port on each host; any HOST may be HOST:PORT instead")
+	flags.IntVar(&machines.MetricsOffset, "metrics-offset", 0, "have each node serve metrics on its own port plus `N`, such as 2000")
 	flags.StringVar(&machines.Data, "data", "nodes", "the `folder` under which each node keeps its own; if relative, it is beside cluster.toml")
 	flags.StringVar(&console, "console", "", "the console's `HOST:PORT`")
 	flags.DurationVar(&lifetime, "lifetime", provision.DefaultLifetime, "how long the credentials last")

@@ -165,12 +165,12 @@ func printPaths(w io.Writer, state *lab.State) {
 }
 
 func printProcesses(w io.Writer, state *lab.State) {
-	fmt.Fprintln(w, "NAME\tSITE\tSTATE\tPID")
+	fmt.Fprintln(w, "NAME\tSITE\tSTATE\tPID\tMETRICS")
 	for _, p := range state.Processes {
 		pid := "-"
 		if p.PID != 0 {
 			pid = fmt.Sprint(p.PID)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", p.Name, p.Site, p.State, pid)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", p.Name, p.Site, p.State, pid, p.Metrics)
 	}
 }

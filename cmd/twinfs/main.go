@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/transport"
 )
@@ -69,14 +71,16 @@ type app struct {
 func rootCommand() *cobra.Command {
 	a := &app{}
 	var level slog.Level
+	var format string
 	root := &cobra.Command{
 		Use:                "twinfs",
 		Short:              "A shared file system that keeps every saved file at two sites",
 		SilenceUsage:       true,
 		SilenceErrors:      true,
 		DisableSuggestions: true, // they would take more than one line
-		PersistentPreRun: func(cmd *cobra.Command, _ []string) {
-			a.log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) (err error) {
+			a.log, err = newLog(cmd.ErrOrStderr(), format, level)
+			return err
 		},
 	}
 	flags := root.PersistentFlags()
@@ -85,6 +89,7 @@ func rootCommand() *cobra.Command {
 	flags.StringVar(&a.credential, "credential", os.Getenv("TWINFS_CREDENTIAL"),
 		"a client's credential, by name or path (or set TWINFS_CREDENTIAL; otherwise admin)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	flags.StringVar(&format, "log-format", cmp.Or(os.Getenv("TWINFS_LOG_FORMAT"), "text"), "text or json (or set TWINFS_LOG_FORMAT)")
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
@@ -100,6 +105,17 @@ func rootCommand() *cobra.Command {
 		root.AddCommand(cmd)
 	}
 	return root
+}
+
+func newLog(w io.Writer, format string, level slog.Level) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q; give text or json", format)
 }
 
 // grid loads the configuration that was named or, failing that, the one here.
@@ -154,7 +170,12 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 			} else if role != config.RoleWitness {
 				return fmt.Errorf("which node? Give its name from %s", grid.Path())
 			}
-			err = run(cmd.Context(), grid, name, a.log.With("node", name))
+			log := a.log.With("node", name)
+			if node, ok := grid.Node(name); ok {
+				defer observe(grid.Credential(name), node.Metrics, log)()
+				defer audit.Start(node.Data, log)()
+			}
+			err = run(cmd.Context(), grid, name, log)
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil
 			}

@@ -19,6 +19,7 @@ type mountFlags struct {
 	options mount.Options
 	stale   string
 	spool   string
+	metrics string
 }
 
 func mountCommand(a *app) *cobra.Command {
@@ -34,6 +35,7 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")
 	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
+	flags.StringVar(&f.metrics, "metrics", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in (always so for root)")
 	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
@@ -48,6 +50,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if err != nil {
 		return err
 	}
+	defer observe(a.credentialPath(dialer.Grid), f.metrics, a.log)()
 	o := f.options
 	o.Name, o.Sites, o.Log = "twinfs:"+dialer.Site, dialer.Grid.Sites, a.log
 	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})

@@ -89,7 +89,11 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site}
 	p.alive = newLifetime(c.ctx)
 	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
-		conn, err := c.opts.Dialer.Dial(node)
+		class := transport.SmallContents
+		if client == &p.bulk {
+			class = transport.BulkContents
+		}
+		conn, err := c.opts.Dialer.For(class).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err

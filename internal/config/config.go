@@ -49,9 +49,10 @@ type Node struct {
 	Name    string `toml:"name"`
 	Role    string `toml:"role"`
 	Site    string `toml:"site"`
-	Address string `toml:"address"`          // where others reach it
-	Listen  string `toml:"listen,omitempty"` // what it binds, if not Address
-	Data    string `toml:"data"`             // its whole disk; absolute once loaded
+	Address string `toml:"address"`           // where others reach it
+	Listen  string `toml:"listen,omitempty"`  // what it binds, if not Address
+	Metrics string `toml:"metrics,omitempty"` // where it serves metrics and health checks, if anywhere
+	Data    string `toml:"data"`              // its whole disk; absolute once loaded
 }
 
 // Node finds a node by name.
@@ -172,8 +173,10 @@ func (g *Grid) checkNode(n Node) error {
 	case n.Data == "":
 		return errors.New("it has no data folder; set data")
 	}
-	if err := checkAddress(n.Listen); n.Listen != "" && err != nil {
-		return err
+	for _, address := range []string{n.Listen, n.Metrics} {
+		if err := checkAddress(address); address != "" && err != nil {
+			return err
+		}
 	}
 	return checkAddress(n.Address)
 }

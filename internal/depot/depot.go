@@ -82,6 +82,7 @@ type Depot struct {
 
 	living     atomic.Bool   // between Begin and Suspend
 	folderMade atomic.Uint64 // one more than a folder that is known to be durable
+	scrubbed   atomic.Int64  // bytes
 
 	fence sync.RWMutex // held for reading by a deletion, for writing to raise the epoch
 

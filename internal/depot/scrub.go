@@ -20,7 +20,10 @@ const (
 // the bad ones. A pass that was interrupted goes on from where it had got to.
 func (d *Depot) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), verifyStep)
-	pace := func(bytes int) error { return limiter.WaitN(ctx, max(bytes, seekBytes)) }
+	pace := func(bytes int) error {
+		d.scrubbed.Add(int64(bytes))
+		return limiter.WaitN(ctx, max(bytes, seekBytes))
+	}
 	var after uint64
 	if _, err := load(d.index, key(keyScrub), &after); err != nil {
 		return err
@@ -48,3 +51,6 @@ func (d *Depot) Scrub(ctx context.Context, bytesPerSecond int64) error {
 		}
 	}
 }
+
+// Scrubbed returns how many bytes scrubs have read since the depot was opened.
+func (d *Depot) Scrubbed() int64 { return d.scrubbed.Load() }

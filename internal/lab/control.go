@@ -67,6 +67,8 @@ type ProcessState struct {
 	Site  string `json:"site"`
 	State string `json:"state"` // running, paused, stopped (by the lab) or exited (by itself)
 	PID   int    `json:"pid,omitempty"`
+	// Metrics is the URL under which it serves /metrics, /healthz, /readyz and /debug/pprof/.
+	Metrics string `json:"metrics"`
 }
 
 func (l *lab) state() *State {

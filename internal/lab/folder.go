@@ -106,7 +106,7 @@ func loadOrPlan(dir string, stores int) (*config.Grid, *auth.Authority, error) {
 func assignPorts(grid *config.Grid, reserved *ports.Set) (err error) {
 	addresses := []*string{&grid.Link, &grid.Console}
 	for i := range grid.Nodes {
-		addresses = append(addresses, &grid.Nodes[i].Address)
+		addresses = append(addresses, &grid.Nodes[i].Address, &grid.Nodes[i].Metrics)
 	}
 	var lost []*string
 	for _, address := range addresses {

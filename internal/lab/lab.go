@@ -103,7 +103,7 @@ func Up(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	l, err := newLab(grid, o)
+	l, err := newLab(grid, o, &reserved)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func Up(ctx context.Context, o Options) error {
 	return nil
 }
 
-func newLab(grid *config.Grid, o Options) (*lab, error) {
+func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 	unlinked := *grid
 	unlinked.Link = ""
 	direct, err := transport.NewDialer(&unlinked, grid.Credential(config.Admin), "")
@@ -142,7 +142,7 @@ func newLab(grid *config.Grid, o Options) (*lab, error) {
 		if n.Role == config.RoleWitness {
 			p = l.newProcess(n.Name, n.Site, n.Role)
 		}
-		p.node = n
+		p.node, p.metrics = n, n.Metrics
 		l.servers = append(l.servers, p)
 	}
 	if o.Mounts > 0 {
@@ -158,8 +158,12 @@ func newLab(grid *config.Grid, o Options) (*lab, error) {
 				name, folder = name+strconv.Itoa(i+1), folder+"-"+strconv.Itoa(i+1)
 			}
 			point := filepath.Join(grid.Dir, mountsDir, folder)
-			p := l.newProcess(name, site, "mount", point, "--site", site, "--credential", config.Admin)
-			p.mountPoint = point
+			metrics, err := reserved.Any()
+			if err != nil {
+				return nil, err
+			}
+			p := l.newProcess(name, site, "mount", point, "--site", site, "--credential", config.Admin, "--metrics", metrics)
+			p.mountPoint, p.metrics = point, metrics
 			l.mounts = append(l.mounts, p)
 		}
 	}

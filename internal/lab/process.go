@@ -31,6 +31,7 @@ type process struct {
 	name, site string
 	node       config.Node // of a server
 	mountPoint string      // of a mount
+	metrics    string      // its HTTP address
 	args       []string
 	logPath    string
 	crashed    func(error) // told of an exit that nobody asked for
@@ -81,7 +82,7 @@ func (p *process) alive() *life {
 func (p *process) state() ProcessState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := ProcessState{Name: p.name, Site: p.site, State: "stopped"}
+	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics}
 	switch {
 	case p.life == nil:
 	case !p.life.ended() && p.life.paused:

@@ -25,7 +25,6 @@ func (s *server) attend(c call) {
 
 func (s *server) carryOut(c call) (*wire.Reply, error) {
 	if err := s.admit(c); err != nil {
-		s.log.Warn("refused a request", "peer", c.from.peer.Holder(), "error", err)
 		return nil, err
 	}
 	switch op := c.Op.(type) {
@@ -76,6 +75,7 @@ func (o *office) keepAlive(c call) (reply *wire.Reply, err error) {
 func (o *office) upkeep(c call) (*wire.Reply, error) {
 	ctx, cancel := o.during(c.from.ctx)
 	defer cancel()
+	o.noteHeartbeat(c.from.peer, c.GetUpkeep().GetHeartbeat())
 	answer, err := o.repairer.Handle(ctx, c.from.peer, c.GetUpkeep())
 	if !o.leased() || errors.Is(err, wire.Deposed) {
 		return nil, wire.WrongServer
@@ -109,6 +109,7 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	if status == nil {
 		return nil, wire.WrongServer
 	}
+	status.Traffic = s.traffic()
 	var storesErr, debtsErr error
 	view := s.ledger.View(ledger.Latest)
 	status.Stores, storesErr = catalog.Stores(view)

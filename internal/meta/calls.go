@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -34,12 +35,14 @@ const (
 // A call is a request that has yet to be answered.
 type call struct {
 	*wire.Request
-	from *caller
-	cost int64
+	from    *caller
+	cost    int64
+	arrived time.Time
 }
 
 func (c call) answer(reply *wire.Reply) {
 	reply.Id = c.Id
+	c.account(reply.Failure)
 	c.from.queue(reply, c.cost)
 }
 
@@ -83,6 +86,7 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	defer hangUp(nil)
 	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: make(chan struct{}, 1), pinged: true}
 	if err := s.streams.open(c.peer); err != nil {
+		audit.Refusal(c.peer.Holder(), func() string { return "connect" }, err)
 		return transport.Error(err)
 	}
 	defer s.streams.close(c.peer)
@@ -104,8 +108,9 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if len(batch.Requests) == 0 {
 			c.queue(nil, 0)
 		}
+		arrived := time.Now()
 		for _, req := range batch.Requests {
-			next, class := call{Request: req, from: c, cost: readCost}, req.Class()
+			next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
 			if class != wire.Read {
 				next.cost = min(changeCost+int64(req.SizeVT()), streamBudget)
 			}

@@ -135,7 +135,7 @@ func (h *host) Restore(from roster.Seat) {
 }
 
 func (s *server) importFrom(from roster.Seat, since uint64) error {
-	conn, err := s.holder.Dial(from)
+	conn, err := s.holder.Dial(from, transport.State)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/seat"
@@ -54,6 +55,7 @@ type server struct {
 
 	reads   chan call
 	streams streamCounts
+	crossed storeTraffic
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
@@ -61,6 +63,7 @@ type server struct {
 	mu      sync.Mutex
 	replica *replica.Replica // nil before it starts and after it stops
 	outbox  []outgoing
+	lags    [roster.Witness]lagGauge
 }
 
 // Run serves until ctx ends or the disk fails. A primary hands over before it
@@ -126,8 +129,10 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	wire.RegisterStateServer(holder.Server, s)
 	s.startReaders()
 	s.tasks.Go(func() { s.retireOn(stop) })
+	unwatch := monitor.Watch(s)
 	s.fail(holder.Run(s.ctx, s.deliver, func() { s.step((*replica.Replica).Tick) }))
 
+	unwatch()
 	s.setReplica(nil)
 	s.tasks.Wait()
 	err = s.ledger.Close()
@@ -146,7 +151,12 @@ func (s *server) setReplica(r *replica.Replica) {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
-	s.step(func(r *replica.Replica, now time.Duration) { r.Step(now, m) })
+	s.step(func(r *replica.Replica, now time.Duration) {
+		if m.Ack != nil {
+			s.noteLag(r, now, roster.Seat(m.From))
+		}
+		r.Step(now, m)
+	})
 }
 
 // retireOn ends the server when stop ends, after a handover if it is primary.

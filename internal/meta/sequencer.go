@@ -41,9 +41,10 @@ func (j *job) turnAway(err error) {
 
 // A batch is the jobs of one record, waiting for it to be committed.
 type batch struct {
-	jobs []*job
-	seq  uint64 // zero if they wrote nothing
-	view *ledger.View
+	jobs     []*job
+	seq      uint64 // zero if they wrote nothing
+	view     *ledger.View
+	numbered time.Duration
 }
 
 func (o *office) submit(j *job) {
@@ -98,7 +99,10 @@ func (o *office) runBatch(first *job) {
 	} else {
 		changes := tx.Changes()
 		err = wire.WrongServer
-		o.step(func(r *replica.Replica, now time.Duration) { b.seq, err = r.Propose(now, o.epoch, changes) })
+		o.step(func(r *replica.Replica, now time.Duration) {
+			b.numbered = now
+			b.seq, err = r.Propose(now, o.epoch, changes)
+		})
 	}
 	if err != nil {
 		for _, j := range b.jobs {
@@ -147,6 +151,8 @@ func (o *office) confirm() {
 			err = wire.Deposed
 		case b.seq == 0 && (b.view.Wait(o.ctx) != nil || !o.leased()):
 			err = wire.WrongServer
+		case b.seq != 0:
+			commitSeconds.Observe((o.holder.Now() - b.numbered).Seconds())
 		}
 		for _, j := range b.jobs {
 			if err != nil {

@@ -42,6 +42,7 @@ func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, 
 	c := &call{fs: fs, from: header.Caller, patience: p, interrupted: interrupted}
 	c.Context, c.cancel = context.WithCancel(context.Background())
 	fs.calls.Add(1)
+	kernelCalls.Inc()
 	c.watch = time.AfterFunc(signalCheckEvery, c.watchSignals)
 	return c
 }

@@ -76,6 +76,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		// The kernel writes mapped pages back through any open file that it likes.
 		err = f.sync(c)
 	case f.savesAt(thread(in.Pid), in.LockOwner):
+		defer timeSave(time.Now())
 		err = f.Flush(c)
 		fs.changes.Add(1)
 	}
@@ -93,6 +94,7 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 // sync saves all that this mount has written to the file.
 func (f *openFile) sync(c *call) error {
 	defer c.fs.changes.Add(1)
+	defer timeSave(time.Now())
 	return f.Sync(c)
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
@@ -74,6 +75,7 @@ func (fs *fileSystem) status(err error) fuse.Status {
 		return fuse.OK
 	}
 	status := fuse.Status(wire.KindOf(err).Errno())
+	callErrors.WithLabelValues(unix.ErrnoName(unix.Errno(status))).Inc()
 	if status == fuse.EIO {
 		fs.log.Warn("a call failed", "error", err)
 	}

@@ -33,6 +33,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
+	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/route"
 )
 
@@ -88,6 +89,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	}()
 	if err = server.WaitMount(); err == nil {
 		o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
+		defer monitor.Watch(watched{o.Router})()
 		select {
 		case <-served:
 			return nil

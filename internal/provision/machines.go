@@ -19,6 +19,8 @@ type Machines struct {
 	// FirstPort is for a host's first node that names no port. Its others get
 	// the ports that follow.
 	FirstPort int
+	// MetricsOffset, unless zero, is how far a node's port for metrics is from its own.
+	MetricsOffset int
 	// Data is the folder under which each node gets its own.
 	Data string
 }
@@ -53,6 +55,10 @@ func (m Machines) Plan(dir string) (*config.Grid, error) {
 	}
 	for i, address := range withPorts(hosts, m.FirstPort) {
 		g.Nodes[i].Address = address
+		if host, port, _ := net.SplitHostPort(address); m.MetricsOffset != 0 {
+			number, _ := strconv.Atoi(port) // Validate finds a bad one
+			g.Nodes[i].Metrics = net.JoinHostPort(host, strconv.Itoa(number+m.MetricsOffset))
+		}
 		g.Nodes[i].Data = filepath.Join(m.Data, g.Nodes[i].Name)
 	}
 	return g, g.Validate()

@@ -83,12 +83,19 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 			Name: r.Names[seat], Heard: r.voter.Heard(now, seat), Recovering: g.GetRecovering(),
 			InSync: roster.InSync(committed).Has(seat), Whole: g.GetJournal().GetWhole(), Last: g.GetJournal().GetLast(),
 		}
-		if p := r.primary; p != nil && p.others().Has(seat) && p.waitFor.Has(seat) {
-			voter.LagNanos = int64(p.waited(now, p.peers[seat].synced))
-		}
+		voter.LagNanos = int64(r.Lag(now, seat))
 		status.Voters = append(status.Voters, voter)
 	}
 	return status
+}
+
+// Lag returns the age of the oldest record that an awaited follower has not synced.
+// It is zero for any other seat, and at any server but the primary.
+func (r *Replica) Lag(now time.Duration, seat roster.Seat) time.Duration {
+	if p := r.primary; p != nil && p.others().Has(seat) && p.waitFor.Has(seat) {
+		return p.waited(now, p.peers[seat].synced)
+	}
+	return 0
 }
 
 // waitingFor says in plain words why the server takes no changes.

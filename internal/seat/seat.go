@@ -89,4 +89,6 @@ func (h *Holder) Names() (names [roster.Voters]string) {
 }
 
 // Dial returns a new connection to another voter.
-func (h *Holder) Dial(to roster.Seat) (*grpc.ClientConn, error) { return h.Dialer.Dial(h.voters[to]) }
+func (h *Holder) Dial(to roster.Seat, class transport.Class) (*grpc.ClientConn, error) {
+	return h.Dialer.For(class).Dial(h.voters[to])
+}

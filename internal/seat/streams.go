@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -43,9 +44,9 @@ func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick 
 		if to == h.Seat {
 			continue
 		}
-		group.Go(func() error { return h.carry(ctx, to, h.lanes[to].gossip) })
+		group.Go(func() error { return h.carry(ctx, to, transport.Roster, h.lanes[to].gossip) })
 		if to != roster.Witness && h.Seat != roster.Witness {
-			group.Go(func() error { return h.carry(ctx, to, h.lanes[to].journal) })
+			group.Go(func() error { return h.carry(ctx, to, transport.Journal, h.lanes[to].journal) })
 		}
 	}
 	h.Log.Info("listening", "address", h.listener.Addr())
@@ -64,8 +65,8 @@ func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick 
 }
 
 // carry keeps a stream open to a peer, and sends a lane's messages on it.
-func (h *Holder) carry(ctx context.Context, to roster.Seat, queue lane) error {
-	conn, err := h.Dial(to)
+func (h *Holder) carry(ctx context.Context, to roster.Seat, class transport.Class, queue lane) error {
+	conn, err := h.Dial(to, class)
 	if err != nil {
 		return err
 	}
@@ -139,6 +140,7 @@ func (h *Holder) SeatOf(ctx context.Context) (roster.Seat, error) {
 			return roster.Seat(seat), nil
 		}
 	}
-	h.Log.Warn("refused a call that only a voter may make", "peer", peer.Holder())
-	return 0, wire.Errorf(wire.Unauthorized, "%s is not one of this grid's voters", peer.Holder())
+	err := wire.Errorf(wire.Unauthorized, "%s is not one of this grid's voters", peer.Holder())
+	audit.Refusal(peer.Holder(), func() string { return "speak as a voter" }, err)
+	return 0, err
 }

@@ -40,7 +40,9 @@ func screenCommands(ctx context.Context, call *tap.Info) (context.Context, error
 
 func mayCommand(peer auth.Identity) error {
 	if peer.Role != auth.RoleMeta {
-		return wire.Errorf(wire.Unauthorized, "%s may not command a store", peer.Holder())
+		err := wire.Errorf(wire.Unauthorized, "%s may not command a store", peer.Holder())
+		auditRefusal(peer, "command", err)
+		return err
 	}
 	return nil
 }

@@ -45,7 +45,8 @@ func coversUpload(g *wire.Grant, ino uint64, blob *wire.BlobID) bool {
 	return g.Write && inode && ino != 0 && g.Session != 0 && blob.GetSession() == g.Session
 }
 
-func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *wire.BlobID) error {
+func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *wire.BlobID) (err error) {
+	defer func() { auditRefusal(peer, "upload", err) }()
 	if isServer(peer) {
 		return nil
 	}
@@ -59,7 +60,8 @@ func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *w
 }
 
 // mayRead also lets a writer read back what its own session uploaded.
-func (s *server) mayRead(peer auth.Identity, req *wire.ReadCopy) error {
+func (s *server) mayRead(peer auth.Identity, req *wire.ReadCopy) (err error) {
+	defer func() { auditRefusal(peer, "read a copy", err) }()
 	if isServer(peer) {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -31,7 +32,8 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 }
 
 // read sends a range of a copy, a buffer at a time.
-func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, buffer []byte, send func(*wire.Chunk) error) error {
+func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, buffer []byte, send func(*wire.Chunk) error) (err error) {
+	defer func() { reads[monitor.OutcomeOf(wire.FailureOf(err))].Inc() }()
 	if err := s.mayRead(peer, req); err != nil {
 		return err
 	}

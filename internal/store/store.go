@@ -32,6 +32,7 @@ import (
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -103,6 +104,9 @@ type server struct {
 	clock    atomic.Pointer[primaryClock]
 	damage   chan depot.Name
 
+	acknowledged atomic.Bool                     // the primary answered the last heartbeat
+	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
+
 	limits         limits
 	crowd          crowd
 	repair, urgent *semaphore.Weighted // memory for commands
@@ -149,6 +153,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 		<-ctx.Done()
 		rpc.Stop()
 	})
+	defer monitor.Watch(s)()
 	s.Log.Info("serving", "address", s.Address)
 	if err := rpc.Serve(l); ctx.Err() == nil {
 		return err
@@ -181,9 +186,11 @@ func idOf(b depot.Blob) *wire.BlobID { return &wire.BlobID{Session: b.Session, N
 // receipt seals the outcome of a write to the depot, which takes copies only once
 // the store has an identity.
 func (s *server) receipt(c depot.Copy, err error) (*wire.Receipt, error) {
+	writes[monitor.OutcomeOf(wire.FailureOf(err))].Inc()
 	if err != nil {
 		return nil, err
 	}
+	writtenBytes.Add(float64(c.Size))
 	r := &wire.Receipt{
 		Ino: c.Ino, Blob: idOf(c.Blob), Size: uint64(c.Size), Checksum: c.Checksum,
 		Copy: &wire.Copy{Store: s.identity.Load().store, Serial: c.Serial},

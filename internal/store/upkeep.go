@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -84,6 +85,7 @@ func (s *server) register(ctx context.Context) bool {
 		if err == nil {
 			s.identity.Store(&identity{reply.GetStore(), reply.GetLife()})
 			if err = s.depot.Begin(reply.GetLife()); err == nil {
+				s.acknowledged.Store(true)
 				s.Log.Info("registered", "store", reply.GetStore(), "life", reply.GetLife())
 				return true
 			}
@@ -104,9 +106,13 @@ func (s *server) heartbeat(ctx context.Context) bool {
 		return false
 	}
 	space := s.depot.Space()
+	sent, received := transport.Crossed()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Life: s.identity.Load().life, Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
+		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received,
 	}}})
+	s.reported.sent, s.reported.received = sent, received
+	s.acknowledged.Store(err == nil && !reply.GetRegister())
 	if err != nil {
 		s.Log.Debug("a heartbeat failed", "error", err)
 	}
@@ -135,6 +141,7 @@ func (s *server) reportDamage(ctx context.Context) {
 				continue
 			}
 			recent[name] = true
+			damagedCopies.Inc()
 			s.Log.Warn("a copy is damaged", "inode", name.Ino, "serial", name.Serial)
 			for !s.reportOwn(ctx, name) && sleep(ctx, heartbeatEvery) {
 			}
@@ -189,7 +196,9 @@ func (s *server) loadCapacity() {
 func (s *server) scrub(ctx context.Context) {
 	tuning := s.Dialer.Grid.Tuning
 	for tuning.ScrubRate > 0 && sleep(ctx, tuning.ScrubRest) {
-		if err := s.depot.Scrub(ctx, tuning.ScrubRate); err != nil && ctx.Err() == nil {
+		if err := s.depot.Scrub(ctx, tuning.ScrubRate); err == nil {
+			scrubs.Inc()
+		} else if ctx.Err() == nil {
 			s.Log.Warn("the scrub stopped", "error", err)
 		}
 	}

@@ -33,6 +33,7 @@ type socket struct {
 	reader *bufio.Reader
 	reads  atomic.Uint64 // that returned data
 	writes atomic.Uint64 // begun plus finished, so odd during one
+	meter  *meter        // nil unless its bytes are counted
 }
 
 func newSocket(c net.Conn) *socket {
@@ -49,6 +50,9 @@ func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.reader.Read(p)
 	if n > 0 {
 		s.reads.Add(1)
+		if s.meter != nil {
+			s.meter.received.Add(uint64(n))
+		}
 	}
 	return n, err
 }
@@ -56,7 +60,11 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (int, error) {
 	s.writes.Add(1)
 	defer s.writes.Add(1)
-	return s.Conn.Write(p)
+	n, err := s.Conn.Write(p)
+	if s.meter != nil {
+		s.meter.sent.Add(uint64(n))
+	}
+	return n, err
 }
 
 // conn is an authenticated connection.

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -25,6 +26,7 @@ type handshaker struct {
 	// For a dialer only:
 	to    config.Node
 	probe func(context.Context) // makes a live peer send something
+	meter *meter                // nil within a site
 }
 
 type peerInfo struct {
@@ -71,6 +73,11 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 	socket := newSocket(raw)
 	secure := tls.Server(socket, settings)
 	if err := secure.Handshake(); err != nil {
+		// A connection that merely broke was not refused.
+		if _, broke := errors.AsType[net.Error](err); !broke && !errors.Is(err, io.EOF) {
+			host, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
+			audit.Refusal(host, func() string { return "connect" }, err)
+		}
 		return nil, nil, err
 	}
 	return newConn(secure, socket, time.Until(info.identity.Expires)), info, nil
@@ -84,6 +91,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		return nil, nil, err
 	}
 	socket := newSocket(raw)
+	socket.meter = h.meter
 	secure := tls.Client(socket, settings)
 	if err := secure.HandshakeContext(ctx); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)

@@ -105,6 +105,8 @@ type Dialer struct {
 	Grid *config.Grid
 	Cred *auth.Credential
 	Site string // where this process is
+
+	class Class
 }
 
 // NewDialer loads a credential and checks that it is the grid's. An empty site
@@ -168,7 +170,7 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return d.connect(ctx, to) }),
-		grpc.WithTransportCredentials(&handshaker{cred: d.Cred, to: to, probe: probe}),
+		grpc.WithTransportCredentials(&handshaker{cred: d.Cred, to: to, probe: probe, meter: d.meterTo(to)}),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDisableServiceConfig(),

@@ -36,6 +36,7 @@ type Status struct {
 	Events        []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                           // the last roster changes, oldest first
 	Committed     *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
 	WaitingFor    string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
+	Traffic       *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +155,135 @@ func (x *Status) GetWaitingFor() string {
 	return ""
 }
 
+func (x *Status) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// Traffic is a server's totals since it started. Rates come from two of them.
+type Traffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Saves         uint64                 `protobuf:"varint,2,opt,name=saves,proto3" json:"saves,omitempty"`
+	SavesWithin   []*Bucket              `protobuf:"bytes,3,rep,name=saves_within,json=savesWithin,proto3" json:"saves_within,omitempty"`
+	LinkBytes     []uint64               `protobuf:"varint,4,rep,packed,name=link_bytes,json=linkBytes,proto3" json:"link_bytes,omitempty"` // its own and the stores', by the site that sent them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Traffic) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Traffic) GetSaves() uint64 {
+	if x != nil {
+		return x.Saves
+	}
+	return 0
+}
+
+func (x *Traffic) GetSavesWithin() []*Bucket {
+	if x != nil {
+		return x.SavesWithin
+	}
+	return nil
+}
+
+func (x *Traffic) GetLinkBytes() []uint64 {
+	if x != nil {
+		return x.LinkBytes
+	}
+	return nil
+}
+
+// Bucket counts what took at most some time.
+type Bucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seconds       float64                `protobuf:"fixed64,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bucket) Reset() {
+	*x = Bucket{}
+	mi := &file_status_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bucket) ProtoMessage() {}
+
+func (x *Bucket) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
+func (*Bucket) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Bucket) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *Bucket) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type VoterStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -169,7 +299,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +311,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +324,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VoterStatus) GetName() string {
@@ -257,7 +387,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +399,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +412,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Event) GetTime() int64 {
@@ -310,7 +440,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fupkeep.proto\"\xa0\x03\n" +
+	"\fstatus.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fupkeep.proto\"\xce\x03\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -325,7 +455,17 @@ const file_status_proto_rawDesc = "" +
 	" \x03(\v2\x10.twinfs.v1.EventR\x06events\x121\n" +
 	"\tcommitted\x18\v \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12\x1f\n" +
 	"\vwaiting_for\x18\f \x01(\tR\n" +
-	"waitingFor\"\xcc\x01\n" +
+	"waitingFor\x12,\n" +
+	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\"\x88\x01\n" +
+	"\aTraffic\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
+	"\x05saves\x18\x02 \x01(\x04R\x05saves\x124\n" +
+	"\fsaves_within\x18\x03 \x03(\v2\x11.twinfs.v1.BucketR\vsavesWithin\x12\x1d\n" +
+	"\n" +
+	"link_bytes\x18\x04 \x03(\x04R\tlinkBytes\"8\n" +
+	"\x06Bucket\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xcc\x01\n" +
 	"\vVoterStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x12\x1e\n" +
@@ -353,27 +493,31 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_status_proto_goTypes = []any{
 	(*Status)(nil),      // 0: twinfs.v1.Status
-	(*VoterStatus)(nil), // 1: twinfs.v1.VoterStatus
-	(*Event)(nil),       // 2: twinfs.v1.Event
-	(*StoreInfo)(nil),   // 3: twinfs.v1.StoreInfo
-	(*Debts)(nil),       // 4: twinfs.v1.Debts
-	(*Position)(nil),    // 5: twinfs.v1.Position
+	(*Traffic)(nil),     // 1: twinfs.v1.Traffic
+	(*Bucket)(nil),      // 2: twinfs.v1.Bucket
+	(*VoterStatus)(nil), // 3: twinfs.v1.VoterStatus
+	(*Event)(nil),       // 4: twinfs.v1.Event
+	(*StoreInfo)(nil),   // 5: twinfs.v1.StoreInfo
+	(*Debts)(nil),       // 6: twinfs.v1.Debts
+	(*Position)(nil),    // 7: twinfs.v1.Position
 }
 var file_status_proto_depIdxs = []int32{
-	1, // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	3, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	4, // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
-	2, // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	5, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
-	5, // 5: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
+	5, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	6, // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
+	4, // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
+	7, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	1, // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
+	2, // 6: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	7, // 7: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -389,7 +533,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

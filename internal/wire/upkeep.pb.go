@@ -311,11 +311,14 @@ func (x *RegisterStore) GetFull() bool {
 // StoreHeartbeat's reply has epoch and now, and register if the store must
 // register again.
 type StoreHeartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
-	Capacity      uint64                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Free          uint64                 `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
-	Full          bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Life     uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	Capacity uint64                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Free     uint64                 `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	Full     bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	// Bytes to and from the other site since the last heartbeat, for the console.
+	LinkSent      uint64 `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
+	LinkReceived  uint64 `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,6 +379,20 @@ func (x *StoreHeartbeat) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *StoreHeartbeat) GetLinkSent() uint64 {
+	if x != nil {
+		return x.LinkSent
+	}
+	return 0
+}
+
+func (x *StoreHeartbeat) GetLinkReceived() uint64 {
+	if x != nil {
+		return x.LinkReceived
+	}
+	return 0
 }
 
 // ReportCopy says that a copy is damaged or missing. A store is believed about
@@ -898,12 +915,15 @@ const file_upkeep_proto_rawDesc = "" +
 	"lastSerial\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\x06 \x01(\bR\x04full\"h\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\"\xaa\x01\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x03 \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04full\"j\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1b\n" +
+	"\tlink_sent\x18\n" +
+	" \x01(\x04R\blinkSent\x12#\n" +
+	"\rlink_received\x18\v \x01(\x04R\flinkReceived\"j\n" +
 	"\n" +
 	"ReportCopy\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +

@@ -125,6 +125,8 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.Capacity = m.Capacity
 	r.Free = m.Free
 	r.Full = m.Full
+	r.LinkSent = m.LinkSent
+	r.LinkReceived = m.LinkReceived
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -510,6 +512,12 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 		return false
 	}
 	if this.Full != that.Full {
+		return false
+	}
+	if this.LinkSent != that.LinkSent {
+		return false
+	}
+	if this.LinkReceived != that.LinkReceived {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1018,6 +1026,16 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LinkReceived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkReceived))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.LinkSent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkSent))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Full {
 		i--
@@ -1627,6 +1645,12 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	}
 	if m.Full {
 		n += 2
+	}
+	if m.LinkSent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkSent))
+	}
+	if m.LinkReceived != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkReceived))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2373,6 +2397,44 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkSent", wireType)
+			}
+			m.LinkSent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkSent |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkReceived", wireType)
+			}
+			m.LinkReceived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkReceived |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

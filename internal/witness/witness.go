@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/seat"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -32,19 +33,55 @@ func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) 
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	var mu sync.Mutex
-	deliver := func(m *wire.PeerMessage) {
-		mu.Lock()
-		defer mu.Unlock()
-		voter.Step(holder.Now(), m)
-	}
-	tick := func() {
-		mu.Lock()
-		defer mu.Unlock()
-		if voter.Tick(holder.Now()); voter.Err() != nil {
-			stop()
-		}
-	}
-	err = holder.Run(ctx, deliver, tick)
+	w := &witness{holder: holder, voter: voter, stop: stop}
+	defer monitor.Watch(w)()
+	err = holder.Run(ctx, w.deliver, w.tick)
 	return errors.Join(voter.Err(), err)
+}
+
+type witness struct {
+	holder *seat.Holder
+	stop   context.CancelFunc
+
+	mu    sync.Mutex
+	voter *roster.Voter
+}
+
+func (w *witness) deliver(m *wire.PeerMessage) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.voter.Step(w.holder.Now(), m)
+}
+
+func (w *witness) tick() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.voter.Tick(w.holder.Now()); w.voter.Err() != nil {
+		w.stop()
+	}
+}
+
+// Ready implements monitor.Subject.
+func (w *witness) Ready() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.voter.Recovering() {
+		return errors.New("it has restarted, and does not vote until it has caught up")
+	}
+	return nil
+}
+
+// Figures implements monitor.Subject.
+func (w *witness) Figures(sheet monitor.Sheet) {
+	w.mu.Lock()
+	committed := w.voter.Committed()
+	var heard [roster.Witness]bool
+	for seat := range roster.Witness {
+		heard[seat] = w.voter.Heard(w.holder.Now(), seat)
+	}
+	w.mu.Unlock()
+	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(committed.GetEpoch()))
+	for seat, yes := range heard {
+		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", yes, "voter", w.holder.Names()[seat])
+	}
 }

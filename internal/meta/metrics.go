@@ -1,0 +1,159 @@
+package meta
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+var (
+	commitSeconds = monitor.New.NewHistogram(prometheus.HistogramOpts{
+		Name: "twinfs_commit_seconds", Help: "From numbering a record to its commit.", Buckets: monitor.LatencyBuckets,
+	})
+	saveSeconds = monitor.New.NewHistogram(prometheus.HistogramOpts{
+		Name: "twinfs_save_seconds", Help: "From a save's arrival at the primary to its confirmation.", Buckets: monitor.LatencyBuckets,
+	})
+	lagSeconds = monitor.New.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "twinfs_journal_ack_seconds", Buckets: monitor.LatencyBuckets,
+		Help: "The age of the oldest record that an in-sync follower lacked, as each of its acknowledgements arrived.",
+	}, []string{"follower"})
+)
+
+// A lagGauge follows how far behind one follower's journal is. It is guarded by
+// server.mu.
+type lagGauge struct {
+	peak monitor.Peak
+	acks prometheus.Observer
+}
+
+// noteLag is called just before an acknowledgement takes effect. The lag is then at
+// its greatest, so no peak is missed.
+func (s *server) noteLag(r *replica.Replica, now time.Duration, from roster.Seat) {
+	if lag := r.Lag(now, from); lag > 0 {
+		g := &s.lags[from]
+		if g.acks == nil {
+			g.acks = lagSeconds.WithLabelValues(s.holder.Names()[from])
+		}
+		g.acks.Observe(lag.Seconds())
+		g.peak.Note(now, lag)
+	}
+}
+
+// storeTraffic is what stores have said that they moved over the link, by the site
+// that sent it.
+type storeTraffic [2]atomic.Uint64
+
+func (s *server) noteHeartbeat(peer auth.Identity, beat *wire.StoreHeartbeat) {
+	if site, ok := s.grid.SiteIndex(peer.Site); ok && peer.Role == auth.RoleStore {
+		s.crossed[site].Add(beat.GetLinkSent())
+		s.crossed[1-site].Add(beat.GetLinkReceived())
+	}
+}
+
+func (s *server) traffic() *wire.Traffic {
+	t := &wire.Traffic{Boot: s.holder.Boot, LinkBytes: []uint64{s.crossed[0].Load(), s.crossed[1].Load()}}
+	sent, received := transport.Crossed()
+	t.LinkBytes[s.holder.Seat.Site()] += sent
+	t.LinkBytes[1-s.holder.Seat.Site()] += received
+	var saves dto.Metric
+	if saveSeconds.Write(&saves) == nil {
+		t.Saves = saves.Histogram.GetSampleCount()
+		for _, bucket := range saves.Histogram.GetBucket() {
+			t.SavesWithin = append(t.SavesWithin, &wire.Bucket{Seconds: bucket.GetUpperBound(), Count: bucket.GetCumulativeCount()})
+		}
+	}
+	return t
+}
+
+// Ready implements monitor.Subject. A server is ready when it could take over.
+func (s *server) Ready() error {
+	switch st := s.standing.Load(); {
+	case !st.Current(s.holder.Now()):
+		return errors.New("it holds no lease: it is catching up, or out of a primary's reach")
+	case st.Role == wire.Standing_PRIMARY && !st.Writable:
+		return errors.New("too few machines are in sync to take changes")
+	}
+	return nil
+}
+
+// Figures implements monitor.Subject.
+func (s *server) Figures(sheet monitor.Sheet) {
+	var status *wire.Status
+	var peaks [roster.Witness]time.Duration
+	s.step(func(r *replica.Replica, now time.Duration) {
+		status = r.Status(now)
+		for seat := range roster.Witness {
+			peaks[seat] = s.lags[seat].peak.Note(now, r.Lag(now, seat))
+		}
+	})
+	if status == nil {
+		return
+	}
+	role := s.describe(s.standing.Load()).Role
+	for number, name := range wire.Standing_Role_name {
+		sheet.Flag("twinfs_role", "1 for the server's role.", role == wire.Standing_Role(number), "role", strings.ToLower(name))
+	}
+	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(status.Epoch))
+	sheet.Gauge("twinfs_sites_in_sync", "Sites that the roster counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))
+	sheet.Flag("twinfs_writable", "1 if this server is primary and takes changes.", status.Writable)
+	for seat, v := range status.Voters {
+		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", v.Heard, "voter", v.Name)
+		if seat < len(peaks) && status.Serving && v.Name != status.Server {
+			sheet.Flag("twinfs_follower_in_sync", "1 if commits wait for the follower.", v.InSync, "follower", v.Name)
+			sheet.Gauge("twinfs_journal_lag_seconds", "The age of the oldest record that an in-sync follower lacks.", time.Duration(v.LagNanos).Seconds(), "follower", v.Name)
+			sheet.Gauge("twinfs_journal_lag_max_seconds", "The greatest that lag has been in the last minute or two.", peaks[seat].Seconds(), "follower", v.Name)
+		}
+	}
+	if status.Serving {
+		s.debtFigures(sheet)
+	}
+	ledgerFigures(sheet, s.ledger)
+}
+
+func (s *server) debtFigures(sheet monitor.Sheet) {
+	o := s.office.Load()
+	if o == nil {
+		return
+	}
+	d, err := o.repairer.Debts(o.ctx)
+	if err != nil {
+		return
+	}
+	sheet.Gauge("twinfs_single_site_files", "Files that are not whole at both sites.", float64(d.SingleSiteFiles))
+	sheet.Gauge("twinfs_unreachable_files", "Files with a part that no running store holds.", float64(d.UnreachableFiles))
+	sheet.Gauge("twinfs_unsettled_files", "Files whose contents are still in the journal.", float64(d.UnsettledFiles))
+	sheet.Gauge("twinfs_debt_files", "Files that are short of a copy.", float64(d.Files))
+	sheet.Gauge("twinfs_debt_bytes", "The size of the missing copies.", float64(d.Bytes))
+	sheet.Gauge("twinfs_dead_copies", "Copies that await deletion.", float64(d.DeadCopies))
+}
+
+func ledgerFigures(sheet monitor.Sheet, l *ledger.Ledger) {
+	st := l.Stats()
+	for stage, seq := range map[string]uint64{"first": st.First, "applied": st.Applied, "committed": st.Committed, "synced": st.Synced, "last": st.Last} {
+		sheet.Gauge("twinfs_ledger_sequence", "Positions in this server's journal.", float64(seq), "stage", stage)
+	}
+	sheet.Gauge("twinfs_ledger_journal_bytes", "The journal's size on disk.", float64(st.JournalBytes))
+	sheet.Gauge("twinfs_ledger_state_bytes", "The namespace's size on disk.", float64(st.StateBytes))
+	sheet.Gauge("twinfs_ledger_unapplied_bytes", "Records held in memory until they are applied.", float64(st.UnappliedBytes))
+	sheet.Gauge("twinfs_ledger_compaction_debt_bytes", "What Pebble has yet to compact.", float64(st.CompactionDebt))
+	sheet.Gauge("twinfs_ledger_cache_bytes", "The size of the block cache.", float64(st.CacheBytes))
+	sheet.Flag("twinfs_ledger_nearly_full", "1 if the disk has room only for deletions.", l.NearlyFull())
+	sheet.Counter("twinfs_ledger_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))
+	sheet.Counter("twinfs_ledger_cache_misses_total", "Blocks read from disk.", float64(st.CacheMisses))
+	sheet.Counter("twinfs_ledger_syncs_total", "Syncs of the journal.", float64(st.Syncs))
+	sheet.Counter("twinfs_ledger_sync_seconds_total", "Time spent in them.", st.SyncTime.Seconds())
+	sheet.Counter("twinfs_ledger_export_bytes_total", "State sent to servers that were catching up.", float64(st.ExportBytesSent))
+	sheet.Counter("twinfs_ledger_import_bytes_total", "State fetched while catching up.", float64(st.ImportBytes))
+}

@@ -1,0 +1,84 @@
+package meta
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/twinfs/twinfs/internal/audit"
+	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+var requests = monitor.New.NewCounterVec(prometheus.CounterOpts{
+	Name: "twinfs_requests_total", Help: "Requests that this metadata server has answered.",
+}, []string{"kind", "outcome"})
+
+// A tally is the counters of one kind of request, looked up in advance.
+type tally struct {
+	kind     string
+	outcomes [monitor.Outcomes]prometheus.Counter
+}
+
+// tallies is by the type of a request's Op. It is made from the protocol's own
+// description, so a new kind of request is counted without a change here.
+var tallies = func() map[reflect.Type]*tally {
+	all := map[reflect.Type]*tally{nil: {"malformed", monitor.ByOutcome(requests, "malformed")}}
+	var req wire.Request
+	message := req.ProtoReflect()
+	ops := message.Descriptor().Oneofs().ByName("op").Fields()
+	for i := range ops.Len() {
+		message.Set(ops.Get(i), message.NewField(ops.Get(i)))
+		kind := string(ops.Get(i).Name())
+		all[reflect.TypeOf(req.Op)] = &tally{kind, monitor.ByOutcome(requests, kind)}
+	}
+	return all
+}()
+
+// account counts an answer, and audits it if it should be.
+func (c call) account(failure *wire.Failure) {
+	t, outcome := tallies[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
+	t.outcomes[outcome].Inc()
+	if outcome == monitor.OK && (c.GetSave() != nil || c.GetCreate().GetSave() != nil) {
+		saveSeconds.Observe(time.Since(c.arrived).Seconds())
+	}
+	switch act := c.act(); {
+	case outcome == monitor.Denied:
+		// A mount's guess that groups do not matter, and access(2), only ask.
+		if !c.Caller.GetGroupsLeftOut() && c.GetAccess() == nil {
+			audit.Refusal(c.from.peer.Holder(), func() string { return c.describe(t.kind, act) }, failure.Err())
+		}
+	case act != nil && outcome != monitor.Redirected:
+		audit.Act(c.from.peer.Holder(), c.describe(t.kind, act), failure.Err())
+	}
+}
+
+// act returns the administrative part of a request, or nil if it has none.
+func (c call) act() fmt.Stringer {
+	switch op := c.Op.(type) {
+	case *wire.Request_AccountChange:
+		return op.AccountChange
+	case *wire.Request_Switchover:
+		return op.Switchover
+	case *wire.Request_Promote:
+		return op.Promote
+	case *wire.Request_Upkeep:
+		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseStrays() != nil {
+			return op.Upkeep
+		}
+	}
+	return nil
+}
+
+// describe leaves out all of an ordinary request but its kind: it may hold grants.
+func (c call) describe(kind string, act fmt.Stringer) string {
+	switch {
+	case act != nil:
+		return fmt.Sprintf("%s {%v}", kind, act)
+	case c.Caller != nil:
+		return fmt.Sprintf("%s as uid %d", kind, c.Caller.Uid)
+	}
+	return kind
+}

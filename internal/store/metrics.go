@@ -1,0 +1,51 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/twinfs/twinfs/internal/audit"
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/monitor"
+)
+
+var (
+	requests = monitor.New.NewCounterVec(prometheus.CounterOpts{
+		Name: "twinfs_store_requests_total", Help: "Reads that this store has answered, and copies that it has been given.",
+	}, []string{"kind", "outcome"})
+	reads, writes = monitor.ByOutcome(requests, "read"), monitor.ByOutcome(requests, "write")
+
+	writtenBytes = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_store_written_bytes_total", Help: "The size of the copies that this store has made durable.",
+	})
+	damagedCopies = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_store_damaged_copies_total", Help: "Times that a read or the scrub has found a damaged copy.",
+	})
+	scrubs = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_store_scrubs_total", Help: "Passes of the scrub over every copy.",
+	})
+)
+
+func auditRefusal(peer auth.Identity, what string, err error) {
+	if err != nil {
+		audit.Refusal(peer.Holder(), func() string { return what }, err)
+	}
+}
+
+// Ready implements monitor.Subject.
+func (s *server) Ready() error {
+	if !s.acknowledged.Load() {
+		return errors.New("no primary is hearing from it")
+	}
+	return s.checkDisk()
+}
+
+// Figures implements monitor.Subject.
+func (s *server) Figures(sheet monitor.Sheet) {
+	space := s.depot.Space()
+	sheet.Gauge("twinfs_store_capacity_bytes", "What the store can hold.", float64(space.Capacity))
+	sheet.Gauge("twinfs_store_free_bytes", "Room for new copies.", float64(space.Free))
+	sheet.Gauge("twinfs_store_stalled_seconds", "How long the disk has kept an operation waiting.", s.depot.Stalled().Seconds())
+	sheet.Counter("twinfs_store_scrubbed_bytes_total", "Bytes that the scrub has verified.", float64(s.depot.Scrubbed()))
+}

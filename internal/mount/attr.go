@@ -54,7 +54,7 @@ func joinTime(seconds uint64, nanos uint32) int64 {
 }
 
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if attr := fs.recent.take(in.Pid, in.NodeId, fs.changes.Load()); attr != nil {
+	if attr := fs.recent.take(in.Pid, in.NodeId, &fs.changes); attr != nil {
 		fs.fillAttr(&out.Attr, attr)
 		return fuse.OK
 	}

@@ -30,6 +30,7 @@ const signalCheckEvery = 200 * time.Millisecond
 type call struct {
 	context.Context
 	fs          *fileSystem
+	ino         uint64
 	from        fuse.Caller
 	patience    patience
 	interrupted <-chan struct{}
@@ -39,7 +40,7 @@ type call struct {
 
 // begin starts a call, which must be ended.
 func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
-	c := &call{fs: fs, from: header.Caller, patience: p, interrupted: interrupted}
+	c := &call{fs: fs, ino: header.NodeId, from: header.Caller, patience: p, interrupted: interrupted}
 	c.Context, c.cancel = context.WithCancel(context.Background())
 	fs.calls.Add(1)
 	kernelCalls.Inc()
@@ -53,9 +54,15 @@ func (c *call) end() {
 	c.cancel()
 }
 
-// endChange ends a call that may have changed something.
+// endChange ends a call that may have changed its own node.
 func (c *call) endChange() {
-	c.fs.changes.Add(1)
+	c.fs.changes.note(c.ino)
+	c.end()
+}
+
+// endRenaming ends a call that may have changed some inode's names.
+func (c *call) endRenaming() {
+	c.fs.changes.noteAny()
 	c.end()
 }
 

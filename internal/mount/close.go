@@ -78,7 +78,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	case f.savesAt(thread(in.Pid), in.LockOwner):
 		defer timeSave(time.Now())
 		err = f.Flush(c)
-		fs.changes.Add(1)
+		fs.changes.note(f.node.ino)
 	}
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	return fs.status(errors.Join(err, f.Unlock(c, in.LockOwner, false)))
@@ -93,8 +93,8 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 
 // sync saves all that this mount has written to the file.
 func (f *openFile) sync(c *call) error {
-	defer c.fs.changes.Add(1)
 	defer timeSave(time.Now())
+	defer c.fs.changes.note(f.node.ino)
 	return f.Sync(c)
 }
 
@@ -115,6 +115,6 @@ func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 		fs.log.Warn("a closed file was not saved", "inode", f.node.ino, "error", err)
 	}
 	if f.writable {
-		fs.changes.Add(1)
+		fs.changes.note(f.node.ino)
 	}
 }

@@ -25,7 +25,7 @@ type dirStream struct {
 func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
-	n, changes := fs.nodes.get(in.NodeId), fs.changes.Load()
+	n, changes := fs.nodes.get(in.NodeId), fs.changes.now()
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
 	if err == nil {
 		fs.recent.put(in.Pid, reply.Attr, changes)

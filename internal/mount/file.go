@@ -45,7 +45,7 @@ func openFlags(flags, pid uint32) fileio.Flags {
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC) // a truncation happens only at the close
 	defer c.end()
-	n, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.Load()
+	n, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
 	var handle *fileio.Handle
 	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
 		handle, err = fs.engine.Open(c, caller, n.ref(), flags)
@@ -54,9 +54,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if err != nil {
 		return fs.status(err)
 	}
-	if !flags.Write {
-		fs.recent.put(in.Pid, handle.Attr(), changes)
-	}
+	fs.recent.put(in.Pid, handle.Attr(), changes)
 	fs.fillOpen(out, n, handle, in.Flags, flags)
 	return fuse.OK
 }
@@ -64,7 +62,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.endChange()
-	dir, flags := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid)
+	dir, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
 	file := fileio.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}
 	var handle *fileio.Handle
 	create := func(caller *wire.Caller) (err error) {
@@ -85,7 +83,9 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, handle.Attr()), handle, in.Flags, flags)
+	attr := handle.Attr()
+	fs.recent.put(in.Pid, attr, changes)
+	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, attr), handle, in.Flags, flags)
 	return fuse.OK
 }
 

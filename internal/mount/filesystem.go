@@ -34,10 +34,7 @@ type fileSystem struct {
 	streams handleTable[dirStream]
 	recent  recentAnswers
 	scans   scanTable
-
-	// changes counts the changes made through this mount. An answer is used a
-	// second time only while the count stands still.
-	changes atomic.Uint64
+	changes changeClock
 
 	calls    atomic.Int64 // in progress
 	stopping atomic.Bool  // they are to give up

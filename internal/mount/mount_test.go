@@ -31,25 +31,28 @@ func TestForgetFreesANodeWithItsLastReference(t *testing.T) {
 func TestAnAnswerIsReusedOnceByItsThreadWithinAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var recent recentAnswers
+		var clock changeClock
 		for _, c := range []struct {
-			name         string
-			thread       uint32
-			ino, changes uint64
-			after        time.Duration
-			reused       bool
+			name    string
+			thread  uint32
+			ino     uint64
+			between func()
+			reused  bool
 		}{
-			{"at once", 5, 7, 1, 0, true},
-			{"by a thread in the same slot", 5 + uint32(len(recent)), 7, 1, 0, false},
-			{"for another inode", 5, 8, 1, 0, false},
-			{"after a change", 5, 7, 2, 0, false},
-			{"later", 5, 7, 1, 2 * moment, false},
+			{"at once", 5, 7, func() {}, true},
+			{"by a thread in the same slot", 5 + uint32(len(recent)), 7, func() {}, false},
+			{"for another inode", 5, 8, func() {}, false},
+			{"after a change to it", 5, 7, func() { clock.note(7) }, false},
+			{"after a change to another", 5, 7, func() { clock.note(8) }, true},
+			{"after a rename", 5, 7, clock.noteAny, false},
+			{"later", 5, 7, func() { time.Sleep(2 * moment) }, false},
 		} {
-			recent.put(5, &wire.Attr{Ino: 7}, 1)
-			time.Sleep(c.after)
-			if reused := recent.take(c.thread, c.ino, c.changes) != nil; reused != c.reused {
+			recent.put(5, &wire.Attr{Ino: 7}, clock.now())
+			c.between()
+			if reused := recent.take(c.thread, c.ino, &clock) != nil; reused != c.reused {
 				t.Errorf("%s: reused is %v", c.name, reused)
 			}
-			if recent.take(c.thread, c.ino, c.changes) != nil {
+			if recent.take(c.thread, c.ino, &clock) != nil {
 				t.Errorf("%s: reused twice", c.name)
 			}
 		}

@@ -11,7 +11,7 @@ import (
 func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
-	dir, changes := fs.nodes.get(in.NodeId), fs.changes.Load()
+	dir, changes := fs.nodes.get(in.NodeId), fs.changes.now()
 
 	attr, scanned, err := fs.scans.of(in.Pid).lookup(c, dir, name)
 	if err == nil && !scanned {
@@ -90,7 +90,7 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 
 func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endChange()
+	defer c.endRenaming()
 	dir := fs.nodes.get(in.NodeId)
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
 		File: fs.nodes.get(in.Oldnodeid).ref(), Dir: dir.ref(), Name: []byte(name),
@@ -111,7 +111,7 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 
 func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *wire.Remove) fuse.Status {
 	c := fs.begin(cancel, in, untilKilled)
-	defer c.endChange()
+	defer c.endRenaming()
 	dir := fs.nodes.get(in.NodeId)
 	remove.Dir = dir.ref()
 	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
@@ -123,7 +123,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 		return fuse.EINVAL
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endChange()
+	defer c.endRenaming()
 	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
 		FromDir: fs.nodes.get(in.NodeId).ref(), FromName: []byte(from),
 		ToDir: fs.nodes.get(in.Newdir).ref(), ToName: []byte(to),

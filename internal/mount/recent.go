@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
@@ -25,7 +26,7 @@ type recentAnswers [1024]struct {
 	changes uint64
 }
 
-// put records an answer, with the mount's count of changes from before it was asked for.
+// put records an answer, with the changeClock's time from before it was asked for.
 func (r *recentAnswers) put(thread uint32, attr *wire.Attr, changes uint64) {
 	slot := &r[thread%uint32(len(r))]
 	slot.mu.Lock()
@@ -34,7 +35,7 @@ func (r *recentAnswers) put(thread uint32, attr *wire.Attr, changes uint64) {
 }
 
 // take returns the thread's last answer if that still serves for ino, or nil.
-func (r *recentAnswers) take(thread uint32, ino, changes uint64) *wire.Attr {
+func (r *recentAnswers) take(thread uint32, ino uint64, changes *changeClock) *wire.Attr {
 	slot := &r[thread%uint32(len(r))]
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
@@ -43,8 +44,33 @@ func (r *recentAnswers) take(thread uint32, ino, changes uint64) *wire.Attr {
 	}
 	attr := slot.attr
 	slot.attr = nil
-	if attr.GetIno() != ino || slot.changes != changes || time.Since(slot.at) > moment {
+	if attr.GetIno() != ino || changes.since(slot.changes, ino) || time.Since(slot.at) > moment {
 		return nil
 	}
 	return attr
+}
+
+// changeClock ticks at the end of each change made through this mount, so that no
+// answer from before a change is used after it. Inodes that share a slot only
+// make it more cautious.
+type changeClock struct {
+	ticks    atomic.Uint64
+	anyInode atomic.Uint64
+	byInode  [1024]atomic.Uint64
+}
+
+func (c *changeClock) now() uint64     { return c.ticks.Load() }
+func (c *changeClock) note(ino uint64) { c.tick(&c.byInode[ino%uint64(len(c.byInode))]) }
+func (c *changeClock) noteAny()        { c.tick(&c.anyInode) }
+
+func (c *changeClock) tick(last *atomic.Uint64) {
+	now := c.ticks.Add(1)
+	for was := last.Load(); was < now && !last.CompareAndSwap(was, now); {
+		was = last.Load()
+	}
+}
+
+// since reports whether the inode may have been changed after the given time.
+func (c *changeClock) since(then, ino uint64) bool {
+	return max(c.anyInode.Load(), c.byInode[ino%uint64(len(c.byInode))].Load()) > then
 }

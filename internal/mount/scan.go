@@ -39,7 +39,7 @@ type scan struct {
 	repeats int
 	used    time.Time
 	began   time.Time // of the streak
-	changes uint64    // the mount's count at that time
+	changes uint64    // the changeClock at that time
 
 	ahead []*wire.Entry       // from last on
 	path  map[step]*wire.Attr // what the thread passes on its way to dir
@@ -82,7 +82,7 @@ func (s *scan) lookup(c *call, dir *node, name string) (attr *wire.Attr, ok bool
 	defer s.mu.Unlock()
 	scanning := s.streak > scanAfter
 	if scanning && (time.Since(s.used) > moment || time.Since(s.began) > scanLife ||
-		s.changes != c.fs.changes.Load() || !thread(s.thread).systemCall().onlyLooks()) {
+		s.changes != c.fs.changes.now() || !thread(s.thread).systemCall().onlyLooks()) {
 		s.reset()
 		scanning = false
 	}
@@ -128,7 +128,7 @@ func (s *scan) entry(c *call, dir *node, name string) *wire.Attr {
 			s.reset()
 			return nil
 		}
-		s.path, s.began, s.changes = make(map[step]*wire.Attr), time.Now(), c.fs.changes.Load()
+		s.path, s.began, s.changes = make(map[step]*wire.Attr), time.Now(), c.fs.changes.now()
 	}
 	if s.skipTo(name); len(s.ahead) == 0 {
 		// If this fails, the look-up that takes its place reports why.

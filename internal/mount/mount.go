@@ -138,7 +138,8 @@ func kernelOptions(o Options) *fuse.MountOptions {
 		// permissions itself, and cache ACLs. Without it they pass as attributes.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV |
 			fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
-		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		// AUTO_INVAL_DATA would ask a server for the attributes before each cached read.
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_AUTO_INVAL_DATA,
 		Debug:                o.Debug,
 		Logger:               slog.NewLogLogger(o.Log.Handler(), slog.LevelInfo),
 	}

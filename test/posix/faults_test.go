@@ -8,73 +8,162 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// TestMountsUnderFaults runs on one grid what kills or stops a process.
+// TestMountsUnderFaults runs on one grid what kills, stops or cuts off a process.
 func TestMountsUnderFaults(t *testing.T) {
 	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout=8s")
 	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
-
-	t.Run("a killed mount loses its locks and can be mounted over", func(t *testing.T) {
-		extra := mountAgain(t, g)
-		file := twins{extra.dir, mounts.there}.fresh(t).join("file")
-		here, there := openBoth(t, file)
-		must(t, flock(here, unix.LOCK_EX))
-		write(t, here, "unsaved")
-		must(t, extra.process.Process.Kill())
-		_ = extra.process.Wait()
-		if here.Close() == nil {
-			t.Error("a close succeeded on a dead mount")
-		}
-		mountOn(t, g, extra.dir)
-		wantContents(t, file.here, "contents")
-		must(t, flock(there, unix.LOCK_EX))
-	})
-
-	t.Run("SIGTERM unmounts a mount that is in use", func(t *testing.T) {
-		extra := mountAgain(t, g)
-		open(t, extra.dir, os.O_RDONLY)
-		must(t, errors.Join(extra.process.Process.Signal(syscall.SIGTERM), extra.process.Wait()))
-		if names, err := os.ReadDir(extra.dir); len(names) > 0 || err != nil {
-			t.Fatalf("left %v, %v", names, err)
-		}
-	})
-
-	t.Run("Ctrl-C ends a call that no server answers", func(t *testing.T) {
-		g.Pause(gridtest.North, gridtest.South)
-		defer g.WaitHealthy()
-		defer g.Resume(gridtest.North, gridtest.South)
-		shell := script(`cd "$1"`, mounts.join("anything").here)
-		must(t, shell.Start())
-		gridtest.Eventually(t, "the call to block", func() error {
-			at, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", shell.Process.Pid))
-			if !strings.HasPrefix(string(at), fmt.Sprint(unix.SYS_CHDIR, " ")) {
-				return fmt.Errorf("it is in %q, %v", at, err)
-			}
-			return nil
+	for _, test := range []struct {
+		name string
+		run  func(*testing.T, *gridtest.Grid, twins)
+	}{
+		{"a killed mount loses its locks and can be mounted over", killedMount},
+		{"SIGTERM unmounts a mount that is in use", busyMountIsUnmounted},
+		{"hundreds of waiting closes starve nobody", waitingClosesStarveNobody},
+		{"Ctrl-C ends a call that no server answers", ctrlCEndsCall},
+		{"a cut-off site flags or refuses reads", cutOffSiteFlagsReads},
+		{"locks and open files survive a failover", locksSurviveFailover},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			g.WaitHealthy()
+			test.run(t, g, mounts)
 		})
-		must(t, shell.Process.Signal(os.Interrupt))
-		if _ = shell.Wait(); shell.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGINT {
-			t.Fatalf("it ended with %v", shell.ProcessState)
+	}
+}
+
+func killedMount(t *testing.T, g *gridtest.Grid, mounts twins) {
+	extra := mountAgain(t, g)
+	file := twins{extra.dir, mounts.there}.fresh(t).join("file")
+	here, there := openBoth(t, file)
+	must(t, flock(here, unix.LOCK_EX))
+	write(t, here, "unsaved")
+	must(t, extra.process.Process.Kill())
+	_ = extra.process.Wait()
+	if here.Close() == nil {
+		t.Error("a close succeeded on a dead mount")
+	}
+	mountOn(t, g, extra.dir)
+	wantContents(t, file.here, "contents")
+	must(t, flock(there, unix.LOCK_EX))
+}
+
+func busyMountIsUnmounted(t *testing.T, g *gridtest.Grid, _ twins) {
+	extra := mountAgain(t, g)
+	open(t, extra.dir, os.O_RDONLY)
+	must(t, errors.Join(extra.process.Process.Signal(syscall.SIGTERM), extra.process.Wait()))
+	if names, err := os.ReadDir(extra.dir); len(names) > 0 || err != nil {
+		t.Fatalf("left %v, %v", names, err)
+	}
+}
+
+// threadsIn counts a process's threads that are blocked in a system call.
+func threadsIn(pid, call int) (count int) {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		at, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/syscall", pid, thread.Name()))
+		if strings.HasPrefix(string(at), fmt.Sprint(call, " ")) {
+			count++
 		}
-	})
+	}
+	return count
+}
 
-	t.Run("locks and open files survive a failover", func(t *testing.T) {
-		file := mounts.fresh(t).join("file")
-		here, there := openBoth(t, file)
-		must(t, flock(here, unix.LOCK_EX))
-		must(t, lockRange(here, unix.F_WRLCK, 0, 0))
-		write(t, here, "CONT")
-		g.Kill(g.Status().Primary)
-
-		wantError(t, flock(there, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
-		wantError(t, lockRange(there, unix.F_RDLCK, 0, 1), unix.EAGAIN)
-		write(t, here, "ENTS")
-		must(t, here.Close())
-		must(t, flock(there, unix.LOCK_EX))
-		wantContents(t, file.there, "CONTENTS")
+func awaitThreadsIn(t *testing.T, pid, call, want int) {
+	t.Helper()
+	gridtest.Eventually(t, "calls to block", func() error {
+		if got := threadsIn(pid, call); got < want {
+			return fmt.Errorf("%d of %d have", got, want)
+		}
+		return nil
 	})
+}
+
+func waitingClosesStarveNobody(t *testing.T, g *gridtest.Grid, mounts twins) {
+	dir := mounts.fresh(t)
+	save(t, dir.join("other").there, "readable")
+	files := make([]*os.File, 200)
+	for i := range files {
+		files[i] = open(t, dir.join(fmt.Sprint(i)).there, os.O_WRONLY|os.O_CREATE)
+	}
+	farStores := []string{"southmere-store1", "southmere-store2", "southmere-store3"}
+	g.Pause(farStores...)
+	var closers errgroup.Group
+	defer func() {
+		g.Resume(farStores...)
+		must(t, closers.Wait())
+	}()
+	for _, f := range files {
+		write(t, f, strings.Repeat("too large to ride in the journal", 8<<10))
+		closers.Go(f.Close)
+	}
+	awaitThreadsIn(t, os.Getpid(), unix.SYS_CLOSE, len(files))
+	wantContents(t, dir.join("other").there, "readable")
+	must(t, os.Mkdir(dir.join("new").there, 0o755))
+}
+
+func ctrlCEndsCall(t *testing.T, g *gridtest.Grid, mounts twins) {
+	g.Pause(gridtest.North, gridtest.South)
+	defer g.Resume(gridtest.North, gridtest.South)
+	shell := script(`cd "$1"`, mounts.join("anything").here)
+	must(t, shell.Start())
+	awaitThreadsIn(t, shell.Process.Pid, unix.SYS_CHDIR, 1)
+	must(t, shell.Process.Signal(os.Interrupt))
+	if _ = shell.Wait(); shell.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGINT {
+		t.Fatalf("it ended with %v", shell.ProcessState)
+	}
+	if log := g.Log("southmere-mount"); strings.Contains(log, "a call failed") {
+		t.Fatalf("the call ran until the mount gave up:\n%s", log)
+	}
+}
+
+func cutOffSiteFlagsReads(t *testing.T, g *gridtest.Grid, mounts twins) {
+	strict := mountAgain(t, g, "--stale=refuse")
+	file := mounts.join("cut")
+	save(t, file.there, "old")
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	save(t, file.there, "new")
+	wantContents(t, file.here, "old")
+	if xattr(t, file.here, "user.twinfs.stale") != "1" {
+		t.Error("an old generation was not flagged")
+	}
+	f := open(t, file.here, os.O_RDONLY)
+	wantError(t, os.WriteFile(file.here, nil, 0o644), unix.EROFS)
+	_, err := os.ReadFile(strict.dir + "/cut")
+	wantError(t, err, unix.EIO)
+
+	g.Heal()
+	g.WaitHealthy()
+	if xattr(t, fmt.Sprint("/proc/self/fd/", f.Fd()), "user.twinfs.stale") != "1" {
+		t.Error("a file that was opened while stale lost its flag")
+	}
+	must(t, f.Close())
+	gridtest.Eventually(t, "the flag to go", func() error {
+		if got := xattr(t, file.here, "user.twinfs.stale"); got != "0" {
+			return fmt.Errorf("it is %s", got)
+		}
+		return nil
+	})
+	wantContents(t, file.here, "new")
+}
+
+func locksSurviveFailover(t *testing.T, g *gridtest.Grid, mounts twins) {
+	file := mounts.fresh(t).join("file")
+	here, there := openBoth(t, file)
+	must(t, flock(here, unix.LOCK_EX))
+	must(t, lockRange(here, unix.F_WRLCK, 0, 0))
+	write(t, here, "CONT")
+	g.Kill(g.Status().Primary)
+
+	wantError(t, flock(there, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	wantError(t, lockRange(there, unix.F_RDLCK, 0, 1), unix.EAGAIN)
+	write(t, here, "ENTS")
+	must(t, here.Close())
+	must(t, flock(there, unix.LOCK_EX))
+	wantContents(t, file.there, "CONTENTS")
 }

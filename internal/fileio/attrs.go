@@ -44,6 +44,17 @@ func (e *Engine) OpenStale(ino uint64) bool {
 	return v.stale
 }
 
+// OpenGeneration returns the generation of the inode's shared view, if it has one.
+func (e *Engine) OpenGeneration(ino uint64) (generation uint64, open bool) {
+	v := e.find(ino)
+	if v == nil {
+		return 0, false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.base.attr.GetGeneration(), v.base.attr != nil
+}
+
 // show returns committed attributes with the drafts applied.
 func (v *view) show(committed *wire.Attr) *wire.Attr {
 	if v.saving == nil && v.open == nil {

@@ -111,13 +111,14 @@ func (fs *fileSystem) fillOpen(out *fuse.OpenOut, n *node, handle *fileio.Handle
 }
 
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
-	defer c.end()
-	f := fs.files.get(in.Fh)
+	f, patience := fs.files.get(in.Fh), untilCtrlC
 	forPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	if forPages {
 		f.node.paged.Store(true)
+		patience = untilKilled // any error would be SIGBUS to a mapping
 	}
+	c := fs.begin(cancel, &in.InHeader, patience)
+	defer c.end()
 	n, err := f.ReadAt(c, buf[:in.Size], int64(in.Offset))
 	// A program that reads to the end gets one generation. One that then reads on
 	// is following the file, and gets what others have saved since.

@@ -68,6 +68,12 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 	err := f.lock(wait, c, lockOf(in), true)
 	stop()
 	<-watched
+	if errors.Is(err, wire.Unknown) && c.Err() == nil {
+		// The signal left a request unanswered. Asking again settles it.
+		if err = f.lock(c, c, lockOf(in), false); errors.Is(err, wire.Locked) {
+			return fuse.EINTR
+		}
+	}
 	return fs.status(err)
 }
 

@@ -166,17 +166,19 @@ func stateAttributes(t *testing.T, dir twins) {
 	file := dir.join("file")
 	save(t, file.there, "one")
 	first := xattr(t, file.here, "user.twinfs.generation")
+	held := open(t, file.here, os.O_RDONLY)
 	save(t, file.there, "two")
+	if got := fileXattr(t, held, "user.twinfs.generation"); got != first {
+		t.Errorf("a descriptor that reads generation %s shows %s", first, got)
+	}
 	if next := xattr(t, file.here, "user.twinfs.generation"); next == first {
 		t.Errorf("the generation stayed at %s", first)
 	}
 	if sites := xattr(t, file.here, "user.twinfs.sites"); sites != "northgate,southmere" {
 		t.Errorf("sites is %q", sites)
 	}
-	stale := make([]byte, 1)
-	_, err := unix.Fgetxattr(int(open(t, file.here, os.O_RDONLY).Fd()), "user.twinfs.stale", stale)
-	if err != nil || stale[0] != '0' {
-		t.Errorf("stale is %q, %v", stale, err)
+	if stale := fileXattr(t, held, "user.twinfs.stale"); stale != "0" {
+		t.Errorf("stale is %q", stale)
 	}
 	if n, err := unix.Listxattr(file.here, nil); n != 0 || err != nil {
 		t.Errorf("listed %d bytes, %v", n, err)

@@ -139,7 +139,7 @@ func cutOffSiteFlagsReads(t *testing.T, g *gridtest.Grid, mounts twins) {
 
 	g.Heal()
 	g.WaitHealthy()
-	if xattr(t, fmt.Sprint("/proc/self/fd/", f.Fd()), "user.twinfs.stale") != "1" {
+	if fileXattr(t, f, "user.twinfs.stale") != "1" {
 		t.Error("a file that was opened while stale lost its flag")
 	}
 	must(t, f.Close())

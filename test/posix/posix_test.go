@@ -174,6 +174,14 @@ func xattr(t failer, path, name string) string {
 	return string(value[:n])
 }
 
+func fileXattr(t failer, f *os.File, name string) string {
+	t.Helper()
+	value := make([]byte, 256)
+	n, err := unix.Fgetxattr(int(f.Fd()), name, value)
+	must(t, err)
+	return string(value[:n])
+}
+
 // script prepares a shell script, in which $1 and on are args.
 func script(text string, args ...string) *exec.Cmd {
 	return exec.Command("sh", append([]string{"-ec", text, "sh"}, args...)...)

@@ -49,9 +49,10 @@ const (
 	MaxEdits       = 1 << 16   // in one save
 	MaxUploads     = 4096      // in one save
 
-	maxReceipts = 8       // of one upload
-	maxBlobs    = 1 << 16 // in one file
-	maxPages    = 1 << 15 // in one file: about three million extents
+	maxReceipts = 8        // of one upload
+	maxBlobs    = 1 << 16  // in one file
+	maxPages    = 1 << 15  // in one file: about three million extents
+	maxRewrite  = 10 << 20 // bytes of pages that one save writes, so that its record fits in a message
 )
 
 // Env is what the rules need to know of the world.

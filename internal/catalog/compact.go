@@ -17,7 +17,15 @@ const (
 	smallest    = 4 << 10  // blobs below this are all of one tier
 	largeEnough = 64 << 20 // blobs with this much in use are not merged
 	worthSaving = 64 << 10 // dead bytes that are worth a rewrite
-	maxPieces   = 8192     // in one merge
+	maxPieces   = 2048     // in one merge, where each may be in a page of its own
+)
+
+// A run of short extents with no hole between them, as strided writers leave, is
+// merged into one whatever blobs they are of.
+const (
+	shortExtent = 64 << 10
+	shortestRun = 256
+	longestRun  = 8192
 )
 
 func (b *Blob) mostlyDead() bool { return b.live < b.Size/2 && b.Size-b.live >= worthSaving }
@@ -58,55 +66,88 @@ type Merge struct {
 	Later   bool // there are no pieces, but there may be once the file is repaired
 }
 
+func (m *Merge) take(b *Blob, e Extent) {
+	if !slices.Contains(m.Sources, b) {
+		m.Sources = append(m.Sources, b)
+	}
+	m.Pieces, m.Size = append(m.Pieces, e), m.Size+e.Length
+}
+
+func (m *Merge) reset() { m.Sources, m.Pieces, m.Size = m.Sources[:0], m.Pieces[:0], 0 }
+
 // PlanMerge chooses a file's next merge. It has no pieces if none is worth it.
 func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 	f, _ := reading(r).open(ino)
 	m := &Merge{Ino: ino, Version: f.version}
-	var ready []*Blob
+	usable := make(map[BlobID]*Blob)
+	var candidates []*Blob
 	waiting := 0
 	f.eachBlob(func(b *Blob) bool {
 		// A merge at one site must not take bytes away from the other.
-		switch {
-		case b.live >= largeEnough && !b.mostlyDead():
-		case b.Inline == 0 && b.sites() == sites && b.covers(sites, f.readable):
-			ready = append(ready, f.withoutLost(b))
-		case b.mostlyDead():
-			waiting += fanIn
-		default:
+		if b.Inline != 0 || b.sites() != sites || !b.covers(sites, f.readable) {
 			waiting++
+			m.Later = m.Later || waiting >= fanIn || b.mostlyDead() || f.pages > 0
+			return true
+		}
+		b = f.withoutLost(b)
+		if usable[b.ID] = b; b.live < largeEnough || b.mostlyDead() {
+			candidates = append(candidates, b)
 		}
 		return true
 	})
-	chosen := make(map[BlobID]*Blob)
-	for _, b := range f.chooseSources(ready) {
-		chosen[b.ID] = b
+	if !f.planRun(m, usable) {
+		f.planBlobs(m, f.chooseSources(candidates))
 	}
-	if len(chosen) > 0 {
-		f.eachExtent(0, func(e Extent) bool {
-			b := chosen[e.Blob]
-			if b == nil {
-				return true
-			}
-			if m.Size+e.Length > MaxBlobSize {
+	m.Later = m.Later && len(m.Pieces) == 0
+	return m, f.close()
+}
+
+// planRun looks for a run of short extents.
+func (f *file) planRun(m *Merge, usable map[BlobID]*Blob) (found bool) {
+	var end uint64
+	f.eachExtent(0, func(e Extent) bool {
+		b := usable[e.Blob]
+		fits := b != nil && e.Length <= shortExtent
+		if !fits || e.Offset != end {
+			if len(m.Pieces) >= shortestRun {
 				return false
 			}
-			if !slices.Contains(m.Sources, b) {
-				m.Sources = append(m.Sources, b)
-			}
-			m.Pieces, m.Size = append(m.Pieces, e), m.Size+e.Length
-			return len(m.Pieces) < maxPieces
-		})
+			m.reset()
+		}
+		if end = e.end(); fits {
+			m.take(b, e)
+		}
+		return len(m.Pieces) < longestRun && len(m.Sources) < batch
+	})
+	if len(m.Pieces) < shortestRun {
+		m.reset()
 	}
-	m.Later = len(m.Pieces) == 0 && waiting >= fanIn
-	return m, f.close()
+	return len(m.Pieces) > 0
+}
+
+// planBlobs takes as much as it can of what is in use of the given blobs.
+func (f *file) planBlobs(m *Merge, blobs []*Blob) {
+	if len(blobs) == 0 {
+		return
+	}
+	chosen := make(map[BlobID]*Blob)
+	for _, b := range blobs {
+		chosen[b.ID] = b
+	}
+	f.eachExtent(0, func(e Extent) bool {
+		if b := chosen[e.Blob]; b != nil && m.Size+e.Length <= MaxBlobSize {
+			m.take(b, e)
+		}
+		return len(m.Pieces) < maxPieces
+	})
 }
 
 // chooseSources picks the lowest tier that is full, or else the blobs that are
 // mostly dead. A tier's blobs are taken whole, so that every such merge leaves
 // fewer blobs, and compaction comes to an end.
-func (f *file) chooseSources(ready []*Blob) []*Blob {
+func (f *file) chooseSources(candidates []*Blob) []*Blob {
 	pieces := make(map[BlobID]int)
-	if len(ready) >= fanIn {
+	if len(candidates) >= fanIn {
 		f.eachExtent(0, func(e Extent) bool {
 			pieces[e.Blob]++
 			return true
@@ -116,7 +157,7 @@ func (f *file) chooseSources(ready []*Blob) []*Blob {
 		var chosen []*Blob
 		var bytes uint64
 		count := 0
-		for _, b := range ready {
+		for _, b := range candidates {
 			n := pieces[b.ID]
 			if n > 0 && tierOf(b.live) == tier && len(chosen) < batch && count+n <= maxPieces && bytes+b.live <= MaxBlobSize {
 				chosen, count, bytes = append(chosen, b), count+n, bytes+b.live
@@ -126,7 +167,7 @@ func (f *file) chooseSources(ready []*Blob) []*Blob {
 			return chosen
 		}
 	}
-	wasteful := slices.DeleteFunc(ready, func(b *Blob) bool { return !b.mostlyDead() })
+	wasteful := slices.DeleteFunc(candidates, func(b *Blob) bool { return !b.mostlyDead() })
 	return wasteful[:min(len(wasteful), batch)]
 }
 
@@ -170,14 +211,8 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 		return wire.Errorf(wire.NeedsCopy, "merged blob %v of inode %d is less safe than its sources", b.ID, m.Ino)
 	}
 
-	var at uint64
-	for _, piece := range m.Pieces {
-		for _, now := range f.overlapping(piece.Offset, piece.end()) {
-			if now == piece.within(now.Offset, now.end()) {
-				f.splice(now.Offset, now.end(), Extent{now.Offset, now.Length, b.ID, at + now.Offset - piece.Offset})
-			}
-		}
-		at += piece.Length
+	for _, e := range f.unchanged(m, b.ID) {
+		f.splice(e.Offset, e.end(), e)
 	}
 	if b.live = f.liveAfter(b); b.live > 0 {
 		f.version++
@@ -186,4 +221,25 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 		f.flush()
 	}
 	return f.close()
+}
+
+// unchanged returns the extents of a merged blob that still have the file's
+// bytes. Neighbours are joined here, as splice does not join them across pages.
+func (f *file) unchanged(m *Merge, id BlobID) (extents []Extent) {
+	var at uint64
+	for _, piece := range m.Pieces {
+		for _, now := range f.overlapping(piece.Offset, piece.end()) {
+			if now != piece.within(now.Offset, now.end()) {
+				continue
+			}
+			e := Extent{now.Offset, now.Length, id, at + now.Offset - piece.Offset}
+			if n := len(extents); n > 0 && extents[n-1].continuedBy(e) {
+				extents[n-1].Length += e.Length
+			} else {
+				extents = append(extents, e)
+			}
+		}
+		at += piece.Length
+	}
+	return extents
 }

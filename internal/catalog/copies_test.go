@@ -201,3 +201,22 @@ func TestAMostlyDeadBlobIsRewrittenWithItsHoles(t *testing.T) {
 		t.Errorf("rewrote %d bytes; debts %v", rewritten, w.debts())
 	}
 }
+
+func TestInterleavedWritersEndAsFewExtents(t *testing.T) {
+	const writers, strides, length = 4, 5000, 3
+	w := newWorld(t)
+	for writer := range uint64(writers) {
+		edits := make([]*wire.Edit, strides)
+		for i := range uint64(strides) {
+			edits[i] = &wire.Edit{Offset: length * (i*writers + writer), Length: length, BlobOffset: length * i}
+		}
+		data := bytes.Repeat([]byte{1, 2, 3, 4, byte(writer)}, length*strides/5)
+		w.must(w.save(ino, []*wire.Upload{w.upload(ino, data, north1, south1)}, edits...))
+	}
+	want := w.read(ino)
+	rewritten := w.compactFully()
+	if extents := len(w.layout(ino, 0).Extents); extents > 3 || rewritten > 3*uint64(len(want)) || !bytes.Equal(w.read(ino), want) {
+		t.Errorf("%d extents after rewriting %d bytes", extents, rewritten)
+	}
+	w.must(Check(w.keys))
+}

@@ -39,6 +39,7 @@ type page struct {
 	from, end uint64
 	extents   []Extent
 	dirty     bool
+	encoded   []byte // if it is dirty, once all splices are done
 }
 
 // search returns the index of the first extent that ends after offset.
@@ -182,14 +183,27 @@ func (f *file) cut(p *page, lo, hi uint64) {
 	p.extents = slices.Replace(p.extents, first, last, kept...)
 }
 
+// encodePages prepares the pages that splice changed, and returns their size.
+func (f *file) encodePages() (size int) {
+	f.loaded.Scan(func(_ uint64, p *page) bool {
+		if p.dirty && p.encoded == nil {
+			p.encoded = p.append(newValue(16+10*len(p.extents)), f.ino)
+		}
+		size += len(p.encoded)
+		return true
+	})
+	return size
+}
+
 // flushPages writes the pages that splice changed, except the one in the head.
 func (f *file) flushPages() {
 	for _, end := range f.merged {
 		f.tx.Delete(pageKey(f.ino, end))
 	}
+	f.encodePages()
 	f.loaded.Scan(func(end uint64, p *page) bool {
 		if p.dirty {
-			f.tx.Put(pageKey(f.ino, end), p.append(newValue(16+10*len(p.extents)), f.ino))
+			f.tx.Put(pageKey(f.ino, end), p.encoded)
 		}
 		return true
 	})

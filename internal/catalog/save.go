@@ -19,6 +19,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		return nil
 	}
 	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
+	pages := s.pages
 	err := s.prepare(session, uploads, edits)
 	switch {
 	case s.err != nil:
@@ -35,6 +36,9 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	if err := s.checkSafety(next.Stored); err != nil {
 		return err
 	}
+	if s.pages > pages {
+		s.askForReview()
+	}
 	s.commit(uploads)
 	if err := s.close(); err != nil {
 		return err
@@ -43,7 +47,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	return nil
 }
 
-// saving is a save in progress. Only commit writes.
+// saving is a save in progress. Nothing is written until it has passed every check.
 type saving struct {
 	*file
 	env   Env
@@ -180,6 +184,9 @@ func (s *saving) checkSafety(stored uint64) error {
 	}
 	if blobs > maxBlobs && blobs > s.blobs || s.pages > maxPages {
 		return wire.Errorf(wire.TooLarge, "inode %d is in too many pieces", s.ino)
+	}
+	if s.encodePages() > maxRewrite {
+		return wire.Errorf(wire.TooLarge, "the edits are scattered over too much of inode %d; save fewer at once", s.ino)
 	}
 	if stored > 0 && !s.baseIsWhole() && s.err == nil {
 		return wire.Errorf(wire.NeedsRepair, "inode %d is short of a copy", s.ino)

@@ -95,6 +95,24 @@ func TestTruncatingManyBlobsLeavesMostOfTheWorkForLater(t *testing.T) {
 	}
 }
 
+func TestASaveWhoseRecordWouldNotFitInAMessageIsRefused(t *testing.T) {
+	const saves, gap = 12, 1 << 40
+	w := newWorld(t)
+	edits := make([]*wire.Edit, MaxEdits)
+	strides := func(first, step uint64) error {
+		for i := range edits {
+			edits[i] = &wire.Edit{Offset: first + uint64(i)*step, Length: 1, BlobOffset: 1 << 15}
+		}
+		u := w.upload(ino, make([]byte, 1<<16), north1, south1)
+		return w.save(ino, []*wire.Upload{u}, edits...)
+	}
+	w.number = 1 << 40 // long names make for large pages
+	for save := range uint64(saves) {
+		w.must(strides(save*MaxEdits*gap, gap))
+	}
+	w.wantError(strides(1, saves*gap), wire.TooLarge)
+}
+
 func TestALayoutBoundsItsInlineBytes(t *testing.T) {
 	w := newWorld(t)
 	data := bytes.Repeat([]byte{1}, MaxInline)

@@ -106,7 +106,7 @@ func (r *Repairer) takeDebts(ctx context.Context, sc *scene, q *debtor, span cat
 	}
 	q.visited(through, time.Since(start))
 	return slices.DeleteFunc(batch, func(d catalog.Debt) bool {
-		if r.busy.take(d.BlobName) {
+		if !r.urged.has(d.BlobName) && r.busy.take(d.BlobName) {
 			return false
 		}
 		q.skip(d.Place)
@@ -155,7 +155,10 @@ func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
 		if len(before) > 0 && before[0].ID != short[0].ID {
 			failures = 0
 		}
-		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool { return !r.busy.take(d.BlobName) })
+		// A small blob is copied again rather than wait for a batch in the background.
+		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool {
+			return d.Size > batchBytes && r.busy.has(d.BlobName) || !r.urged.take(d.BlobName)
+		})
 		if len(mine) == 0 { // others are at it
 			if !sleep(ctx, 10*time.Millisecond) {
 				return ctx.Err()

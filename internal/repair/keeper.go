@@ -62,7 +62,7 @@ func (r *Repairer) informed(site int) bool {
 }
 
 func (r *Repairer) inUse(name catalog.BlobName) bool {
-	if r.busy.has(name) {
+	if r.busy.has(name) || r.urged.has(name) {
 		return true
 	}
 	_, held := r.primary.Held(name.Ino)

@@ -32,9 +32,13 @@ type route struct {
 // pay makes the copies that some claimed blobs lack, records them, and gives up
 // the claims. The error is the first of any.
 func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) error {
+	claimed := &r.busy
+	if urgent {
+		claimed = &r.urged
+	}
 	defer func() {
 		for _, d := range debts {
-			r.busy.drop(d.BlobName)
+			claimed.drop(d.BlobName)
 		}
 	}()
 	p := &planner{Repairer: r, scene: r.scene.Load(), mode: r.primary.Sites(), urgent: urgent}

@@ -72,7 +72,8 @@ type Repairer struct {
 	scene  atomic.Pointer[scene]
 	look   chan struct{} // asks the watcher for a new scene now
 
-	busy     claims[catalog.BlobName] // being copied or composed
+	busy     claims[catalog.BlobName] // being copied or composed in the background
+	urged    claims[catalog.BlobName] // being copied for a save that waits
 	hopeless recent[catalog.BlobName] // no source was sound at the last try
 	verified recent[suspect]
 	suspects chan suspect

@@ -1,0 +1,25 @@
+# When a copy may be deleted
+
+A receipt is a store's word that it has a copy, and a client can present it at any time. So an abandoned upload must
+not be deleted while its receipt could still be committed, and a dead copy's receipt must not work twice. All of this
+was reasoned, then tested against a model; none of it is a matter of speed.
+
+- **Receipts that expire** would make saved data depend on clocks, and would fail a slow writer's first gigabyte.
+- **Deleting when the session ends** leaks for as long as a mount runs.
+- **Chosen: a floor for each store.** A store numbers its copies. The sweep lists those that are a grace period old,
+  and one transaction raises the floor over them and decides each that the index lacks. It is taken back if a blob
+  lacks such a copy, spared if its writer is alive and holds the file, and otherwise dead. Below the floor only spared
+  uploads can be committed, and nothing above it is deleted.
+
+Taking copies back is what makes it safe to give a store up: if it returns with the last copy of a blob, the file can
+be read again.
+
+Grace periods are counted on a clock that starts at each promotion and stands still while the primary does. A site
+that rejoins gets a whole period before anything there is deleted.
+
+Two cases stop all deletion at a site until `twinfs node release`: a forced promotion, and a store that the catalog has
+never seen arriving with copies. In both, what looks abandoned may be somebody's only data.
+
+**Known gap.** A disk that is rolled back is noticed by its last serial, and then swept again from the start. If it took
+no copy after the backup, and only deleted some, the serial is unchanged, and those copies are not found again until
+the store is given up or rolled back further. They cost space, and are never read.

@@ -15,6 +15,14 @@ stands, and again after it is elected, when the answers come from followers that
 is newer it steps aside. The voters also pass round the newest commit that they have heard of, and a
 journal that ends before it is refused.
 
+## What reading it again found
+**A site back from a backup could forget that it had seen a newer journal.** After a power cut everywhere,
+the newest commit that the voters pass round is gone too. The restored servers heard the other site, which
+let them recover. If that site was then cut off before the election, they compared journals only with each
+other, and one was elected, without the last commits. Now a newer journal
+counts even after its server falls silent. The price: if a site is lost within two seconds of a power cut
+everywhere, and it was a record ahead, the grid stays read-only until it returns or an operator promotes.
+
 ## What the simulation found
 - **A silent follower's read lease never ended.** The primary renewed it with every beat, from the
   follower's last ask. Safe, but saves paused for 3.1 s instead of 1.7 s. Now there is one lease for

@@ -114,10 +114,13 @@ func (r *Replica) unfit(now time.Duration) string {
 		return ""
 	}
 	newer, compared := r.compareJournals(inSync, func(seat roster.Seat) *wire.JournalState {
-		if !r.voter.Heard(now, seat) {
-			return nil
+		// A server that has fallen silent vouches for nobody, but what it has said of
+		// a newer journal stands: both of this site's disks may be old.
+		theirs := r.voter.Gossip(seat).GetJournal()
+		if r.voter.Heard(now, seat) || theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 {
+			return theirs
 		}
-		return r.voter.Gossip(seat).GetJournal()
+		return nil
 	})
 	switch {
 	case newer != "":

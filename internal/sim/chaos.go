@@ -15,11 +15,13 @@ var (
 	Southmere = roster.AtSite(1)
 	Witness   = roster.Seats(0).With(W)
 
-	all = []roster.Seat{N1, N2, S1, S2, W}
+	all       = []roster.Seat{N1, N2, S1, S2, W}
+	allStores = []int{0, 1, 2, 3, 4, 5}
 )
 
 // Chaos runs one seed: a series of random faults, then calm, in which the grid must
-// become healthy and confirm saves again by itself. It returns the run's digest.
+// become healthy, confirm saves again and repair everything by itself. It returns
+// the run's digest.
 func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	w := New(seed, trace)
 	if w.chance(0.7) {
@@ -30,6 +32,9 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	w.Run(w.between(0, 2*time.Second))
 	for range 4 + w.random.IntN(24) {
 		c.fault()
+		if w.chance(0.6) {
+			c.storeFault()
+		}
 		// Some faults strike in the middle of an election, and others after it.
 		pauses := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second, 4 * time.Second}
 		if w.chance(0.2) {
@@ -41,6 +46,7 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	}
 
 	w.Weather = Weather{}
+	w.Audit()
 	c.mend()
 	if !w.Until(30*time.Second, w.Healthy) {
 		w.referee.failf("the grid did not recover:%s", w.describe())
@@ -49,6 +55,7 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	if !w.Until(10*time.Second, func() bool { return w.Saves(0) > before[0]+4 && w.Saves(1) > before[1]+4 }) {
 		w.referee.failf("saves did not resume:%s", w.describe())
 	}
+	w.Quiesce()
 	return w.Digest(), w.Err()
 }
 
@@ -94,6 +101,36 @@ func (c *chaos) fault() {
 		c.Switchover(c.random.IntN(2))
 	default:
 		c.mend()
+	}
+}
+
+func (c *chaos) storeFault() {
+	one := c.random.IntN(storeCount)
+	some := []int{one}
+	if c.chance(0.25) {
+		some = allStores[one/storesPerSite*storesPerSite:][:storesPerSite]
+	}
+	switch dice := c.random.IntN(100); {
+	case dice < 18:
+		c.KillStores(some...)
+	case dice < 28:
+		c.KillStores(some...)
+		c.StartStores(some...)
+	case dice < 45:
+		c.StartStores(allStores...)
+	case dice < 52:
+		c.FillStores(true, some...)
+	case dice < 60:
+		c.FillStores(false, allStores...)
+	case dice < 68:
+		c.BackupStores(allStores...)
+	case c.referee.harmed == nil || c.referee.harmed == c.stores[one] || c.referee.redundant():
+		// Two copies survive the loss of one store's, and no more is promised.
+		c.referee.harmed = c.stores[one]
+		[]func(...int){c.WipeStores, c.RollBackStores, c.RotStores}[c.random.IntN(3)](one)
+		if c.chance(0.7) {
+			c.StartStores(one)
+		}
 	}
 }
 
@@ -143,6 +180,8 @@ func (c *chaos) mend() {
 	c.Heal()
 	c.Resume(all...)
 	c.Start(all...)
+	c.StartStores(allStores...)
+	c.FillStores(false, allStores...)
 }
 
 // describe says what each server is waiting for.

@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -13,7 +15,8 @@ import (
 // A client saves one file over and over, and reads the others' from any server.
 // Each save makes the file one byte longer, so a size shows both a lost save and
 // one that happened twice. Half of the clients append, in the journal; the others
-// replace the contents, through the stores.
+// replace the contents, through the stores. Now and then each saves a side file,
+// which it leaves for repair to look after, or removes one.
 type client struct {
 	world   *World
 	machine roster.Seat // it is cut off when this one is
@@ -28,6 +31,11 @@ type client struct {
 	created bool
 
 	sent, saved uint64 // the sizes that it has asked for, and been promised
+
+	upload *wire.Upload // of the save under way, until it is refused
+	made   uint64       // how many side files it has begun
+	making uint64       // the one whose save or removal is under way
+	kept   []uint64     // those that are saved
 }
 
 const patience = 300 * time.Millisecond
@@ -79,10 +87,12 @@ func (c *client) change(build func() *wire.Request, done func(*wire.Reply)) {
 				c.target = (c.target + 1) % W
 				c.world.after(40*time.Millisecond, again)
 			case errors.Is(err, wire.NeedsCopy):
-				c.sites = c.sites%wire.BothSites + 1
-				again()
+				if attempts == attempt {
+					c.sites, c.upload = c.sites%wire.BothSites+1, nil
+					c.world.after(20*time.Millisecond, again)
+				}
 			case !errors.Is(err, wire.WrongServer):
-				over = true
+				over, c.upload = true, nil
 				c.world.referee.told(c.name, reply)
 				done(reply)
 			}
@@ -99,15 +109,17 @@ func (c *client) write() {
 		c.world.after(c.world.between(0, 200*time.Millisecond), c.write)
 	}
 	switch {
+	case c.world.quiet:
 	case c.session == 0:
 		c.change(func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}}
 		}, func(reply *wire.Reply) { c.session = reply.Session; next(reply) })
 	case !c.created:
-		create := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: c.name, Ino: c.ino(), Mode: syscall.S_IFREG | 0o644, Exclusive: true}
-		c.change(func() *wire.Request {
-			return &wire.Request{Op: &wire.Request_Create{Create: create}}
-		}, func(reply *wire.Reply) { c.created = true; next(reply) })
+		c.change(create(c.name, c.ino()), func(reply *wire.Reply) { c.created = true; next(reply) })
+	case c.world.chance(0.06):
+		c.saveSideFile(next)
+	case len(c.kept) > 0 && c.world.chance(0.03):
+		c.removeSideFile(next)
 	default:
 		c.sent++
 		c.blobs++
@@ -123,19 +135,66 @@ func (c *client) write() {
 
 func (c *client) ino() uint64 { return c.session<<32 | 1 }
 
-func (c *client) save() *wire.Request {
-	upload := &wire.Upload{Id: &wire.BlobID{Session: c.session, Number: c.blobs}, Size: c.sent}
-	edits := []*wire.Edit{{Kind: wire.Edit_TRUNCATE}, {Kind: wire.Edit_WRITE, Length: c.sent}}
-	if c.appends {
-		upload.Inline = []byte{byte(c.sent)}
-		upload.Size, upload.Checksum = 1, wire.Checksum(0, upload.Inline)
-		edits = []*wire.Edit{{Kind: wire.Edit_APPEND, Length: 1}}
-	} else {
-		for _, store := range storesFor(c.sites) {
-			upload.Receipts = append(upload.Receipts, c.world.store(store, c.ino(), upload.Id, upload.Size, 0))
+// files returns the inodes whose saves must survive.
+func (c *client) files() []uint64 { return append(slices.Clip(c.kept), c.ino()) }
+
+func create(name []byte, ino uint64) func() *wire.Request {
+	op := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: name, Ino: ino, Mode: syscall.S_IFREG | 0o644, Exclusive: true}
+	return func() *wire.Request { return &wire.Request{Op: &wire.Request_Create{Create: op}} }
+}
+
+func sideName(ino uint64) []byte { return fmt.Append(nil, "side", ino) }
+
+func (c *client) saveSideFile(next func(*wire.Reply)) {
+	c.made++
+	c.blobs++
+	c.making = c.ino() + c.made
+	c.change(create(sideName(c.making), c.making), func(reply *wire.Reply) {
+		if reply.Failure != nil {
+			next(reply)
+			return
 		}
+		c.change(func() *wire.Request { return c.replace(c.making, 1) }, func(reply *wire.Reply) {
+			c.kept, c.making = append(c.kept, c.making), 0
+			next(reply)
+		})
+	})
+}
+
+func (c *client) removeSideFile(next func(*wire.Reply)) {
+	i := c.world.random.IntN(len(c.kept))
+	c.making = c.kept[i]
+	c.kept = slices.Delete(c.kept, i, i+1)
+	op := &wire.Remove{Dir: &wire.Ref{Ino: wire.RootIno}, Name: sideName(c.making)}
+	c.change(func() *wire.Request { return &wire.Request{Op: &wire.Request_Remove{Remove: op}} }, func(reply *wire.Reply) {
+		c.making = 0
+		next(reply)
+	})
+}
+
+// save makes the client's main file a byte longer. An appender starts afresh every
+// so often, as compaction would, to keep its blobs few.
+func (c *client) save() *wire.Request {
+	if !c.appends || c.sent%12 == 0 {
+		return c.replace(c.ino(), c.sent)
 	}
-	save := &wire.Save{File: &wire.Ref{Ino: c.ino()}, Uploads: []*wire.Upload{upload}, Edits: edits}
+	upload := &wire.Upload{Id: &wire.BlobID{Session: c.session, Number: c.blobs}, Size: 1, Inline: []byte{byte(c.sent)}}
+	upload.Checksum = wire.Checksum(0, upload.Inline)
+	return saveRequest(c.ino(), upload, &wire.Edit{Kind: wire.Edit_APPEND, Length: 1})
+}
+
+// replace uploads once, so the receipts grow old while the save is tried again.
+func (c *client) replace(ino, size uint64) *wire.Request {
+	if c.upload == nil {
+		name := catalog.BlobName{Ino: ino, ID: catalog.BlobID{Session: c.session, Number: c.blobs}}
+		c.upload = &wire.Upload{Id: name.ID.Wire(), Size: size, Checksum: uint32(c.blobs)}
+		c.upload.Receipts = c.world.upload(c.machine, c.sites, name, size, c.upload.Checksum)
+	}
+	return saveRequest(ino, c.upload, &wire.Edit{Kind: wire.Edit_TRUNCATE}, &wire.Edit{Kind: wire.Edit_WRITE, Length: size})
+}
+
+func saveRequest(ino uint64, upload *wire.Upload, edits ...*wire.Edit) *wire.Request {
+	save := &wire.Save{File: &wire.Ref{Ino: ino}, Uploads: []*wire.Upload{upload}, Edits: edits}
 	return &wire.Request{Op: &wire.Request_Save{Save: save}}
 }
 
@@ -156,7 +215,9 @@ func (c *client) read() {
 					names[server], writer.name, size, reply.Stale, saved, writer.sent)
 			}
 		})
-		c.read()
+		if !w.quiet {
+			c.read()
+		}
 	})
 }
 

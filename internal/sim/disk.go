@@ -15,12 +15,14 @@ type disk struct {
 	records []*wire.Record // records[i] has sequence i+1
 	states  []*kv.Memory   // states[i] is the namespace after i records
 	epochs  []*wire.Position
+	// known has the state after each record, for all disks, since it is the same on all.
+	known map[*wire.Record]*kv.Memory
 
 	first, synced, committed, retained uint64
 	whole                              bool
 }
 
-func newDisk() *disk { return &disk{states: []*kv.Memory{{}}, first: 1} }
+func (w *World) newDisk() *disk { return &disk{states: []*kv.Memory{{}}, known: w.states, first: 1} }
 
 // image returns what the disk would hold after a power cut that spared the records
 // through keep, and the commit marks through commit.
@@ -67,9 +69,16 @@ func (d *disk) Append(records []*wire.Record) {
 		if epoch, _ := d.Last(); record.Epoch != epoch {
 			d.epochs = append(slices.Clip(d.epochs), &wire.Position{Epoch: record.Epoch, Seq: record.Seq})
 		}
-		state := d.states[d.end()].Clone()
-		if err := state.Apply(record.Changes); err != nil || record.Seq != d.end()+1 {
-			panic("a malformed or misplaced record was appended")
+		if record.Seq != d.end()+1 {
+			panic("a misplaced record was appended")
+		}
+		state := d.known[record]
+		if state == nil {
+			state = d.states[d.end()].Clone()
+			if err := state.Apply(record.Changes); err != nil {
+				panic("a malformed record was appended")
+			}
+			d.known[record] = state
 		}
 		d.records, d.states = append(d.records, record), append(d.states, state)
 	}

@@ -56,7 +56,7 @@ func (w *World) Resume(seats ...roster.Seat) {
 
 // Wipe kills the servers and empties their disks.
 func (w *World) Wipe(seats ...roster.Seat) {
-	w.each("wipe", seats, func(n *node) { n.process, n.disk = nil, newDisk() })
+	w.each("wipe", seats, func(n *node) { n.process, n.disk = nil, w.newDisk() })
 }
 
 // Backup keeps an image of each disk, for RollBack.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -34,6 +33,7 @@ type process struct {
 	backlog []func()
 	syncing bool
 	waiters []waiter
+	upkeep  *upkeep // nil unless it is primary
 }
 
 func (n *node) clock() time.Duration {
@@ -117,7 +117,7 @@ func (p *process) settle() {
 	if err := p.replica.Err(); errors.Is(err, replica.ErrDiverged) && w.referee.forced {
 		w.notef("%s sets its journal aside", names[p.seat])
 		saved := p.disk.roster
-		p.disk = newDisk()
+		p.disk = w.newDisk()
 		p.disk.roster = saved
 		p.start()
 		return
@@ -125,6 +125,7 @@ func (p *process) settle() {
 		w.referee.failf("%s stopped: %v", names[p.seat], err)
 	}
 	w.referee.inspect(p.node)
+	p.followOffice()
 	p.answerWaiters()
 	if !p.syncing && p.disk.synced < p.disk.end() {
 		p.sync()
@@ -190,23 +191,21 @@ func (p *process) Restore(from roster.Seat) {
 	})
 }
 
-// storesPerSite stores are registered at each site. They never fail here.
-const storesPerSite = 2
-
 func (p *process) OpenEpoch(r *wire.Roster) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
 	namespace.Format(tx, int64(p.world.now))
 	if last, _ := p.disk.Last(); last < r.ForcedEpoch {
 		namespace.SkipSessions(tx)
+		catalog.KeepStrays(tx, 1-int(r.ForcedSite))
 	}
-	for i := 0; i < 2*storesPerSite && p.disk.end() == 0; i++ {
-		req := &wire.RegisterStore{Boot: 1, Address: "store:1", Capacity: 1 << 40, Free: 1 << 40}
-		if _, err := catalog.Register(tx, fmt.Sprint("store", i), i/storesPerSite, req); err != nil {
+	// The stores' first lives begin with the grid, so that their numbers are known.
+	for i := 0; i < storeCount && p.disk.end() == 0; i++ {
+		s := p.world.stores[i]
+		if _, err := catalog.Register(tx, s.name(), s.site(), &wire.RegisterStore{Boot: 1, Capacity: 1 << 40, Free: 1 << 40}); err != nil {
 			return nil, err
 		}
 	}
 	return tx.Changes(), nil
 }
 
-func (p *process) HasStore(int) bool   { return true }
 func (p *process) WallTime() time.Time { return time.Unix(0, int64(p.world.now)) }

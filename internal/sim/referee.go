@@ -3,7 +3,11 @@ package sim
 import (
 	"fmt"
 	"hash"
+	"hash/fnv"
+	"math/bits"
 
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -22,6 +26,15 @@ type referee struct {
 	commits []uint64       // the epoch of each committed record
 	// syncedOn has the servers that have ever had a record on disk.
 	syncedOn map[[2]uint64]roster.Seats
+
+	state     kv.Reader                 // after the newest commit
+	deletions map[[2]uint64]bool        // by store and serial
+	storedOn  map[catalog.BlobName]uint // the stores that replies have named, a bit each
+	harmed    *store                    // the last to lose copies
+}
+
+func newReferee(w *World) referee {
+	return referee{world: w, digest: fnv.New64a(), state: &kv.Memory{}, deletions: map[[2]uint64]bool{}, storedOn: map[catalog.BlobName]uint{}}
 }
 
 func (r *referee) failf(format string, args ...any) {
@@ -68,13 +81,28 @@ func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
 	if seq != 0 && (on.Count() < 2 || on.Sites()&sites != sites) {
 		r.failf("record %d was confirmed when only the seats %04b had synced it, with sites %02b in sync", seq, on, sites)
 	}
+	if reply.Layout != nil {
+		r.eachBlobOf(reply.Attr.GetIno(), r.auditBlob)
+	}
+	// A store may lose a copy at any moment, so those that the blob has had count.
 	for _, blob := range reply.Layout.GetBlobs() {
+		stores := r.storedOn[catalog.BlobName{Ino: reply.Attr.GetIno(), ID: catalog.IDOf(blob.Id)}]
 		var copies wire.Sites
-		for _, c := range blob.Copies {
-			copies |= wire.SiteSet(int(c.Store-1) / storesPerSite)
+		for i, s := range r.world.stores {
+			if stores&(1<<i) != 0 {
+				copies |= wire.SiteSet(s.site())
+			}
 		}
-		if blob.Inline == nil && (len(blob.Copies) < 2 || sites == wire.BothSites && copies != sites) {
-			r.failf("record %d was confirmed with %d copies at sites %02b, with sites %02b in sync", seq, len(blob.Copies), copies, sites)
+		if count := bits.OnesCount(stores); blob.Inline == nil && (count < 2 || sites == wire.BothSites && copies != sites) {
+			r.failf("record %d was confirmed with %d copies at sites %02b, with sites %02b in sync", seq, count, copies, sites)
+		}
+	}
+}
+
+func (r *referee) noteCopies(reply *wire.Reply) {
+	for _, blob := range reply.Layout.GetBlobs() {
+		for _, c := range blob.Copies {
+			r.storedOn[catalog.BlobName{Ino: reply.Attr.GetIno(), ID: catalog.IDOf(blob.Id)}] |= 1 << (c.Store - 1)
 		}
 	}
 }
@@ -84,6 +112,7 @@ func (r *referee) inspect(n *node) {
 	d := n.disk
 	for uint64(len(r.commits)) < d.committed {
 		r.commits = append(r.commits, d.records[len(r.commits)].Epoch)
+		r.state = d.states[len(r.commits)]
 	}
 	if d.committed > 0 && !d.has(r.commits[d.committed-1], d.committed) && !r.forced {
 		r.failf("%s has committed another record at %d", names[n.seat], d.committed)

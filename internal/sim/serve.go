@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -56,9 +55,12 @@ func (p *process) read(req *wire.Request, answer func(*wire.Reply)) {
 
 func (p *process) change(req *wire.Request, answer func(*wire.Reply)) {
 	var reply *wire.Reply
-	accepted := p.update(func(tx kv.Txn, env namespace.Env) { reply = namespace.Change(tx, env, req) }, func(epoch, seq uint64) {
+	accepted := p.update(func(tx kv.Txn, env namespace.Env) {
+		reply = namespace.Change(tx, env, req)
+		p.world.referee.noteCopies(reply)
+	}, func(epoch, seq uint64) {
 		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || namespace.Overtaken(req, reply, p.standing().Sites) {
-			p.update(func(tx kv.Txn, env namespace.Env) { p.repair(tx, env.Env, reply.Attr.Ino) }, func(uint64, uint64) { p.change(req, answer) })
+			p.upkeep.urge(reply.Attr.Ino) // the client will ask again
 			return
 		}
 		p.world.referee.confirmed(epoch, seq, reply)
@@ -90,39 +92,6 @@ func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, s
 		}
 	})
 	return true
-}
-
-// repair gives a file the copies that the mode requires.
-func (p *process) repair(tx kv.Txn, env catalog.Env, ino uint64) {
-	var receipts []*wire.Receipt
-	err := catalog.EachBlob(tx, ino, func(b *catalog.Blob) bool {
-		blob := b.Wire()
-		for _, store := range storesFor(env.Sites) {
-			if !slices.ContainsFunc(blob.Copies, func(c *wire.Copy) bool { return c.Store == store }) {
-				receipts = append(receipts, p.world.store(store, ino, blob.Id, blob.Size, blob.Checksum))
-			}
-		}
-		return true
-	})
-	if err == nil {
-		_, err = catalog.AddCopies(tx, env, receipts)
-	}
-	if err != nil {
-		p.world.referee.failf("repair failed: %v", err)
-	}
-}
-
-// storesFor returns the stores whose copies make a save safe at the given sites.
-func storesFor(sites wire.Sites) []uint32 {
-	return [][]uint32{0b01: {1, 2}, 0b10: {3, 4}, wire.BothSites: {1, 3}}[sites]
-}
-
-// store returns the receipt for a new copy on a store.
-func (w *World) store(id uint32, ino uint64, blob *wire.BlobID, size uint64, checksum uint32) *wire.Receipt {
-	w.issued++
-	receipt := &wire.Receipt{Ino: ino, Blob: blob, Size: size, Checksum: checksum, Copy: &wire.Copy{Store: id, Serial: 1<<40 | w.issued}}
-	w.seal.SealReceipt(receipt)
-	return receipt
 }
 
 func (p *process) await(seq uint64, committed func()) {

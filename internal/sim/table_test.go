@@ -341,3 +341,18 @@ func TestAFarBehindServerFetchesTheState(t *testing.T) {
 		s.recovers()
 	})
 }
+
+func TestTrap2ASiteBackFromABackupLosesSightOfTheNewerOne(t *testing.T) {
+	tell(t, func(s story) {
+		s.Backup(N1, N2)
+		s.Run(2 * time.Second)
+		s.Kill(all...)
+		s.RollBack(N1, N2)
+		s.Start(all...)
+		s.Run(roster.Lease / 2) // the voters recover, but have not elected anyone
+		s.Cut(Southmere, Northgate|Witness)
+		s.staysReadOnly()
+		s.Heal()
+		s.recovers()
+	})
+}

@@ -1,21 +1,22 @@
-// Package sim runs the real roster, replication protocol and file system rules
-// under a simulated clock, network and disk, and checks the promises as it goes.
+// Package sim runs the real roster, replication protocol, file system rules and
+// catalog under a simulated clock, network and disk, and checks the promises as it goes.
 //
 // Everything happens on one goroutine, in an order fixed by the seed, so a seed
 // replays a run exactly. The clocks drift, the network loses, repeats and reorders,
 // and the disks lose what was not synced and can be emptied or rolled back.
+// The stores also fill up and rot.
 package sim
 
 import (
 	"container/heap"
 	"fmt"
-	"hash/fnv"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -51,16 +52,22 @@ type World struct {
 
 	nodes   [roster.Voters]*node
 	cut     [roster.Voters][roster.Voters]bool // from, to
+	stores  [storeCount]*store
 	clients []*client
+	quiet   bool // the clients start nothing new
 	referee referee
+	states  map[*wire.Record]*kv.Memory
 }
 
 // New starts a grid with empty disks. If trace is not nil, it gets the nodes' logs.
 func New(seed uint64, trace io.Writer) *World {
 	w := &World{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seal: auth.NewSeal(make([]byte, 32))}
-	w.referee = referee{world: w, digest: fnv.New64a()}
+	w.referee, w.states = newReferee(w), map[*wire.Record]*kv.Memory{}
 	for seat := range roster.Seat(roster.Voters) {
-		w.nodes[seat] = &node{world: w, seat: seat, disk: newDisk(), rate: 0.975 + 0.05*w.random.Float64()}
+		w.nodes[seat] = &node{world: w, seat: seat, disk: w.newDisk(), rate: 0.975 + 0.05*w.random.Float64()}
+	}
+	for i := range w.stores {
+		w.stores[i] = newStore(w, i)
 	}
 	w.Start(N1, N2, S1, S2, W)
 	for i := range 4 {

@@ -1,0 +1,58 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func TestAStoreDiesFillsRotsOrLosesItsDisk(t *testing.T) {
+	tell(t, func(s story) {
+		s.BackupStores(allStores...)
+		fill := func(indexes ...int) { s.FillStores(true, indexes...) }
+		for i, fault := range []func(...int){s.KillStores, fill, s.RotStores, s.WipeStores, s.RollBackStores} {
+			fault(i)
+			s.saves(south, server, wire.BothSites)
+			s.Run(goneAfter + time.Second)
+			s.StartStores(i)
+			s.FillStores(false, i)
+			s.expect(s.Until(time.Minute, s.referee.redundant), "the copies to be replaced")
+		}
+		s.Quiesce()
+		s.expect(!slices.ContainsFunc(s.stores[4].copies, func(c storedCopy) bool {
+			sound, _ := catalog.HasSoundCopy(s.referee.state, c.BlobName, &wire.Copy{Store: 5, Serial: c.serial})
+			return !sound
+		}), "the backup's dead copies to be deleted again")
+	})
+}
+
+func TestASiteIsDestroyedAndRebuilt(t *testing.T) {
+	tell(t, func(s story) {
+		s.Run(3 * time.Second)
+		s.Wipe(N1, N2)
+		s.WipeStores(0, 1, 2)
+		s.saves(south, site, southOnly)
+		s.Audit()
+		s.Start(N1, N2)
+		s.StartStores(0, 1, 2)
+		s.recovers()
+		s.Quiesce()
+	})
+}
+
+func TestAFullSiteNeverMakesASaveSingleSite(t *testing.T) {
+	tell(t, func(s story) {
+		s.FillStores(true, 3, 4, 5)
+		s.Run(time.Second)
+		replacer := s.clients[1]
+		before := replacer.saved
+		s.keepsRoster(5 * time.Second)
+		s.expect(replacer.saved == before, "no save through the stores")
+		s.FillStores(false, 3, 4, 5)
+		s.expect(s.Until(site, func() bool { return replacer.saved > before }), "saves to resume")
+		s.Quiesce()
+	})
+}

@@ -31,6 +31,7 @@ var (
 // Faults lists them all. A store that loses copies leaves those files at one
 // site for a while, so it too allows the mark.
 var Faults = []Fault{
+	{"none", aPause, func(n *nemesis) { n.outlastLeases(); n.noFailover() }},
 	{"store-dies", aPause, func(n *nemesis) { n.do(lab.Kill, n.anyStore()); n.goesOn(status.TwoSite) }},
 	{"store-hangs", aPause, func(n *nemesis) { n.do(lab.Pause, n.anyStore()); n.goesOn(status.TwoSite) }},
 	{"store-fills", aPause, storeFills},

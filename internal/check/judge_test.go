@@ -1,0 +1,155 @@
+package check
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// at makes a call by a client at the site "north". Times are in milliseconds.
+func at(start, end int64, op Op, value uint64, changes ...func(*Call)) *Call {
+	c := &Call{Client: "c", Site: "north", Op: op, Path: "f", Start: ms(start), End: ms(end), Value: value}
+	for _, change := range changes {
+		change(c)
+	}
+	return c
+}
+
+func ms(n int64) int64 { return n * int64(time.Millisecond) }
+
+func stale(c *Call)    { c.Stale = true }
+func declined(c *Call) { c.Negative = true }
+func audited(c *Call)  { c.Audit = true }
+func south(c *Call)    { c.Site = "south" }
+func torn(c *Call)     { c.Torn = "wrong from byte 9" }
+
+func fails(errno string) func(*Call)      { return func(c *Call) { c.Errno = errno } }
+func holds(values ...uint64) func(*Call)  { return func(c *Call) { c.Records = values } }
+func marked(sites ...string) func(*Call)  { return func(c *Call) { c.Sites = sites } }
+func calls(list ...*Call) *History        { return &History{Calls: list} }
+func (h *History) with(w Window) *History { h.Windows = append(h.Windows, w); return h }
+
+// in puts a fault round the calls that come after 100 ms.
+func (h *History) in(a Allowance) *History {
+	h.Episodes = append(h.Episodes, Episode{Start: ms(100), End: ms(1000), Allowance: a})
+	return h
+}
+
+const sound Promise = ""
+
+var eio, erofs = fails("EIO"), fails("EROFS")
+
+var histories = []struct {
+	name    string
+	breaks  Promise
+	history *History
+}{
+	{"a read during a save sees either", sound, calls(at(1, 2, Save, 7), at(3, 9, Save, 8), at(4, 5, Read, 7), at(6, 7, Read, 8))},
+	{"an old generation", Current, calls(at(1, 2, Save, 7), at(3, 4, Save, 8), at(5, 6, Read, 7))},
+	{"a cached absence", Current, calls(at(1, 2, Save, 7), at(3, 4, Read, 0))},
+	{"a removed file returns", Current, calls(at(1, 2, Save, 7), at(3, 4, Remove, 0), at(5, 6, Read, 7))},
+	{"readers go back in time", Current, calls(at(1, 2, Save, 7), at(3, 9, Save, 8), at(4, 5, Read, 8), at(6, 7, Read, 7))},
+	{"a removal is applied twice", Current, calls(at(1, 2, Save, 7), at(3, 4, Remove, 0, declined))},
+	{"a lost file", Durable, calls(at(1, 2, Save, 7), at(3, 4, Read, 0, audited))},
+	{"mixed bytes", Whole, calls(at(1, 2, Save, 7), at(3, 4, Read, 7, torn))},
+	{"bytes from nowhere", Whole, calls(at(3, 4, Read, 7, stale))},
+
+	{"a flagged read misses what came in the fault", sound, calls(at(1, 2, Save, 7), at(103, 104, Save, 8), at(105, 106, Read, 7, stale)).in(refusals)},
+	{"a flagged read misses what both sites had", Durable, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(refusals)},
+	{"unless its disk is old", sound, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(Anything)},
+
+	{"an unknown save happens late", sound, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 0), at(105, 106, Read, 7)).in(refusals)},
+	{"an unknown save comes and goes", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 7), at(105, 106, Read, 0)).in(refusals)},
+	{"a refused save shows", Refusal, calls(at(101, 102, Save, 7, erofs), at(103, 104, Read, 7, stale)).in(refusals)},
+
+	{"one of two makers wins", sound, calls(at(1, 5, Make, 0), at(2, 4, Make, 0, declined), at(6, 7, Probe, 1))},
+	{"both makers win", Once, calls(at(1, 5, Make, 0), at(2, 4, Make, 0))},
+	{"a retried mkdir meets itself", Once, calls(at(1, 5, Make, 0, declined))},
+	{"a refused mkdir shows", Once, calls(at(101, 102, Make, 0, erofs), at(103, 104, Probe, 1)).in(refusals)},
+
+	{"appends overlap", sound, calls(at(1, 5, Append, 7), at(2, 4, Append, 8), at(3, 4, ReadLog, 0, holds(8)), at(6, 7, ReadLog, 0, holds(8, 7)))},
+	{"an append is doubled", Once, calls(at(1, 2, Append, 7), at(3, 4, ReadLog, 0, holds(7, 7)))},
+	{"an append is lost", Durable, calls(at(1, 2, Append, 7), at(3, 4, ReadLog, 0, audited))},
+	{"appends swap", Once, calls(at(1, 2, Append, 7), at(3, 4, Append, 8), at(5, 6, ReadLog, 0, holds(8, 7)))},
+	{"a log forks", Current, calls(at(1, 9, Append, 7), at(1, 9, Append, 8), at(3, 4, ReadLog, 0, holds(7)), at(3, 4, ReadLog, 0, holds(8)))},
+	{"a log shrinks", Current, calls(at(1, 9, Append, 7), at(3, 4, ReadLog, 0, holds(7)), at(5, 6, ReadLog, 0))},
+	{"a refused append shows", Refusal, calls(at(101, 102, Append, 7, erofs), at(103, 104, ReadLog, 0, holds(7))).in(refusals)},
+
+	{"two holders of a lock", Exclusion, calls(at(1, 5, Count, 1), at(2, 4, Count, 1))},
+	{"a count goes back", Exclusion, calls(at(1, 2, Count, 2), at(3, 4, Count, 1))},
+
+	{"an error with no fault", Available, calls(at(1, 2, Save, 7, erofs)).in(refusals)},
+	{"an error in a pause", Available, calls(at(101, 102, Save, 7, eio)).in(singleSite)},
+	{"an error at the site that goes on", Available, calls(at(101, 102, Save, 7, eio)).in(Allowance{Refusals: true, Spared: "north"})},
+	{"a read fails where only writes may", Available, calls(at(101, 102, Read, 0, eio)).in(refusals)},
+	{"an error that is never allowed", Available, calls(at(101, 102, Save, 7, fails("ESTALE"))).in(Anything)},
+	{"an audit fails", Available, calls(at(101, 102, Read, 0, eio, audited)).in(Anything)},
+	{"a call hangs", Available, calls(at(1, 100_000, Save, 7))},
+
+	{"one site writes in a cut", sound, calls(at(1, 2, Save, 7), at(3, 20, Save, 8, south)).with(Window{End: ms(10), Split: true})},
+	{"both sites write in a cut", OneWriter, calls(at(1, 2, Save, 7), at(3, 4, Save, 8, south)).with(Window{End: ms(10), Split: true})},
+	{"a save with too few machines", Durable, calls(at(1, 2, Save, 7)).with(Window{End: ms(10), ReadOnly: true})},
+	{"a quiet single-site save", Marked, calls(at(101, 102, Mark, 0, marked("north"))).in(aPause)},
+	{"a mark names a dead site", Marked, calls(at(1, 2, Mark, 0, marked("north", "south"))).with(Window{End: ms(10), Down: "south"})},
+	{"no recovery", Recovers, &History{Failures: []string{"waited"}}},
+}
+
+func TestTheJudgeNamesTheBrokenPromise(t *testing.T) {
+	for _, test := range histories {
+		t.Run(test.name, func(t *testing.T) {
+			found := Judge(test.history, 0).Violations
+			wrong := slices.ContainsFunc(found, func(v Violation) bool { return v.Promise != test.breaks })
+			if wrong || len(found) == 0 && test.breaks != sound {
+				t.Errorf("found %v, want %q", found, test.breaks)
+			}
+		})
+	}
+}
+
+func TestSkewExcusesOnlyWhatItCanExplain(t *testing.T) {
+	h := calls(at(1, 2, Save, 7), at(22, 23, Read, 0, south))
+	if found := Judge(h, 30*time.Millisecond).Violations; len(found) > 0 {
+		t.Errorf("within the skew: %v", found)
+	}
+	if found := Judge(h, 10*time.Millisecond).Violations; len(found) == 0 {
+		t.Error("an old answer beyond the skew passed")
+	}
+}
+
+func TestAnyDamageToASaveIsSeen(t *testing.T) {
+	whole := contents(7, 1000)
+	if value, torn := identify(whole); value != 7 || torn != "" {
+		t.Fatal(value, torn)
+	}
+	for name, data := range map[string][]byte{
+		"short": whole[:999], "long": append(slices.Clone(whole), 0), "stub": whole[:3], "zeros": make([]byte, 1000),
+		"mixed": slices.Concat(whole[:500], contents(8, 1000)[500:]),
+	} {
+		if _, torn := identify(data); torn == "" {
+			t.Errorf("%s bytes passed", name)
+		}
+	}
+}
+
+func FuzzRecords(f *testing.F) {
+	for _, test := range histories {
+		var record bytes.Buffer
+		r := NewRecorder(&record)
+		for _, c := range test.history.Calls {
+			r.add(entry{Call: c})
+		}
+		r.Flush()
+		var again History
+		if err := again.Read(bytes.NewReader(record.Bytes())); err != nil || len(again.Calls) != len(test.history.Calls) {
+			f.Fatal(test.name, err)
+		}
+		f.Add(record.String())
+	}
+	f.Fuzz(func(_ *testing.T, record string) {
+		if h := new(History); h.Read(strings.NewReader(record)) == nil {
+			Judge(h, 0)
+		}
+	})
+}

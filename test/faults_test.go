@@ -1,0 +1,148 @@
+package test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/check"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// survives inflicts faults on a grid under load, through real mounts, and judges
+// every call. internal/check/faults.go says what each fault must lead to.
+func survives(t *testing.T, names ...string) {
+	t.Helper()
+	faults, err := check.FaultsNamed(names...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	g := gridtest.Start(t, "--set=grace=10s")
+	recorder := check.NewRecorder(io.Discard)
+	if err := check.Run(t.Context(), check.Options{Dir: g.Dir, Seed: 1, Workers: 3, Faults: faults, Out: t.Output()}, recorder); err != nil {
+		t.Fatal(err)
+	}
+	history, _ := recorder.Flush()
+	verdict := check.Judge(history, 0)
+	if verdict.WriteText(t.Output()); len(verdict.Violations) > 0 {
+		t.Fail()
+	}
+}
+
+// row is survives for a long test.
+func row(t *testing.T, names ...string) {
+	t.Helper()
+	gridtest.Long(t)
+	t.Parallel()
+	survives(t, names...)
+}
+
+func TestThePromisesHoldThroughAFailoverAndTheLossOfASite(t *testing.T) {
+	t.Parallel()
+	survives(t, "meta-dies", "site-dies")
+}
+
+func TestAStoreDiesHangsFillsOrCorruptsABlock(t *testing.T) {
+	row(t, "store-dies", "store-hangs", "store-fills", "store-rots", "store-loses-disk")
+}
+
+func TestAFullSiteGivesENOSPC(t *testing.T) { row(t, "site-fills") }
+
+func TestAnyMetadataServerDiesOrHangs(t *testing.T) {
+	row(t, "meta-dies", "meta-hangs", "meta-dies", "meta-hangs", "meta-stutters")
+}
+
+func TestAVoterOrASiteComesBackOnAnOldOrEmptyDisk(t *testing.T) {
+	row(t, "voter-loses-disk", "voter-loses-disk", "site-loses-disks", "old-witness")
+}
+
+func TestTheWitnessDiesAndThenAMetadataServer(t *testing.T) { row(t, "witness-then-meta") }
+
+func TestEitherSiteDies(t *testing.T) { row(t, "site-dies", "site-hangs", "site-dies") }
+
+func TestTheLinkIsCutOneWayOrBoth(t *testing.T) { row(t, "link-cut", "link-cut-one-way") }
+
+func TestTheLeaseHoldersSiteIsCutOffFromEverything(t *testing.T) { row(t, "holder-cut-off") }
+
+func TestOnlyAPathToTheWitnessIsCut(t *testing.T) { row(t, "witness-path-cut", "witness-path-cut") }
+
+func TestPathsFlapOrAreCutDuringAFailover(t *testing.T) { row(t, "link-flaps", "cut-in-failover") }
+
+func TestASiteAndTheWitnessAreBothDown(t *testing.T) { row(t, "site-and-witness") }
+
+func TestASiteIsDownAndAServerAtTheOtherDiesForGood(t *testing.T) { row(t, "sole-site-loses-meta") }
+
+func TestASiteIsDownAndTheOtherNodesRestartOneByOne(t *testing.T) { row(t, "sole-site-restarts") }
+
+func TestTheSoleSiteDiesAndTheStaleSiteReturns(t *testing.T) { row(t, "stale-site-returns") }
+
+func TestTheLeaseHolderDiesWhileContentsAreOwed(t *testing.T) { row(t, "holder-dies-in-catch-up") }
+
+func TestEveryProcessDiesAtOnce(t *testing.T) { row(t, "everything-dies") }
+
+func TestASwitchoverShowsOnlyAsAPause(t *testing.T) { row(t, "switchover", "switchover") }
+
+func TestALossyFullLinkCausesNoFailover(t *testing.T) { row(t, "bad-link") }
+
+// This one runs alone, so as not to starve the other tests.
+func TestBusyProcessorsCauseNoFailover(t *testing.T) {
+	gridtest.Long(t)
+	var spinners sync.WaitGroup
+	defer spinners.Wait()
+	done := make(chan struct{})
+	defer close(done)
+	for range runtime.GOMAXPROCS(0) {
+		spinners.Go(func() {
+			for {
+				select {
+				case <-done:
+					return
+				default:
+				}
+			}
+		})
+	}
+	survives(t, "none")
+}
+
+func TestRandomFaults(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.NeedFUSE(t)
+	t.Parallel()
+	cmd := gridtest.New(t).Command("check", "--for", (2 * time.Minute).String())
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	if err := cmd.Run(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRecordsMadeApartAreJudgedTogether(t *testing.T) {
+	t.Parallel()
+	g, dir := gridtest.Start(t), t.TempDir()
+	north, south, audit := filepath.Join(dir, gridtest.North), filepath.Join(dir, gridtest.South), filepath.Join(dir, "audit")
+	var recorders sync.WaitGroup
+	for _, site := range g.Config().Sites {
+		recorders.Go(func() {
+			_, err := g.Try("check", "record", g.Mount(site)+"/work", "--name", site, "--for=1s", "--workers=3", "--out", filepath.Join(dir, site))
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	recorders.Wait()
+	g.Run("check", "audit", g.Mount(gridtest.South)+"/work", north, south, "--out", audit)
+	t.Log(g.Run("check", "judge", "--skew=30ms", "--allow=pauses", north, south, audit))
+
+	if err := os.Rename(g.Mount(gridtest.North)+"/work/new", g.Mount(gridtest.North)+"/lost"); err != nil {
+		t.Fatal(err)
+	}
+	g.Run("check", "audit", g.Mount(gridtest.South)+"/work", north, south, "--out", audit)
+	if output, err := g.Try("check", "judge", north, south, audit); err == nil || !strings.Contains(output, string(check.Durable)) {
+		t.Errorf("lost files passed: %v\n%s", err, output)
+	}
+}

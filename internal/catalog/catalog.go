@@ -68,19 +68,24 @@ type Contents struct {
 	Size       uint64
 	Stored     uint64 // size less holes
 	Generation uint64
+	Replaced   bool // some save has begun by emptying it
 }
 
 // Append encodes c at the end of b.
 func (c *Contents) Append(b []byte) []byte {
-	return appendUints(b, c.Size, c.Size-c.Stored, c.Generation)
+	stamp := c.Generation << 1
+	if c.Replaced {
+		stamp |= 1
+	}
+	return appendUints(b, c.Size, c.Size-c.Stored, stamp)
 }
 
 // DecodeContents is the inverse of Append.
 func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
 	d := decoder{rest: b}
 	c.Size = d.uint()
-	holes := d.uint()
-	c.Stored, c.Generation = c.Size-holes, d.uint()
+	holes, stamp := d.uint(), d.uint()
+	c.Stored, c.Generation, c.Replaced = c.Size-holes, stamp>>1, stamp&1 != 0
 	if d.bad || holes > c.Size {
 		return Contents{}, nil, wire.Errorf(wire.Damaged, "an inode's summary of its contents cannot be decoded")
 	}

@@ -18,7 +18,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	if len(edits) == 0 {
 		return nil
 	}
-	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
+	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size, replaced: c.Replaced}
 	pages := s.pages
 	err := s.prepare(session, uploads, edits)
 	switch {
@@ -29,7 +29,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	case len(s.uses) == 0 && s.size == c.Size:
 		return nil
 	}
-	next := Contents{Size: s.size, Stored: c.Stored, Generation: c.Generation + 1}
+	next := Contents{Size: s.size, Stored: c.Stored, Generation: c.Generation + 1, Replaced: s.replaced}
 	for _, u := range s.uses {
 		next.Stored += uint64(u.bytes)
 	}
@@ -54,6 +54,8 @@ type saving struct {
 	size  uint64
 	fresh []*Blob        // one for each upload
 	named map[BlobID]int // their indexes, if there are several
+
+	replaced bool
 }
 
 func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.Edit) error {
@@ -151,7 +153,11 @@ func (s *saving) apply(e *wire.Edit) error {
 		if offset < s.size {
 			s.splice(offset, s.size)
 		}
-		s.size = offset
+		s.size, s.replaced = offset, s.replaced || offset == 0
+	case wire.Edit_SUPERSEDE:
+		if s.replaced {
+			return s.apply(&wire.Edit{Kind: wire.Edit_TRUNCATE})
+		}
 	case wire.Edit_ZERO:
 		if end = min(end, s.size); offset < end {
 			s.splice(offset, end)

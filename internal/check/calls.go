@@ -74,7 +74,7 @@ func (k caller) save(name string, value uint64, size int, pause func()) *Call {
 func (k caller) mark(save *Call) {
 	k.do(Mark, save.Path, func(c *Call) (err error) {
 		c.Start = save.Start
-		c.Stale, err = k.flagged(c.Path, func() (err error) {
+		c.Stale, err = k.flagged(func() (err error) {
 			c.Sites, err = k.sites(c.Path)
 			return err
 		})
@@ -96,7 +96,7 @@ func (k caller) moveIn(from *Call, to string) {
 // byName records a call that may be declined with the given error.
 func (k caller) byName(op Op, name string, declined error, call func() error) *Call {
 	return k.do(op, name, func(c *Call) error {
-		stale, err := k.flagged(name, call)
+		stale, err := k.flagged(call)
 		if errors.Is(err, declined) {
 			c.Negative, c.Stale = true, stale
 			return nil
@@ -130,7 +130,7 @@ func (k caller) unmake(name string) {
 
 func (k caller) probe(name string) {
 	k.do(Probe, name, func(c *Call) (err error) {
-		if c.Stale, err = k.flagged(name, func() error { return k.stat(name) }); err == nil {
+		if c.Stale, err = k.flagged(func() error { return k.stat(name) }); err == nil {
 			c.Value = 1
 		} else if isAbsent(err) {
 			return nil
@@ -144,7 +144,7 @@ func (k caller) probe(name string) {
 func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err error) {
 	f, err := k.open(name, os.O_RDONLY)
 	if isAbsent(err) {
-		c.Stale, err = k.flagged(name, func() (err error) {
+		c.Stale, err = k.flagged(func() (err error) {
 			f, err = k.open(name, os.O_RDONLY)
 			return err
 		})

@@ -32,7 +32,7 @@ type door interface {
 	stat(name string) error
 	sites(name string) ([]string, error)
 	// flagged runs a call by name, and says if its answer may have been stale.
-	flagged(name string, call func() error) (stale bool, err error)
+	flagged(call func() error) (stale bool, err error)
 	// own keeps the front's other workers off a file, if they would share its view.
 	own(name string) (release func())
 }
@@ -84,12 +84,16 @@ func (m *mountDoor) sites(name string) ([]string, error) {
 	return strings.Split(value, ","), err
 }
 
-// flagged asks the directory before and after, since an errno has no flag.
-func (m *mountDoor) flagged(name string, call func() error) (bool, error) {
-	before, _ := m.attribute(path.Dir(name), "stale")
+// flagged asks the folder before and after, since an errno has no flag.
+func (m *mountDoor) flagged(call func() error) (bool, error) {
+	before := m.unsure()
 	err := call()
-	after, _ := m.attribute(path.Dir(name), "stale")
-	return before != "0" || after != "0", err
+	return before || m.unsure(), err
+}
+
+func (m *mountDoor) unsure() bool {
+	value, err := m.attribute(".", "stale")
+	return value != "0" && !isAbsent(err)
 }
 
 func (m *mountDoor) own(name string) func() {
@@ -159,7 +163,7 @@ func (c *clientDoor) sites(name string) ([]string, error) {
 	return info.Sites(), nil
 }
 
-func (c *clientDoor) flagged(_ string, call func() error) (bool, error) {
+func (c *clientDoor) flagged(call func() error) (bool, error) {
 	err := call()
 	if err == errFlagged {
 		return true, nil

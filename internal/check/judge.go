@@ -105,6 +105,7 @@ func (j *judge) horizon(c *Call) int64 {
 	for _, e := range j.Episodes {
 		switch {
 		case c.End < e.Start || e.End < c.Start:
+		case c.Audit && e.Synced == 0: // an audit is excused nothing
 		case e.OldDisks:
 			return 0
 		default:

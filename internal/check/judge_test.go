@@ -58,7 +58,8 @@ var histories = []struct {
 
 	{"a flagged read misses what came in the fault", sound, calls(at(1, 2, Save, 7), at(103, 104, Save, 8), at(105, 106, Read, 7, stale)).in(refusals)},
 	{"a flagged read misses what both sites had", Durable, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(refusals)},
-	{"unless its disk is old", sound, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(Anything)},
+	{"a flagged audit misses anything", Durable, calls(at(101, 102, Save, 7), at(105, 106, Read, 0, stale, audited)).in(Anything)},
+	{"an old disk may miss anything", sound, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(Anything)},
 
 	{"an unknown save happens late", sound, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 0), at(105, 106, Read, 7)).in(refusals)},
 	{"an unknown save comes and goes", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 7), at(105, 106, Read, 0)).in(refusals)},

@@ -177,7 +177,7 @@ func (r *run) readEachSiteAlone(stopLoad func()) {
 			break
 		}
 		r.await(site+" to answer alone", func() error {
-			_, err := front.flagged(".", func() error { return front.stat(".") })
+			_, err := front.flagged(func() error { return front.stat(".") })
 			return err
 		})
 		r.audit(front)

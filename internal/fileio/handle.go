@@ -117,6 +117,10 @@ func (h *Handle) failure() error {
 
 func (h *Handle) mayWrite() bool { return h.flags.Write || h.flags.Truncate }
 
+// madeWithTruncate is true of a writer that means to supply the whole file, but
+// had nothing to truncate.
+func (h *Handle) madeWithTruncate() bool { return h.created && h.flags.Truncate }
+
 // Created reports whether opening the handle made the file.
 func (h *Handle) Created() bool { return h.created }
 

@@ -110,6 +110,9 @@ func (v *view) freeze() *save {
 	}
 	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1]}
 	s.edits, s.logs = d.layers.edits()
+	if len(s.edits) > 0 && v.base.generation() == 0 && !d.truncates() && slices.ContainsFunc(d.writers, (*Handle).madeWithTruncate) {
+		s.edits = slices.Insert(s.edits, 0, &wire.Edit{Kind: wire.Edit_SUPERSEDE})
+	}
 	return s
 }
 

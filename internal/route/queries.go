@@ -122,6 +122,8 @@ func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
 		}
 	}
 	switch {
+	case !found && !r.readable.overdue(now):
+		return nil, nil
 	case !found:
 		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.survey())
 	case r.refuseStale && c.req.GetListStores() == nil: // an old list of stores misleads nobody
@@ -157,6 +159,10 @@ func (r *Router) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
 	}
 	if errors.Is(err, wire.SessionExpired) {
 		r.endSession(c.session)
+	}
+	if reply.Stale && errors.Is(err, wire.Gone) {
+		// Such a server cannot tell a file that was deleted from one that it never had.
+		err = wire.Errorf(wire.Unreachable, "%s, which is not current, does not have the file", c.at.name)
 	}
 	r.finish(c, reply, err)
 	return false

@@ -39,6 +39,7 @@ const (
 	recently     = 250 * time.Millisecond // a primary quiet for longer is pinged before a change
 
 	staleAfter    = 4 * time.Second // with no current server; a site failover takes less
+	silentAfter   = 2 * time.Second // with no server at all; one that restarts is back sooner
 	readOnlyAfter = 8 * time.Second // with no writable primary
 	queryLimit    = time.Minute     // for a server that answers pings but not the query
 	changeLimit   = 10 * time.Minute
@@ -69,6 +70,7 @@ type Router struct {
 	closed   bool
 	dozing   bool   // the watcher is on its idle timer
 	current  outage // of servers whose answers are current
+	readable outage // of servers that answer at all
 	writable outage // of a primary that takes changes
 	queries  queries
 	changes  changes
@@ -96,6 +98,7 @@ func start(o Options, links []*link) *Router {
 		wake:        make(chan struct{}, 1),
 		stop:        stop,
 		current:     outage{limit: staleAfter, since: now},
+		readable:    outage{limit: silentAfter, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
 		writable: outage{limit: readOnlyAfter, since: now.Add(5*time.Second - readOnlyAfter)},
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},

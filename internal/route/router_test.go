@@ -264,3 +264,30 @@ func TestAskFailsForASilentServerOnly(t *testing.T) {
 		}
 	})
 }
+
+func TestFlaggedReadsWaitOutARestartOfTheLastServer(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.kill(north1, north2, south2)
+		g.stand(stale(1), south1)
+		answerer(t, r)
+		g.kill(south1)
+		time.AfterFunc(300*time.Millisecond, func() { g.set(func() { g.servers[south1].down = false }) })
+		answerer(t, r)
+
+		g.kill(south1)
+		_, err := r.Do(t.Context(), read())
+		wantKind(t, err, wire.Unreachable)
+	})
+}
+
+func TestOnlyACurrentServerCanSayThatAFileIsGone(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		open := &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{}}}
+		_, err := r.Do(t.Context(), open)
+		wantKind(t, err, wire.Gone)
+		g.kill(north1, north2)
+		g.stand(stale(1), south1, south2)
+		_, err = r.Do(t.Context(), open)
+		wantKind(t, err, wire.Unreachable)
+	})
+}

@@ -209,6 +209,9 @@ func (st *scriptedStream) answer(req *wire.Request, reply *wire.Reply) error {
 		if req.GetLookup() != nil {
 			return wire.NotFound
 		}
+		if req.GetOpen() != nil {
+			return wire.Gone
+		}
 	case wire.ForPrimary:
 		g.holds = req.GetKeepAlive().GetHolds()
 	case wire.Change:

@@ -49,6 +49,7 @@ func (r *Router) reconsider(now time.Time) {
 	}
 	r.writable.note(r.writablePrimary(), now)
 	r.current.note(r.choose(func(l *link) bool { return l.role() >= wire.Standing_FOLLOWER }), now)
+	r.readable.note(r.choose(func(l *link) bool { return l.role() >= wire.Standing_STALE }), now)
 	r.advanceChanges(now)
 	r.advanceQueries(now)
 }

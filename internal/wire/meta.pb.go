@@ -81,6 +81,9 @@ const (
 	Edit_TRUNCATE Edit_Kind = 2 // the size becomes offset
 	Edit_ZERO     Edit_Kind = 3 // a hole of length at offset; the size is kept
 	Edit_EXTEND   Edit_Kind = 4 // the size becomes at least offset
+	// The O_TRUNC of whoever made the file. It empties the file only if another
+	// writer has since replaced it whole; ranges that others filled in are kept.
+	Edit_SUPERSEDE Edit_Kind = 5
 )
 
 // Enum value maps for Edit_Kind.
@@ -91,13 +94,15 @@ var (
 		2: "TRUNCATE",
 		3: "ZERO",
 		4: "EXTEND",
+		5: "SUPERSEDE",
 	}
 	Edit_Kind_value = map[string]int32{
-		"WRITE":    0,
-		"APPEND":   1,
-		"TRUNCATE": 2,
-		"ZERO":     3,
-		"EXTEND":   4,
+		"WRITE":     0,
+		"APPEND":    1,
+		"TRUNCATE":  2,
+		"ZERO":      3,
+		"EXTEND":    4,
+		"SUPERSEDE": 5,
 	}
 )
 
@@ -3143,14 +3148,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12.\n" +
 	"\breceipts\x18\x04 \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"\xdc\x01\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\"\xeb\x01\n" +
 	"\x04Edit\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Edit.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06upload\x18\x04 \x01(\rR\x06upload\x12\x1f\n" +
 	"\vblob_offset\x18\x05 \x01(\x04R\n" +
-	"blobOffset\"A\n" +
+	"blobOffset\"P\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\n" +
 	"\n" +
@@ -3158,7 +3163,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bTRUNCATE\x10\x02\x12\b\n" +
 	"\x04ZERO\x10\x03\x12\n" +
 	"\n" +
-	"\x06EXTEND\x10\x04\"\xdf\x01\n" +
+	"\x06EXTEND\x10\x04\x12\r\n" +
+	"\tSUPERSEDE\x10\x05\"\xdf\x01\n" +
 	"\x04Lock\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Lock.KindR\x04kind\x12\x14\n" +
 	"\x05flock\x18\x02 \x01(\bR\x05flock\x12\x14\n" +

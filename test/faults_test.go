@@ -77,6 +77,10 @@ func TestASiteAndTheWitnessAreBothDown(t *testing.T) { row(t, "site-and-witness"
 
 func TestASiteIsDownAndAServerAtTheOtherDiesForGood(t *testing.T) { row(t, "sole-site-loses-meta") }
 
+func TestASiteIsDownAndAStoreAtTheOtherIsWiped(t *testing.T) { row(t, "sole-site-loses-store") }
+
+func TestSessionsExpireDuringACut(t *testing.T) { row(t, "long-cut") }
+
 func TestASiteIsDownAndTheOtherNodesRestartOneByOne(t *testing.T) { row(t, "sole-site-restarts") }
 
 func TestTheSoleSiteDiesAndTheStaleSiteReturns(t *testing.T) { row(t, "stale-site-returns") }

@@ -52,10 +52,13 @@ var Faults = []Fault{
 	{"link-cut", refusals, func(n *nemesis) { n.cut(n.home, n.away); n.split("") }},
 	{"link-cut-one-way", refusals, func(n *nemesis) { from := n.anySite(); n.cutOneWay(from, n.other(from)); n.split("") }},
 	{"holder-cut-off", refusals, func(n *nemesis) { n.cut(n.home, witness); n.cut(n.home, n.away); n.split(n.away) }},
+	{"long-cut", refusals, longCut},
+	{"storm", anOutage, storm},
 	{"link-flaps", anOutage, linkFlaps},
 	{"cut-in-failover", anOutage, cutInFailover},
 	{"site-and-witness", refusals, siteAndWitness},
 	{"sole-site-loses-meta", refusals, soleSiteLosesMeta},
+	{"sole-site-loses-store", anOutage, soleSiteLosesStore},
 	{"sole-site-restarts", anOutage, soleSiteRestarts},
 	{"stale-site-returns", anOutage, staleSiteReturns},
 	{"old-witness", Anything, oldWitness},
@@ -183,6 +186,34 @@ func (n *nemesis) split(winner string) {
 	})
 }
 
+// longCut outlasts the sessions of the clients that are cut off, and their locks.
+func longCut(n *nemesis) {
+	n.cut(n.home, n.away)
+	n.split("")
+	n.wait(n.grid.Tuning.SessionTimeout-8*time.Second, n.grid.Tuning.SessionTimeout)
+}
+
+// storm piles faults on one another. It destroys no disk, so nothing may be lost.
+func storm(n *nemesis) {
+	for range 10 + n.random.IntN(10) {
+		target := n.pick(n.anyMeta(), n.anyMeta(), n.anyStore(), n.anySite(), witness)
+		switch dice := n.random.IntN(10); {
+		case dice < 3:
+			n.do(n.killOrPause(), target)
+		case dice < 5:
+			n.restart(target)
+		case dice < 7:
+			n.anyCut()
+		case dice < 8:
+			n.heal()
+		default:
+			n.do(lab.Resume, n.home, n.away, witness)
+			n.do(lab.Start, n.home, n.away, witness)
+		}
+		n.linger()
+	}
+}
+
 func (n *nemesis) anyCut() {
 	from, to := n.home, n.away
 	if n.chance(0.3) {
@@ -239,6 +270,15 @@ func soleSiteLosesMeta(n *nemesis) {
 	n.do(lab.Wipe, meta)
 	n.during(Window{ReadOnly: true}, func() { n.awaitReadOnly(n.home, n.away) })
 	n.do(lab.Start, meta)
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
+}
+
+// soleSiteLosesStore wipes a store while the other site is down. Older files may
+// be out of reach meanwhile, but none may be lost: single-site saves have two copies.
+func soleSiteLosesStore(n *nemesis) {
+	site := n.anySite()
+	n.siteDown(site, lab.Kill)
+	n.do(lab.Wipe, n.pick(n.nodes(config.RoleStore, n.other(site))...))
 	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
 }
 

@@ -39,6 +39,7 @@ its mounts. Each command returns once it has taken effect.`,
 	cmd.PersistentFlags().StringVar(&v.dir, "dir", "", "the grid's folder, in place of --config")
 	cmd.AddCommand(
 		v.onTargets(lab.Kill, "Kill processes with SIGKILL, all at the same instant"),
+		v.onTargets(lab.Stop, "End them in good order, with SIGTERM"),
 		v.onTargets(lab.Start, "Start them again, on whatever their disks now hold"),
 		v.onTargets(lab.Pause, "Freeze them with SIGSTOP"),
 		v.onTargets(lab.Resume, "Wake them with SIGCONT"),

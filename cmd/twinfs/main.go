@@ -50,7 +50,11 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end. A second one is not caught.
 	context.AfterFunc(ctx, stop)
-	if cmd, err := rootCommand().ExecuteContextC(ctx); err != nil {
+	root := rootCommand()
+	if name := filepath.Base(os.Args[0]); strings.HasPrefix(name, "mount.") {
+		root = mountHelper(name)
+	}
+	if cmd, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %s\n", cmd.CommandPath(), oneLine(err))
 		os.Exit(1)
 	}
@@ -104,6 +108,7 @@ func rootCommand() *cobra.Command {
 		cmd.GroupID = r.group
 		root.AddCommand(cmd)
 	}
+	a.completeNames(root)
 	return root
 }
 

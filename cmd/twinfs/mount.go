@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -36,6 +37,7 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")
 	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
 	flags.StringVar(&f.metrics, "metrics", "", "serve metrics and health checks on `HOST:PORT`")
+	flags.StringVar(&f.options.Name, "name", "", "the `source` that df and mount show (otherwise twinfs:SITE)")
 	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in (always so for root)")
 	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
@@ -52,7 +54,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	defer observe(a.credentialPath(dialer.Grid), f.metrics, a.log)()
 	o := f.options
-	o.Name, o.Sites, o.Log = "twinfs:"+dialer.Site, dialer.Grid.Sites, a.log
+	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
 	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
 	defer o.Router.Close()
 	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {

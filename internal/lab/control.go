@@ -28,6 +28,7 @@ type Action string
 // What Do can do to processes. Doing it twice is the same as doing it once.
 const (
 	Kill   Action = "kill"
+	Stop   Action = "stop"
 	Start  Action = "start"
 	Pause  Action = "pause"
 	Resume Action = "resume"

@@ -76,6 +76,8 @@ func (l *lab) inflict(o order) (started map[*process]*life, err error) {
 		return startAll(targets)
 	case Kill:
 		err = kill(targets)
+	case Stop:
+		err = terminate(targets)
 	case Pause:
 		pause(targets)
 	case Resume:

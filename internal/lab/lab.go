@@ -187,7 +187,7 @@ func (l *lab) serve() (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var services sync.WaitGroup
 	services.Go(func() { l.link.Serve(ctx, relay) })
-	services.Go(func() { serveHTTP(ctx, console, l.console()) })
+	services.Go(func() { l.serveConsole(ctx, console) })
 	services.Go(func() { serveHTTP(ctx, control, http.HandlerFunc(l.serveOrder)) })
 	return func() {
 		cancel()

@@ -109,7 +109,7 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	if status == nil {
 		return nil, wire.WrongServer
 	}
-	status.Traffic = s.traffic()
+	status.Traffic, status.SilentStores = s.traffic(), uint32(s.silentStores())
 	var storesErr, debtsErr error
 	view := s.ledger.View(ledger.Latest)
 	status.Stores, storesErr = catalog.Stores(view)

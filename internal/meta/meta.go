@@ -55,7 +55,7 @@ type server struct {
 
 	reads   chan call
 	streams streamCounts
-	crossed storeTraffic
+	stores  [2]storeNews
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
@@ -159,6 +159,11 @@ func (s *server) deliver(m *wire.PeerMessage) {
 	})
 }
 
+// handoverPatience is how long followers have to give back their read leases. One
+// that has not by then is probably gone, as when a whole grid is being stopped. Its
+// lease must then run out, which it does as well without this server as with it.
+const handoverPatience = 4 * roster.Beat
+
 // retireOn ends the server when stop ends, after a handover if it is primary.
 func (s *server) retireOn(stop context.Context) {
 	select {
@@ -173,7 +178,7 @@ func (s *server) retireOn(stop context.Context) {
 		r.Retire(now)
 	})
 	// One more beat after it has stepped down gets the word out.
-	for deadline := time.Now().Add(roster.Lease); elected && time.Now().Before(deadline); time.Sleep(roster.Beat) {
+	for deadline := time.Now().Add(handoverPatience); elected && time.Now().Before(deadline); time.Sleep(roster.Beat) {
 		s.step(func(r *replica.Replica, _ time.Duration) { elected = r.Elected() })
 	}
 }

@@ -51,19 +51,34 @@ func (s *server) noteLag(r *replica.Replica, now time.Duration, from roster.Seat
 	}
 }
 
-// storeTraffic is what stores have said that they moved over the link, by the site
-// that sent it.
-type storeTraffic [2]atomic.Uint64
+// heartbeatLate is a little more than a store ever leaves between heartbeats.
+const heartbeatLate = 1400 * time.Millisecond
+
+// storeNews is what the heartbeats of one site's stores have told.
+type storeNews struct {
+	due     atomic.Int64  // when the next one will be late
+	crossed atomic.Uint64 // bytes from that site to the other, as any store reports
+}
 
 func (s *server) noteHeartbeat(peer auth.Identity, beat *wire.StoreHeartbeat) {
 	if site, ok := s.grid.SiteIndex(peer.Site); ok && peer.Role == auth.RoleStore {
-		s.crossed[site].Add(beat.GetLinkSent())
-		s.crossed[1-site].Add(beat.GetLinkReceived())
+		s.stores[site].due.Store(int64(s.holder.Now() + heartbeatLate))
+		s.stores[site].crossed.Add(beat.GetLinkSent())
+		s.stores[1-site].crossed.Add(beat.GetLinkReceived())
 	}
 }
 
+func (s *server) silentStores() (sites wire.Sites) {
+	for site := range s.stores {
+		if s.holder.Now() > time.Duration(s.stores[site].due.Load()) {
+			sites |= wire.SiteSet(site)
+		}
+	}
+	return sites
+}
+
 func (s *server) traffic() *wire.Traffic {
-	t := &wire.Traffic{Boot: s.holder.Boot, LinkBytes: []uint64{s.crossed[0].Load(), s.crossed[1].Load()}}
+	t := &wire.Traffic{Boot: s.holder.Boot, LinkBytes: []uint64{s.stores[0].crossed.Load(), s.stores[1].crossed.Load()}}
 	sent, received := transport.Crossed()
 	t.LinkBytes[s.holder.Seat.Site()] += sent
 	t.LinkBytes[1-s.holder.Seat.Site()] += received

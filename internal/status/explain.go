@@ -53,12 +53,6 @@ func (s *survey) explain(r *Report) {
 	}
 	explainWitness(r)
 	explainDebts(r)
-	for i, site := range s.grid.Sites {
-		if wire.Sites(s.best.GetDebts().GetKeptSites()).Has(i) {
-			r.why("%s's stores delete nothing, as they may hold files that the grid no longer knows.", site)
-			r.todo("Once those files are recovered or given up, run `twinfs node release %s`.", site)
-		}
-	}
 }
 
 func (s *survey) explainSilence(r *Report) {

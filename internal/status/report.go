@@ -3,10 +3,10 @@ package status
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -52,6 +52,9 @@ type Report struct {
 	CatchUp          CatchUp `json:"catch_up"`
 	Events           []Event `json:"events"` // the last roster changes, oldest first
 	Nodes            []Node  `json:"nodes"`
+
+	// Traffic is the primary's totals, or nil if there is no primary.
+	Traffic *wire.Traffic `json:"-"`
 }
 
 // CatchUp is the progress of making the missing copies.
@@ -101,12 +104,15 @@ func (s *survey) report() *Report {
 		CatchUp: catchUpOf(debts), StoresInSurvey: int(debts.GetStoresInSurvey()),
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
-	if r.Console != "" && !strings.Contains(r.Console, "://") {
+	switch {
+	case monitor.Loopback(r.Console):
 		r.Console = "http://" + r.Console
+	case r.Console != "":
+		r.Console = "https://" + r.Console
 	}
 	if best.Serving {
 		primary, _ := s.grid.Node(best.Server)
-		r.Primary, r.LeaseSite = best.Server, primary.Site
+		r.Primary, r.LeaseSite, r.Traffic = best.Server, primary.Site, best.Traffic
 	}
 	if best.Serving && best.Writable {
 		r.Mode = SingleSite
@@ -165,11 +171,17 @@ func (s *survey) stores(r *Report) (nodes []Node) {
 	states := map[wire.StoreInfo_State]string{
 		wire.StoreInfo_UP: Up, wire.StoreInfo_DOWN: Down, wire.StoreInfo_DRAINING: Draining, wire.StoreInfo_GONE: Gone,
 	}
-	cut := map[string]bool{}
-	for _, site := range s.grid.Sites {
+	cut, lost := map[string]bool{}, map[string]bool{}
+	for i, site := range s.grid.Sites {
 		cut[site] = r.cutOff(site)
+		// The primary is slow to give up a store, in case it is only busy. But when
+		// nothing at all is heard from a site, there is no reason to wait.
+		lost[site] = (cut[site] || r.down(site)) && wire.Sites(s.best.SilentStores).Has(i)
 	}
 	add := func(n Node) {
+		if lost[n.Site] && n.State == Up {
+			n.State = Down
+		}
 		switch {
 		case !s.best.Serving: // only a primary gets heartbeats
 			n.State = Unknown

@@ -29,6 +29,7 @@ type scene struct {
 	waitingFor string
 	journals   map[string]uint64
 	committed  uint64
+	unnoticed  bool // the primary has yet to give up the stores that it does not hear
 }
 
 func among(prefixes []string, name string) bool {
@@ -79,7 +80,10 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 		}
 		store := &wire.StoreInfo{Name: n.Name, Site: uint32(site), Capacity: 4 << 30, Free: 1 << 30, Full: among(s.full, n.Name)}
 		if !s.hears(server, n.Name) {
-			store.State = wire.StoreInfo_DOWN
+			status.SilentStores |= uint32(wire.SiteSet(site))
+			if !s.unnoticed {
+				store.State = wire.StoreInfo_DOWN
+			}
 		}
 		status.Stores = append(status.Stores, store)
 	}
@@ -234,4 +238,17 @@ func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 			t.Error("it would lose the changes of a site that is serving")
 		}
 	})
+}
+
+func TestTheStoresOfASilentSiteAreNotShownAsUp(t *testing.T) {
+	for want, s := range map[string]scene{
+		Down:   {down: list{"southmere"}},
+		CutOff: {cut: [][2]string{{"northgate", "southmere"}}},
+		Up:     {down: list{"southmere-meta"}},
+	} {
+		s.primary, s.sites, s.unnoticed = north1, northOnly, true
+		if r, text, _ := s.collect(t); len(r.names("store", "southmere", want)) != 2 {
+			t.Errorf("southmere's stores should be %s:\n%s", want, text)
+		}
+	}
 }

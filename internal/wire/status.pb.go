@@ -37,6 +37,7 @@ type Status struct {
 	Committed     *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
 	WaitingFor    string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
 	Traffic       *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	SilentStores  uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"` // the Sites from which no store's last heartbeat has come here on time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +161,13 @@ func (x *Status) GetTraffic() *Traffic {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *Status) GetSilentStores() uint32 {
+	if x != nil {
+		return x.SilentStores
+	}
+	return 0
 }
 
 // Traffic is a server's totals since it started. Rates come from two of them.
@@ -440,7 +448,7 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fupkeep.proto\"\xce\x03\n" +
+	"\fstatus.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf3\x03\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -456,7 +464,8 @@ const file_status_proto_rawDesc = "" +
 	"\tcommitted\x18\v \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12\x1f\n" +
 	"\vwaiting_for\x18\f \x01(\tR\n" +
 	"waitingFor\x12,\n" +
-	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\"\x88\x01\n" +
+	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
+	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\"\x88\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x124\n" +

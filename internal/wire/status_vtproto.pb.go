@@ -36,6 +36,7 @@ func (m *Status) CloneVT() *Status {
 	r.Committed = m.Committed.CloneVT()
 	r.WaitingFor = m.WaitingFor
 	r.Traffic = m.Traffic.CloneVT()
+	r.SilentStores = m.SilentStores
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*VoterStatus, len(rhs))
 		for k, v := range rhs {
@@ -245,6 +246,9 @@ func (this *Status) EqualVT(that *Status) bool {
 	if !this.Traffic.EqualVT(that.Traffic) {
 		return false
 	}
+	if this.SilentStores != that.SilentStores {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -416,6 +420,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilentStores != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentStores))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Traffic != nil {
 		size, err := m.Traffic.MarshalToSizedBufferVT(dAtA[:i])
@@ -863,6 +874,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.Traffic != nil {
 		l = m.Traffic.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SilentStores != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentStores))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1379,6 +1393,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentStores", wireType)
+			}
+			m.SilentStores = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentStores |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,12 @@ func (g *Grid) Kill(targets ...string) {
 	g.check(g.Lab.Do(context.Background(), lab.Kill, targets...))
 }
 
+// Terminate ends them in good order.
+func (g *Grid) Terminate(targets ...string) {
+	g.t.Helper()
+	g.check(g.Lab.Do(context.Background(), lab.Stop, targets...))
+}
+
 // Start starts them again.
 func (g *Grid) Start(targets ...string) {
 	g.t.Helper()

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/config"
+)
+
+// completeNames teaches `twinfs completion` the names of the grid's sites and nodes.
+// They come from the configuration, so completing never waits for the network.
+func (a *app) completeNames(root *cobra.Command) {
+	const site = "site"
+	named := func(kinds ...string) cobra.CompletionFunc {
+		return func(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
+			grid, err := a.grid()
+			if err != nil {
+				return nil, cobra.ShellCompDirectiveNoFileComp
+			}
+			for _, kind := range kinds {
+				if kind == site {
+					names = append(names, grid.Sites[:]...)
+				}
+				for _, n := range grid.Nodes {
+					if n.Role == kind {
+						names = append(names, n.Name)
+					}
+				}
+			}
+			return names, cobra.ShellCompDirectiveNoFileComp
+		}
+	}
+	root.RegisterFlagCompletionFunc("site", named(site))
+
+	// A command's usage line says what its first argument is.
+	byWord := map[string]cobra.CompletionFunc{
+		"SITE":   named(site),
+		"STORE":  named(config.RoleStore),
+		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness),
+	}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		switch words := strings.Fields(cmd.Use); {
+		case cmd.Parent() == root && (cmd.Name() == config.RoleMeta || cmd.Name() == config.RoleStore):
+			cmd.ValidArgsFunction = named(cmd.Name())
+		case len(words) > 1 && cmd.ValidArgsFunction == nil:
+			cmd.ValidArgsFunction = byWord[strings.Trim(words[1], "[.]")]
+		}
+		for _, child := range cmd.Commands() {
+			visit(child)
+		}
+	}
+	visit(root)
+}

@@ -1,0 +1,94 @@
+# Prometheus alert rules for one twinfs grid, whose nodes are scraped as the job
+# "twinfs". Each runbook is a heading in docs/runbook.md.
+groups:
+  - name: twinfs
+    rules:
+      - alert: TwinfsReadOnly
+        expr: absent(twinfs_writable == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No metadata server takes writes.
+          runbook: docs/runbook.md#writes-are-refused
+      - alert: TwinfsSingleSite
+        expr: twinfs_sites_in_sync == 1 and twinfs_writable == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Saves reach only one site.
+          runbook: docs/runbook.md#a-site-dies
+      - alert: TwinfsFilesUnreachable
+        expr: max(twinfs_unreachable_files) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} files cannot be read."
+          runbook: docs/runbook.md#the-lease-holder-dies-before-the-other-site-has-all-contents
+      - alert: TwinfsMetadataDiskFull
+        expr: twinfs_ledger_nearly_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has room only for deletions, so new files are refused."
+          runbook: docs/runbook.md#a-metadata-server-dies-or-hangs
+      - alert: TwinfsCatchUpStuck
+        expr: >-
+          min_over_time(twinfs_debt_files[30m]) >= twinfs_debt_files offset 30m > 0
+          and min_over_time(twinfs_sites_in_sync[30m]) == 2
+          and twinfs_single_site_files > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: The list of missing copies has not shrunk in half an hour.
+          runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
+      - alert: TwinfsNodeDown
+        expr: up{job="twinfs"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          runbook: docs/runbook.md#first
+      - alert: TwinfsNodeNotReady
+        expr: twinfs_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is running but not ready; its /readyz says why."
+          runbook: docs/runbook.md#first
+      - alert: TwinfsVoterUnheard
+        expr: twinfs_voter_heard == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear {{ $labels.voter }}."
+          runbook: docs/runbook.md#one-sites-path-to-the-witness-is-cut
+      - alert: TwinfsFailingOverOften
+        expr: max(changes(twinfs_epoch[30m])) > 4
+        labels: {severity: ticket}
+        annotations:
+          summary: The primary has changed {{ $value }} times in half an hour.
+          runbook: docs/runbook.md#loss-a-full-link-busy-processors-or-a-stepped-clock
+      - alert: TwinfsJournalBehind
+        expr: twinfs_journal_lag_max_seconds > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.follower }} keeps falling over 50 ms behind, and saves wait for it."
+          runbook: docs/runbook.md#loss-a-full-link-busy-processors-or-a-stepped-clock
+      - alert: TwinfsStoreFilling
+        expr: twinfs_store_free_bytes / twinfs_store_capacity_bytes < 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its space left."
+          runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
+      - alert: TwinfsDamagedCopies
+        expr: increase(twinfs_store_damaged_copies_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged copies; check its disk."
+          runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
+      - alert: TwinfsCredentialExpiring
+        expr: twinfs_credential_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: The credential of {{ $labels.instance }} ends within two weeks.
+          runbook: docs/runbook.md#a-credential-is-about-to-end

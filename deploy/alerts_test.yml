@@ -1,0 +1,52 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a failover pages nobody, but a grid that stays read-only does
+    interval: 15s
+    input_series:
+      - {series: 'twinfs_writable{instance="a"}', values: "1 1 0+0x20"}
+      - {series: 'twinfs_writable{instance="b"}', values: "0 0 0 1 1 1 0+0x16"}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: TwinfsReadOnly}
+      - {eval_time: 75s, alertname: TwinfsReadOnly}
+      - eval_time: 3m
+        alertname: TwinfsReadOnly
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No metadata server takes writes.
+              runbook: docs/runbook.md#writes-are-refused
+
+  - name: only the primary's word on the mode counts
+    interval: 15s
+    input_series:
+      - {series: 'twinfs_writable{instance="a"}', values: "1+0x20"}
+      - {series: 'twinfs_sites_in_sync{instance="a"}', values: "2+0x8 1+0x11"}
+      - {series: 'twinfs_writable{instance="b"}', values: "0+0x20"}
+      - {series: 'twinfs_sites_in_sync{instance="b"}', values: "1+0x20"}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: TwinfsSingleSite}
+      - eval_time: 4m
+        alertname: TwinfsSingleSite
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations:
+              summary: Saves reach only one site.
+              runbook: docs/runbook.md#a-site-dies
+
+  - name: a long catch-up is not stuck until it stops
+    interval: 1m
+    input_series:
+      - {series: twinfs_debt_files, values: "9000-100x40 5000+0x40"}
+      - {series: twinfs_single_site_files, values: "9000-100x40 5000+0x40"}
+      - {series: twinfs_sites_in_sync, values: "2+0x80"}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: TwinfsCatchUpStuck}
+      - eval_time: 75m
+        alertname: TwinfsCatchUpStuck
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: The list of missing copies has not shrunk in half an hour.
+              runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block

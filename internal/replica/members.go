@@ -133,7 +133,7 @@ func (p *primary) proposeJoin(now time.Duration, inSync, faulty roster.Seats) {
 		// Saves that were numbered as single-site end before the mode changes,
 		// unless they cannot end without the joiner taking another's place.
 		f := p.peers[seat]
-		if f.joining && f.whole && f.synced >= max(commit, f.joinAt) && (commit >= f.joinAt || faulty&inSync != 0) {
+		if f.joining && f.whole && p.couldSucceed(seat) && f.synced >= max(commit, f.joinAt) && (commit >= f.joinAt || faulty&inSync != 0) {
 			ready = ready.With(seat)
 			names = append(names, p.Names[seat])
 		}
@@ -141,6 +141,13 @@ func (p *primary) proposeJoin(now time.Duration, inSync, faulty roster.Seats) {
 	if ready != 0 {
 		p.proposeInSync(now, inSync|ready, strings.Join(names, " and ")+" caught up")
 	}
+}
+
+// couldSucceed reports whether a joiner knows that it is level. Were it listed
+// sooner, its site would count as up and yet be unable to take over. A primary
+// that is not serving yet can vouch for nobody, and may need the joiner to start.
+func (p *primary) couldSucceed(seat roster.Seat) bool {
+	return p.phase != serving || p.voter.Gossip(seat).GetJournal().GetVouched()
 }
 
 func (p *primary) proposeInSync(now time.Duration, seats roster.Seats, reason string) {

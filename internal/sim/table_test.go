@@ -356,3 +356,24 @@ func TestTrap2ASiteBackFromABackupLosesSightOfTheNewerOne(t *testing.T) {
 		s.recovers()
 	})
 }
+
+func TestASiteCanTakeOverFromTheMomentThatItCountsAsUp(t *testing.T) {
+	tell(t, func(s story) {
+		for delay := time.Duration(0); delay < roster.Beat; delay += roster.Beat / 5 {
+			s.Kill(S1, S2)
+			s.saves(north, site, northOnly)
+			s.Run(2*time.Second + delay)
+			s.Start(S2)
+			s.Run(delay)
+			s.Start(S1)
+			s.expect(s.Until(site, func() bool { return roster.InSync(s.Roster()).Has(S2) }), "S2 to rejoin")
+			s.Kill(N1, N2)
+			s.saves(south, site, southOnly)
+			s.Start(N1, N2)
+			s.recovers()
+			s.Switchover(north)
+			s.Run(time.Second)
+			s.recovers()
+		}
+	})
+}

@@ -55,10 +55,10 @@ they are deleted.`,
 		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseStrays{ReleaseStrays: &wire.ReleaseStrays{Site: uint32(site)}}})
 		return err
 	})
-	return registryFamily("node", "Add, drain, remove and list stores on a live grid",
+	return registryFamily("node", "Add, drain and remove stores, and replace any node, on a live grid",
 		"  twinfs node add northgate-store4 --site northgate --address n6:7400\n"+
 			"  twinfs node drain northgate-store1\n  twinfs node remove northgate-store1",
-		nodeAddCommand(a), nodeDrainCommand(a), undrain, nodeRemoveCommand(a), list, release)
+		nodeAddCommand(a), nodeDrainCommand(a), undrain, nodeRemoveCommand(a), nodeReplaceCommand(a), list, release)
 }
 
 func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {
@@ -68,7 +68,7 @@ func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {
 
 func (r *registry) changeStore(change *wire.ChangeStore) (*wire.StoreReport, error) {
 	if node, ok := r.grid.Node(change.Name); ok && node.Role != config.RoleStore {
-		return nil, fmt.Errorf("%s is not a store; to replace it, start it on an empty disk, and it catches up by itself", node.Name)
+		return nil, fmt.Errorf("%s is not a store, and a grid always has five voters; `twinfs node replace %[1]s` gives its seat to another machine", node.Name)
 	}
 	reply, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: change}})
 	if err != nil {

@@ -42,8 +42,9 @@ func (r Role) valid() bool {
 type Identity struct {
 	Role    Role
 	Name    string
-	Site    string // may be empty for a client
-	Serial  string // unique to one certificate; what a revocation names
+	Site    string    // may be empty for a client
+	Serial  string    // unique to one certificate; what a revocation names
+	Issued  time.Time // to the second, by the authority's clock
 	Expires time.Time
 }
 
@@ -69,6 +70,7 @@ func identityOf(cert *x509.Certificate) (Identity, error) {
 		Name:    cert.Subject.CommonName,
 		Site:    first(cert.Subject.Locality),
 		Serial:  cert.SerialNumber.Text(16),
+		Issued:  cert.NotBefore.Add(backdating),
 		Expires: cert.NotAfter,
 	}
 	if !id.Role.valid() || id.Name == "" {

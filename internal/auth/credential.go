@@ -18,9 +18,10 @@ import (
 // follows that file: each new connection uses the newest certificate there, so
 // renewal needs no restart. Its grid, role and name never change.
 type Credential struct {
-	roots *x509.CertPool
-	seal  *Seal
-	held  atomic.Pointer[held]
+	roots  *x509.CertPool
+	seal   *Seal
+	held   atomic.Pointer[held]
+	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
 	path string     // "" if it was never on disk
 	mu   sync.Mutex // orders reloads, and guards text
@@ -157,5 +158,19 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	} else if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "the certificate of %s is refused: %v", id.Holder(), err)
 	}
+	if err := c.Screen(id); err != nil {
+		return Identity{}, err
+	}
 	return id, nil
+}
+
+// SetScreen gives Verify a further test. It must come before any use of c.
+func (c *Credential) SetScreen(screen func(Identity) error) { c.screen = screen }
+
+// Screen repeats that test for a peer that has been verified.
+func (c *Credential) Screen(peer Identity) error {
+	if c.screen == nil {
+		return nil
+	}
+	return c.screen(peer)
 }

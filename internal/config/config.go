@@ -2,7 +2,8 @@
 //
 // Every machine reads the same file, cluster.toml. Paths in it are relative to
 // the file, so the folder that holds it can be copied or moved. A Grid that
-// Load returns is valid, and is not changed afterwards.
+// Load returns is valid, and is not changed afterwards; Current tells of the
+// nodes that have been replaced since.
 package config
 
 import (
@@ -41,7 +42,8 @@ type Grid struct {
 	Tuning  Tuning
 	Dir     string // the folder of the file
 
-	file string // its name there, if not FileName
+	file     string    // its name there, if not FileName
+	follower *follower // nil unless it was loaded
 }
 
 // Node is one server.
@@ -53,6 +55,10 @@ type Node struct {
 	Listen  string `toml:"listen,omitempty"`  // what it binds, if not Address
 	Metrics string `toml:"metrics,omitempty"` // where it serves metrics and health checks, if anywhere
 	Data    string `toml:"data"`              // its whole disk; absolute once loaded
+
+	// Replaced is when another machine last took the node's place, in seconds since
+	// 1970 by the authority's clock. Credentials issued before then are refused.
+	Replaced int64 `toml:"replaced,omitempty"`
 }
 
 // Node finds a node by name.

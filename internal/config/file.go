@@ -51,7 +51,7 @@ func Load(path string) (*Grid, error) {
 	if err != nil {
 		return nil, fmt.Errorf("configuration %s: %w", path, err)
 	}
-	g.file = filepath.Base(path)
+	g.file, g.follower = filepath.Base(path), newFollower(g)
 	return g, nil
 }
 

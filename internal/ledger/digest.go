@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // A pin asks for a view to be taken at the moment that a record is committed.
@@ -58,12 +59,12 @@ type Digest struct {
 	Sum  [sha256.Size]byte
 }
 
-// Digest reads the keys from lo up to but not including hi.
-func (v *View) Digest(lo, hi []byte) Digest {
+// DigestOf reads the keys from lo up to but not including hi.
+func DigestOf(r kv.Reader, lo, hi []byte) Digest {
 	var d Digest
 	var pair kv.Changes
 	hash := sha256.New()
-	v.Scan(lo, hi, func(key, value []byte) bool {
+	r.Scan(lo, hi, func(key, value []byte) bool {
 		d.Keys++
 		pair = pair[:0].Append(key, value)
 		hash.Write(pair)
@@ -71,4 +72,10 @@ func (v *View) Digest(lo, hi []byte) Digest {
 	})
 	hash.Sum(d.Sum[:0])
 	return d
+}
+
+// Position returns the newest record that the view includes. Views of any servers
+// at the same position have the same keys.
+func (v *View) Position() *wire.Position {
+	return &wire.Position{Epoch: v.epochs.of(v.seq), Seq: v.seq}
 }

@@ -103,12 +103,12 @@ func (l *Ledger) install(s *staging, p position, history epochs) error {
 
 // An importer checks a stream of chunks and stages their keys.
 type importer struct {
-	ledger   *Ledger
-	ctx      context.Context
-	recv     func() (*wire.StateChunk, error)
-	staging  *staging
-	checksum uint32
-	lastKey  []byte
+	ledger  *Ledger
+	ctx     context.Context
+	recv    func() (*wire.StateChunk, error)
+	staging *staging
+	stream  ExportChecker
+	lastKey []byte
 }
 
 func (in *importer) next() (*wire.StateChunk, error) {
@@ -121,8 +121,8 @@ func (in *importer) next() (*wire.StateChunk, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if in.checksum = extendChecksum(in.checksum, chunk); in.checksum != chunk.Checksum {
-		return nil, wire.Errorf(wire.Damaged, "the exported state fails its checksum")
+	if err := in.stream.Check(chunk); err != nil {
+		return nil, err
 	}
 	in.ledger.counters.importBytes.Add(uint64(chunk.SizeVT()))
 	return chunk, nil

@@ -226,7 +226,7 @@ func TestServersCanBeComparedAtOneRecord(t *testing.T) {
 			return
 		}
 		defer v.Close()
-		digests <- v.Digest(stateStart, stateEnd)
+		digests <- DigestOf(v, stateStart, stateEnd)
 	}
 	go digest(busy)
 	eventually(t, "the view is asked for", func() bool {

@@ -11,6 +11,7 @@ const reserveBytes = 256 << 20
 type counters struct {
 	syncs, syncNanos                     atomic.Uint64
 	exportKeys, exportBytes, importBytes atomic.Uint64
+	viewKeys                             atomic.Uint64
 	tables                               atomic.Uint64
 	nearlyFull                           atomic.Bool
 }
@@ -28,6 +29,7 @@ type Stats struct {
 	CacheMisses     int64
 	Syncs           uint64
 	SyncTime        time.Duration
+	KeysRead        uint64 // by exports, and by views that have been closed
 	ExportKeysRead  uint64 // from the index and from the state
 	ExportBytesSent uint64
 	ImportBytes     uint64
@@ -45,6 +47,7 @@ func (l *Ledger) Stats() Stats {
 		JournalBytes:    e.Bytes,
 		Syncs:           l.counters.syncs.Load(),
 		SyncTime:        time.Duration(l.counters.syncNanos.Load()),
+		KeysRead:        l.counters.viewKeys.Load() + l.counters.exportKeys.Load(),
 		ExportKeysRead:  l.counters.exportKeys.Load(),
 		ExportBytesSent: l.counters.exportBytes.Load(),
 		ImportBytes:     l.counters.importBytes.Load(),

@@ -52,6 +52,7 @@ type View struct {
 	seq       uint64
 	committed uint64
 	needs     uint64
+	keysRead  uint64
 	err       error
 }
 
@@ -95,6 +96,7 @@ func (v *View) Get(key []byte) ([]byte, bool) { return v.get(key, v.seq) }
 func (v *View) Peek(key []byte) ([]byte, bool) { return v.get(key, v.committed) }
 
 func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
+	v.keysRead++
 	if found := v.overlay.find(key, seq); found != nil {
 		v.dependOn(found)
 		return found.value, found.value != nil
@@ -131,6 +133,7 @@ func (v *View) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	recent := v.overlay.scan(lo, hi, v.seq)
 	key, found := recent.next()
 	for more := stored.First(); more || found != nil && stored.Error() == nil; {
+		v.keysRead++
 		if more && (found == nil || bytes.Compare(stored.Key(), key) < 0) {
 			value, err := stored.ValueAndErr()
 			if v.fail(err); err != nil || !visit(stored.Key(), notNil(value)) {
@@ -164,9 +167,13 @@ func (v *View) fail(err error) {
 	}
 }
 
+// Err returns the first error in reading.
+func (v *View) Err() error { return v.err }
+
 // Close ends the view. If it returns an error, nothing read may be believed.
 func (v *View) Close() error {
 	if v.base != nil {
+		v.ledger.counters.viewKeys.Add(v.keysRead)
 		v.ledger.release(v.base)
 		v.base, v.overlay = nil, nil
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/salvage"
 	"github.com/twinfs/twinfs/internal/seat"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -78,7 +79,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) 
 		var why string
 		switch {
 		case errors.Is(err, replica.ErrDiverged):
-			why = "diverged"
+			why = salvage.Diverged
 		case errors.Is(err, ledger.ErrDamaged):
 			why = "damaged"
 		default:
@@ -127,6 +128,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 
 	wire.RegisterMetaServer(holder.Server, s)
 	wire.RegisterStateServer(holder.Server, s)
+	s.registerTools()
 	s.startReaders()
 	s.tasks.Go(func() { s.retireOn(stop) })
 	unwatch := monitor.Watch(s)

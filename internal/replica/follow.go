@@ -65,6 +65,9 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	case m.Restore && r.journal.Committed() > prev:
 		r.ack(now, true) // it has been done, and the primary has not heard
 		return
+	case m.Restore && r.givenUp(prev+1):
+		r.err = ErrDiverged
+		return
 	case m.Restore:
 		f.restoring, f.leaseEnd = true, 0
 		r.Log.Info("too far behind for the journal; fetching the state", "from", r.Names[from], "since", prev)
@@ -101,7 +104,7 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 	}
 	if len(records) > 0 {
 		switch first := records[0].Seq; {
-		case first <= r.journal.Committed():
+		case first <= r.journal.Committed() || r.givenUp(first):
 			r.err = ErrDiverged
 		case first <= r.lastSeq():
 			r.Log.Info("cutting records that were never committed", "from", first, "through", r.lastSeq())
@@ -114,6 +117,14 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 	}
 	r.following.matched = max(r.following.matched, end)
 	return true
+}
+
+// givenUp reports whether the journal has a record that a forced promotion of the
+// other site left behind. It may have been committed, though a crash has lost the
+// mark that said so. So it is set aside, and not cut.
+func (r *Replica) givenUp(seq uint64) bool {
+	forced := r.Roster()
+	return seq <= r.lastSeq() && r.epochAt(seq) < forced.ForcedEpoch && r.Seat.Site() != int(forced.ForcedSite)
 }
 
 // Restored ends a Host's Restore, whether it worked or not.

@@ -16,8 +16,8 @@ func epochAt(history []*wire.Position, seq uint64) uint64 {
 	return 0
 }
 
-// commonPrefix returns the last sequence at which two journals agree.
-func commonPrefix(a []*wire.Position, lastA uint64, b []*wire.Position, lastB uint64) uint64 {
+// CommonPrefix returns the last sequence at which two journals agree.
+func CommonPrefix(a []*wire.Position, lastA uint64, b []*wire.Position, lastB uint64) uint64 {
 	n := 0
 	for n < len(a) && n < len(b) && a[n].Compare(b[n]) == 0 {
 		n++

@@ -33,7 +33,7 @@ func TestCommonPrefixFindsWhereJournalsPart(t *testing.T) {
 		for want < len(a) && want < len(b) && a[want] == b[want] {
 			want++
 		}
-		if got := commonPrefix(historyOf(a), uint64(len(a)), historyOf(b), uint64(len(b))); got != uint64(want) {
+		if got := CommonPrefix(historyOf(a), uint64(len(a)), historyOf(b), uint64(len(b))); got != uint64(want) {
 			t.Fatalf("%v and %v agree through %d, not %d", a, b, want, got)
 		}
 	})

@@ -95,7 +95,7 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 
 // rewind finds where a follower's journal leaves the primary's.
 func (p *primary) rewind(f *follower, ack *wire.Ack) {
-	common := commonPrefix(p.journal.Epochs(), p.lastSeq(), ack.Epochs, ack.Last.GetSeq())
+	common := CommonPrefix(p.journal.Epochs(), p.lastSeq(), ack.Epochs, ack.Last.GetSeq())
 	f.round++
 	f.next, f.flights, f.inFlight = common+1, nil, 0
 	f.lacks = common < p.journal.Committed()

@@ -16,7 +16,10 @@ import (
 // The roster's file is this line, a wire.RosterLog, and the CRC-32C of both.
 const rosterMagic = "twinfs roster 1\n"
 
-func (h *Holder) rosterPath() string { return filepath.Join(h.Node.Data, "roster") }
+// RosterFile is where in its data folder a voter keeps the roster's log.
+const RosterFile = "roster"
+
+func (h *Holder) rosterPath() string { return filepath.Join(h.Node.Data, RosterFile) }
 
 // LoadRoster returns the saved log, or nil if there is none. A damaged one counts
 // as none: the other voters know all that it held.

@@ -40,6 +40,7 @@ func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick 
 	wire.RegisterPeerServer(h.Server, &inbox{holder: h, deliver: deliver})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return h.Server.Serve(h.listener) })
+	group.Go(func() error { return h.keepSeat(ctx) })
 	for to := range roster.Seat(roster.Voters) {
 		if to == h.Seat {
 			continue
@@ -62,6 +63,18 @@ func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick 
 	}
 	h.Server.Stop()
 	return group.Wait()
+}
+
+// keepSeat fails once the configuration says that another machine has the seat.
+func (h *Holder) keepSeat(ctx context.Context) error {
+	for tick := time.Tick(roster.Beat); h.Dialer.Grid.Current(h.Node) == h.Node; {
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return wire.Errorf(wire.Unauthorized, "%s has been replaced by another machine", h.Node.Name)
 }
 
 // carry keeps a stream open to a peer, and sends a lane's messages on it.

@@ -121,7 +121,7 @@ func (s *survey) explainLostSite(r *Report, lost int) {
 		r.todo("Bring back %s or the witness. Nothing saved is lost.", away)
 	case len(r.names("meta", here, Down)) > 0:
 		r.why("%s is down or out of reach, and %s has one metadata server left. A change must be put on two machines.", away, here)
-		r.todo("Bring back %s, or %s's other metadata server. Nothing saved is lost.", away, here)
+		r.todo("Bring back %s, or %s's other metadata server; `twinfs node replace` puts that on another machine. Nothing saved is lost.", away, here)
 	case wire.Sites(s.best.Sites) == wire.BothSites && len(r.names("witness", "", CatchingUp)) > 0:
 		r.why("%s is down or out of reach, and the witness, having restarted, cannot vouch that %s has the newest changes.", away, here)
 		r.todo("Bring %s back. If it is gone for good, `twinfs promote %s` says what going on without it would risk.", away, here)
@@ -135,7 +135,7 @@ func explainServers(r *Report, site string) {
 	down, cut := r.names("meta", site, Down), r.names("meta", site, CutOff)
 	if len(down) > 0 {
 		r.why("%s down.", are(down))
-		r.todo("Start %s again, on an empty disk if need be. It catches up by itself.", down[0])
+		r.todo("Start %s again, on an empty disk if need be, or on another machine after `twinfs node replace`. It catches up by itself.", down[0])
 	}
 	if len(cut) > 0 {
 		r.why("%s running, but cut off from the primary.", are(cut))
@@ -204,5 +204,6 @@ func explainDebts(r *Report) {
 	}
 	if r.UnreachableFiles > 0 {
 		r.risk("%s cannot be read (EIO): the only copies are on stores that are not running.", human.Count(r.UnreachableFiles, "file"))
+		r.todo("`twinfs fsck` lists the files that cannot be read.")
 	}
 }

@@ -60,8 +60,11 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	if n := max(len(cmd.Replicate), len(cmd.Put), len(cmd.Delete), len(cmd.Verify)); n > maxItems {
 		return nil, wire.Errorf(wire.TooLarge, "a command of %d items", n)
 	}
-	if err := s.depot.Fence(cmd.Epoch); err != nil {
-		return nil, err
+	// Any metadata server may look, even one that has not heard of the newest epoch.
+	if looks := len(cmd.Replicate)+len(cmd.Put)+len(cmd.Delete) == 0 && cmd.Compose == nil; cmd.Epoch != 0 || !looks {
+		if err := s.depot.Fence(cmd.Epoch); err != nil {
+			return nil, err
+		}
 	}
 	memory := s.repair
 	if cmd.Urgent {

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/twinfs/twinfs/internal/auth"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	// unsentLimit keeps waiting data in gRPC, where streams take turns, and out
 	// of the kernel's queue, where a small message would sit behind megabytes.
 	unsentLimit = 256 << 10
+
+	screenEvery = time.Second
 
 	watchTick   = 500 * time.Millisecond
 	probeTicks  = 2
@@ -91,6 +95,23 @@ func (c *conn) Close() error {
 	err := c.socket.Close()
 	c.watchers.Wait()
 	return err
+}
+
+// screen closes the socket if the peer is a node, and comes to be refused.
+func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
+	if !peer.Role.Server() {
+		return
+	}
+	c.watchers.Go(func() {
+		for tick := time.Tick(screenEvery); cred.Screen(peer) == nil; {
+			select {
+			case <-c.open.Done():
+				return
+			case <-tick:
+			}
+		}
+		c.socket.Close()
+	})
 }
 
 // watch probes the peer when it is quiet, and closes the socket if it stays so.

@@ -80,7 +80,9 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		}
 		return nil, nil, err
 	}
-	return newConn(secure, socket, time.Until(info.identity.Expires)), info, nil
+	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	c.screen(h.cred, info.identity)
+	return c, info, nil
 }
 
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -99,6 +101,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
 	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	c.screen(h.cred, info.identity)
 	c.watch(h.probe)
 	return c, info, nil
 }

@@ -2,7 +2,8 @@
 //
 // Both ends of every connection hold current certificates from the same grid,
 // and a dialer also knows that it reached the very node that it asked for. A
-// connection ends when its peer's certificate expires. What a peer's role lets
+// connection ends when its peer's certificate expires, or its peer is replaced.
+// What a peer's role lets
 // it do is for each service to decide, from Peer.
 package transport
 
@@ -122,6 +123,7 @@ func NewDialer(grid *config.Grid, credentialPath, site string) (*Dialer, error) 
 	if _, ok := grid.SiteIndex(site); site != "" && !ok {
 		return nil, fmt.Errorf("there is no site %q; choose %s or %s", site, grid.Sites[0], grid.Sites[1])
 	}
+	cred.SetScreen(func(peer auth.Identity) error { return checkReplaced(grid, peer) })
 	return &Dialer{Grid: grid, Cred: cred, Site: cmp.Or(site, cred.Identity().Site, grid.Sites[0])}, nil
 }
 
@@ -143,7 +145,18 @@ func NodeDialer(grid *config.Grid, name, role string) (config.Node, *Dialer, err
 		return node, nil, fmt.Errorf("credential %s is for %s at %q, not %s/%s at %q; copy the right file there",
 			grid.Credential(name), id.Holder(), id.Site, role, name, node.Site)
 	}
+	if err := checkReplaced(grid, d.Cred.Identity()); err != nil {
+		return node, nil, err
+	}
 	return node, d, nil
+}
+
+// checkReplaced refuses a machine whose place in the grid another has taken.
+func checkReplaced(grid *config.Grid, id auth.Identity) error {
+	if !id.Role.Server() || id.Issued.Unix() >= grid.Current(config.Node{Name: id.Name, Role: string(id.Role)}).Replaced {
+		return nil
+	}
+	return wire.Errorf(wire.Unauthorized, "%s has been replaced, and this credential is the old machine's", id.Holder())
 }
 
 func names(id auth.Identity, node config.Node) bool {
@@ -186,6 +199,9 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 }
 
 func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) {
+	if to.Role != config.RoleStore { // a store tells the primary where it is
+		to = d.Grid.Current(to)
+	}
 	dialer := net.Dialer{Timeout: dialTimeout}
 	from := cmp.Or(d.Site, d.Grid.Sites[0])
 	if d.Grid.Link == "" || from == to.Site {

@@ -857,6 +857,7 @@ func (x *TopUpRequest) GetFrom() *Receipt {
 
 // StoreCommand is refused with OldEpoch if the store has seen a later epoch. It
 // has one kind of work, in up to 4,096 items and 8 MiB.
+// Listing and verifying change nothing, and may come with no epoch.
 type StoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/backup"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/meta"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/transport"
+)
+
+func init() {
+	register(groupGrid, backupCommand)
+	register(groupGrid, restoreCommand)
+}
+
+func backupCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Copy the metadata of a live grid to a file",
+		Long: `Copy the metadata of a live grid to a file, from a follower, as of one record.
+
+It holds names, attributes, users and where each file's copies are. It does not
+hold the contents, so it is no guard against deleting or overwriting a file: it
+is for the loss of all four metadata servers. Keep cluster.toml, authority.pem and
+the credentials with it.`,
+		Example: "  twinfs backup /backups/twinfs-$(date +%F)",
+		Args:    argCount(1, 1),
+	}
+	from := cmd.Flags().String("from", "", "the `server` to copy, even if it may be behind")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+		dialer, err := a.operatorDialer()
+		if err != nil {
+			return err
+		}
+		source, known := grid.Node(*from)
+		if *from == "" {
+			source, err = backup.Source(grid, status.Collect(ctx, grid, router), dialer.Site)
+		} else if !known || source.Role != config.RoleMeta {
+			err = fmt.Errorf("%s is not a metadata server; `twinfs status` lists them", *from)
+		}
+		if err != nil {
+			return err
+		}
+		summary, err := backup.Take(ctx, dialer, source, args[0])
+		switch {
+		case err != nil:
+		case *asJSON:
+			err = writeJSON(cmd.OutOrStdout(), summary)
+		default:
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata as of record %d, from %s (%s)\n", args[0], summary.Seq, summary.Server, human.Bytes(summary.Bytes))
+		}
+		return err
+	})
+}
+
+func restoreCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore FILE SERVER",
+		Short: "Start again from a backup, when every metadata server's disk is lost",
+		Long: `Start again from a backup, when every metadata server's disk is lost.
+
+Stop all four metadata servers, the witness and the mounts. Run this once, on the
+machine of one server, whose disk must be empty. Then start them all: the others
+fetch the namespace from that one.
+
+The grid goes back to the time of the backup. Files that have not changed since
+come back whole. Those that were changed or deleted since come back only if their
+old contents are still on the stores. Newer files are not in it. docs/recovery.md
+has the details.`,
+		Example: "  twinfs restore /backups/twinfs-2027-01-04 northgate-meta1",
+		Args:    argCount(2, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			grid, err := a.grid()
+			if err != nil {
+				return err
+			}
+			_, dialer, err := transport.NodeDialer(grid, args[1], config.RoleMeta)
+			if err != nil {
+				return err
+			}
+			for _, voter := range grid.Voters() {
+				if answers(cmd.Context(), dialer, voter) {
+					return fmt.Errorf("%s is running; stop every metadata server and the witness first", voter.Name)
+				}
+			}
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			summary, err := backup.Restore(cmd.Context(), grid, args[1], meta.LedgerDir, file, a.quietLog(cmd.Context()))
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s has the metadata of %s.\n"+
+				"Start all four metadata servers and the witness. Then `twinfs fsck` lists the files whose contents are gone.\n"+
+				"No store deletes anything until `twinfs node release SITE`.\n", args[1], summary.Time.Format(time.RFC3339))
+			return err
+		},
+	}
+}
+
+// answers reports whether a node is running.
+func answers(ctx context.Context, dialer *transport.Dialer, node config.Node) bool {
+	conn, err := dialer.Dial(node)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return transport.Ping(ctx, conn) == nil
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/provision"
+)
+
+func nodeReplaceCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "replace NODE --address HOST:PORT",
+		Short: "Give a metadata server's, the witness's or a store's place to another machine",
+		Long: `Give a node's place to another machine, which keeps its name and starts with an
+empty disk. It works while the grid is read-only, and restarts nothing.
+
+It issues a new credential and changes cluster.toml. Every process re-reads that
+file by itself. It then finds the node at the new address, and refuses all of the
+node's earlier credentials. So this is also how they are revoked.
+
+Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
+		Example: "  twinfs node replace northgate-meta2 --address n7:7400\n  twinfs node replace witness --address w2:7400 --data /srv/twinfs",
+		Args:    argCount(1, 1),
+	}
+	address := cmd.Flags().String("address", "", "where others reach the new machine, as `HOST:PORT`")
+	listen := cmd.Flags().String("listen", "", "what it binds, if not that `address`")
+	metrics := cmd.Flags().String("metrics", "", "where it serves metrics, as `HOST:PORT` (otherwise the same port as before)")
+	data := cmd.Flags().String("data", "", "its data `folder` (otherwise the same path as before)")
+	force := cmd.Flags().Bool("force", false, "go ahead although the old machine still answers")
+	cmd.MarkFlagsOneRequired("address")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dialer, err := a.operatorDialer()
+		if err != nil {
+			return err
+		}
+		node, ok := dialer.Grid.Node(args[0])
+		if !ok {
+			return fmt.Errorf("there is no node %q in %s; check the name", args[0], dialer.Grid.Path())
+		}
+		if !*force && answers(cmd.Context(), dialer, node) {
+			return fmt.Errorf("%s still answers at %s; stop it first, or add --force to shut it out", node.Name, node.Address)
+		}
+		grid, err := a.grid()
+		if err != nil {
+			return err
+		}
+		node.Metrics = cmp.Or(*metrics, movedWith(node.Metrics, node.Address, *address))
+		node.Address, node.Listen, node.Data = *address, *listen, cmp.Or(*data, node.Data)
+		if err := provision.Replace(grid, node); err != nil {
+			return err
+		}
+		run := node.Role + " " + node.Name
+		if node.Role == config.RoleWitness {
+			run = node.Role
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "1. Copy %s to the other nodes' machines, and then to the clients'. A machine that is down needs it before it starts.\n"+
+			"2. Copy it and %s to the new machine, keeping their layout. There, run:\n\n  twinfs %s\n", grid.Path(), grid.Credential(node.Name), run)
+		return err
+	}
+	return cmd
+}
+
+// movedWith returns an address on the host of to, if it was on the host of from.
+func movedWith(address, from, to string) string {
+	host, port, _ := net.SplitHostPort(address)
+	oldHost, _, _ := net.SplitHostPort(from)
+	if newHost, _, err := net.SplitHostPort(to); err == nil && address != "" && host == oldHost {
+		return net.JoinHostPort(newHost, port)
+	}
+	return address
+}

@@ -1,0 +1,176 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/fsck"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/salvage"
+	"github.com/twinfs/twinfs/internal/transport"
+)
+
+func init() { register(groupGrid, salvageCommand) }
+
+func salvageCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "salvage [NEWDIR]",
+		Short: "List or recover the files that a forced promotion gave up",
+		Long: `List or recover the files that a forced promotion gave up, once their site is back.
+
+Each is new (the grid lacks it), changed (the grid has other contents), moved
+(only its name, owner or mode differs) or removed (only the grid has it). With
+NEWDIR, local or twinfs:/path, the new and the changed are copied there under their
+old paths. NEWDIR is made private; nothing else is changed.
+
+Do this before ` + "`twinfs node release`" + `, which lets their contents be deleted.`,
+		Example: "  twinfs salvage\n  twinfs salvage twinfs:/salvaged\n  twinfs salvage --json ./salvaged",
+		Args:    argCount(0, 1),
+	}
+	from := cmd.Flags().String("from", "", "the history to read, as `SERVER/FOLDER` (otherwise the one that reaches furthest)")
+	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each file")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dialer, err := a.operatorDialer()
+		if err != nil {
+			return err
+		}
+		history, err := chooseHistory(cmd, dialer, *from)
+		if err != nil {
+			return err
+		}
+		var to salvage.Destination
+		if len(args) > 0 {
+			dir, done, err := a.salvageDir(cmd.Context(), args[0])
+			if err != nil {
+				return fmt.Errorf("%w; name a directory that does not exist yet, in one that does", err)
+			}
+			defer done()
+			to = dir
+		}
+		return runSalvage(cmd, dialer, history, to, *asJSON)
+	}
+	return cmd
+}
+
+func chooseHistory(cmd *cobra.Command, dialer *transport.Dialer, name string) (salvage.History, error) {
+	histories, trouble := salvage.Find(cmd.Context(), dialer)
+	i := slices.IndexFunc(histories, func(h salvage.History) bool { return name == "" || h.Name() == name })
+	if i < 0 {
+		err := fmt.Errorf("found no %s; a server sets its history aside when it rejoins after a forced promotion", cmp.Or(name, "diverged history"))
+		return salvage.History{}, errors.Join(err, trouble)
+	}
+	if trouble != nil {
+		cmd.PrintErrf("There may be other histories: %s\n", oneLine(trouble))
+	}
+	chosen := histories[i]
+	cmd.PrintErrf("Reading %s, which left the grid's history after record %d and ends at %d.\n", chosen.Name(), chosen.Fork, chosen.Last.GetSeq())
+	for _, other := range histories {
+		if other.Fork != chosen.Fork || other.Last.Compare(chosen.Last) > 0 {
+			cmd.PrintErrf("There is also --from %s.\n", other.Name())
+		}
+	}
+	return chosen, nil
+}
+
+func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History, to salvage.Destination, asJSON bool) error {
+	var found, recovered, failed int
+	var printErr error
+	out := cmd.OutOrStdout()
+	err := salvage.Read(cmd.Context(), dialer, h, to, func(item salvage.Item) {
+		line := fmt.Sprintf("%-8s %10s  %s", item.Change, human.Bytes(item.Size), fsck.Printable(item.Path))
+		if found++; item.Recovered {
+			recovered++
+		} else if item.Error != "" {
+			failed++
+			line += "  NOT RECOVERED: " + fsck.Printable(item.Error)
+		}
+		if asJSON {
+			printErr = cmp.Or(printErr, json.NewEncoder(out).Encode(item))
+		} else if _, err := fmt.Fprintln(out, line); err != nil {
+			printErr = err
+		}
+	})
+	switch {
+	case err != nil || printErr != nil:
+		return cmp.Or(err, printErr)
+	case failed > 0:
+		return fmt.Errorf("%s could not be recovered, and %s could; see that %s's stores are all running, and try again",
+			human.Count(failed, "file"), human.Number(recovered), h.Server.Site)
+	case to == nil:
+		cmd.PrintErrf("Found %s. `twinfs salvage NEWDIR` recovers what is new or changed.\n", human.Count(found, "difference"))
+	default:
+		cmd.PrintErrf("Recovered %s. When you have all that you need, run `twinfs node release %s`.\n", human.Count(recovered, "file"), h.Server.Site)
+	}
+	return nil
+}
+
+// salvageDir makes a destination. It is private, since the directories that kept
+// the files from other eyes do not come back with their owners and modes.
+func (a *app) salvageDir(ctx context.Context, name string) (to salvage.Destination, done func() error, err error) {
+	if !onGrid(name) {
+		if err := os.Mkdir(name, 0o700); err != nil {
+			return nil, nil, err
+		}
+		root, err := os.OpenRoot(name)
+		return localSalvage{root}, root.Close, err
+	}
+	c, err := a.client(ctx, true)
+	if err != nil {
+		return nil, nil, err
+	}
+	var dir *client.Dir
+	if err = c.Mkdir(ctx, gridPath(name), 0o700); err == nil {
+		dir, err = c.OpenDir(ctx, gridPath(name))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, c.Close())
+	}
+	return gridSalvage{ctx, dir}, c.Close, nil
+}
+
+const createNew = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+
+type localSalvage struct{ *os.Root }
+
+func (d localSalvage) Create(name string) (salvage.File, error) {
+	return d.OpenFile(name, createNew, 0o600)
+}
+
+type gridSalvage struct {
+	ctx context.Context
+	dir *client.Dir
+}
+
+func (d gridSalvage) Create(name string) (salvage.File, error) {
+	return d.dir.OpenFile(d.ctx, name, createNew, 0o600)
+}
+
+func (d gridSalvage) MkdirAll(name string, perm fs.FileMode) error {
+	return d.dir.MkdirAll(d.ctx, name, perm)
+}
+
+func (d gridSalvage) Symlink(target, name string) error { return d.dir.Symlink(d.ctx, target, name) }
+
+func (d gridSalvage) Remove(name string) error { return d.dir.Remove(d.ctx, name) }
+
+func (d gridSalvage) Chown(name string, uid, gid int) error {
+	return d.dir.Chown(d.ctx, name, uid, gid)
+}
+
+func (d gridSalvage) Chmod(name string, mode fs.FileMode) error {
+	return d.dir.Chmod(d.ctx, name, mode)
+}
+
+func (d gridSalvage) Chtimes(name string, atime, mtime time.Time) error {
+	return d.dir.Chtimes(d.ctx, name, atime, mtime)
+}

@@ -1,0 +1,74 @@
+package config
+
+import (
+	"maps"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// lookEvery is how often, at most, a process looks for a change in the file.
+const lookEvery = 200 * time.Millisecond
+
+// A follower keeps up with the file that a grid was loaded from, so that a node
+// can be replaced without restarting the others.
+type follower struct {
+	nodes atomic.Pointer[map[string]Node]
+
+	mu     sync.Mutex // held by the one caller who is looking
+	looked time.Time
+	seen   os.FileInfo
+}
+
+// Current returns a node as the file describes it now. A file that is missing,
+// invalid or another grid's is ignored, and so is an entry that is older than the
+// one known: a mistake there must not stop a process, or bring back a machine that
+// was replaced.
+func (g *Grid) Current(node Node) Node {
+	f := g.follower
+	if f == nil {
+		return node
+	}
+	if f.mu.TryLock() {
+		f.look(g)
+		f.mu.Unlock()
+	}
+	if now, ok := (*f.nodes.Load())[node.Name]; ok && now.Role == node.Role && now.Replaced > node.Replaced {
+		return now
+	}
+	return node
+}
+
+func newFollower(g *Grid) *follower {
+	f := &follower{}
+	f.nodes.Store(&map[string]Node{})
+	f.learn(g.Nodes)
+	return f
+}
+
+func (f *follower) look(g *Grid) {
+	if time.Since(f.looked) < lookEvery {
+		return
+	}
+	f.looked = time.Now()
+	info, err := os.Stat(g.Path())
+	if err != nil || f.seen != nil && os.SameFile(info, f.seen) && info.ModTime().Equal(f.seen.ModTime()) && info.Size() == f.seen.Size() {
+		return
+	}
+	f.seen = info
+	if fresh, err := Load(g.Path()); err == nil && fresh.ID == g.ID {
+		f.learn(fresh.Nodes)
+	}
+}
+
+// learn notes the nodes that have been replaced.
+func (f *follower) learn(nodes []Node) {
+	known := maps.Clone(*f.nodes.Load())
+	for _, n := range nodes {
+		if n.Replaced > known[n.Name].Replaced {
+			known[n.Name] = n
+		}
+	}
+	f.nodes.Store(&known)
+}

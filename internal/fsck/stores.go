@@ -1,0 +1,129 @@
+package fsck
+
+import (
+	"context"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// pageCopies is how many of a store's copies are compared at a time.
+	pageCopies = 2048
+	// maxBadCopies bounds the memory for copies that are not as the catalog says.
+	maxBadCopies = 1 << 20
+	// A store verifies this much at a time, so that it has room for other work.
+	verifyBytes  = 64 << 20
+	verifyCopies = 256
+)
+
+type commander interface {
+	Command(context.Context, *wire.StoreInfo, *wire.StoreCommand) (*wire.StoreCommandReply, error)
+}
+
+func hasCopy(b *catalog.Blob, held *wire.Copy) bool {
+	return slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool { return c.Store == held.Store && c.Serial == held.Serial })
+}
+
+// compareStore walks the catalog's index of a store beside the store's own. Both
+// are in order of serial. A copy that only the store has is an upload in progress,
+// or is the sweep's business.
+func (c *checker) compareStore(ctx context.Context, store *catalog.Store) error {
+	for after := uint64(0); ; {
+		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{List: &wire.ListCopies{After: after, Limit: pageCopies}})
+		if err != nil {
+			return err
+		}
+		listed, more := reply.Copies, reply.More && len(reply.Copies) > 0
+		var through uint64
+		if more {
+			through = listed[len(listed)-1].GetName().GetSerial()
+		}
+		var present []*wire.ListedCopy
+		exhausted := true
+		c.inconsistent(0, catalog.EachEntry(c.state, store.ID, after, func(e catalog.Entry) bool {
+			if more && e.Serial > through {
+				exhausted = false
+				return false
+			}
+			for len(listed) > 0 && listed[0].GetName().GetSerial() < e.Serial {
+				listed = listed[1:]
+			}
+			switch {
+			case e.Dead:
+			case len(listed) == 0 || listed[0].GetName().GetSerial() != e.Serial:
+				c.noteBad(store.ID, e, "missing")
+			case !c.matches(e, listed[0]):
+				c.noteBad(store.ID, e, "of other bytes")
+			default:
+				present = append(present, listed[0])
+				c.totals.Copies, c.totals.Bytes = c.totals.Copies+1, c.totals.Bytes+listed[0].Size
+			}
+			return true
+		}))
+		if err := c.verify(ctx, store, present); err != nil || exhausted {
+			return err
+		}
+		after = through
+	}
+}
+
+func (c *checker) matches(e catalog.Entry, listed *wire.ListedCopy) bool {
+	b, err := catalog.FindBlob(c.state, e.BlobName)
+	if err != nil || b == nil {
+		return true // it is the catalog that is wrong, and its own check says so
+	}
+	return nameOf(listed) == e.BlobName && listed.Size == b.Size && listed.Checksum == b.Checksum
+}
+
+func nameOf(listed *wire.ListedCopy) catalog.BlobName {
+	return catalog.BlobName{Ino: listed.GetName().GetIno(), ID: catalog.IDOf(listed.GetName().GetBlob())}
+}
+
+func (c *checker) verify(ctx context.Context, store *catalog.Store, copies []*wire.ListedCopy) error {
+	for c.step.Verify && len(copies) > 0 {
+		var names []*wire.CopyName
+		for size := uint64(0); len(names) < min(len(copies), verifyCopies) && size < verifyBytes; {
+			size += copies[len(names)].Size
+			names = append(names, copies[len(names)].Name)
+		}
+		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{Verify: names})
+		if err != nil {
+			return err
+		}
+		if len(reply.Results) != len(names) {
+			return wire.Errorf(wire.Internal, "it gave %d answers for %d copies", len(reply.Results), len(names))
+		}
+		for i, result := range reply.Results {
+			e := catalog.Entry{BlobName: nameOf(copies[i]), Serial: names[i].Serial}
+			switch err := result.GetFailure().Err(); {
+			case err == nil:
+			case wire.KindOf(err) == wire.NotFound:
+				c.noteBad(store.ID, e, "missing")
+			case wire.KindOf(err) == wire.Damaged:
+				c.remember(copyKey{store.ID, e.Serial}, "damaged")
+			default:
+				return err
+			}
+		}
+		copies = copies[len(names):]
+	}
+	return nil
+}
+
+// noteBad records a copy that the store lacks, unless the grid has since let it go.
+func (c *checker) noteBad(store uint32, e catalog.Entry, fault string) {
+	if c.stillWanted(e.BlobName, &wire.Copy{Store: store, Serial: e.Serial}) {
+		c.remember(copyKey{store, e.Serial}, fault)
+	}
+}
+
+func (c *checker) remember(key copyKey, fault string) {
+	if len(c.bad) == maxBadCopies {
+		return
+	}
+	if c.bad[key] = fault; len(c.bad) == maxBadCopies {
+		c.totals.Skipped = append(c.totals.Skipped, "bad copies beyond the first million")
+	}
+}

@@ -1,0 +1,46 @@
+package meta
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	"github.com/twinfs/twinfs/internal/audit"
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/backup"
+	"github.com/twinfs/twinfs/internal/fsck"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/salvage"
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// registerTools offers the server's side of fsck, salvage and backup.
+func (s *server) registerTools() {
+	standing := func() *wire.Standing { return s.describe(s.standing.Load()) }
+	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, Standing: standing})
+	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, Dir: s.holder.Node.Data})
+	wire.RegisterBackupServer(s.holder.Server, &backup.Service{Ledger: s.ledger, Admit: s.admitTool})
+}
+
+// admitTool lets an administrator read everything, on a server that has it all.
+func (s *server) admitTool(ctx context.Context) error {
+	peer := transport.Peer(ctx)
+	view := s.ledger.View(ledger.Latest)
+	defer view.Close()
+	err := namespace.Admit(view, peer)
+	switch {
+	case peer.Role != auth.RoleAdmin:
+		err = wire.Errorf(wire.Unauthorized, "only an administrator may read the whole namespace")
+	case s.standing.Load().Role == wire.Standing_NONE:
+		err = wire.Errorf(wire.WrongServer, "%s has no whole namespace yet", s.holder.Node.Name)
+	}
+	method, _ := grpc.Method(ctx)
+	if wire.KindOf(err) == wire.Unauthorized {
+		audit.Refusal(peer.Holder(), func() string { return method }, err)
+	} else {
+		audit.Act(peer.Holder(), method, err)
+	}
+	return err
+}

@@ -27,7 +27,7 @@ import (
 // way to ask the stores themselves what they have.
 type copyGrid struct {
 	*gridtest.Grid
-	t      *testing.T
+	t      testing.TB
 	ctx    context.Context
 	north  *client.Client
 	router *route.Router
@@ -35,8 +35,10 @@ type copyGrid struct {
 	files  map[string][]byte
 }
 
-func startCopyGrid(t *testing.T, flags ...string) *copyGrid {
-	t.Parallel()
+func startCopyGrid(t testing.TB, flags ...string) *copyGrid {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	// The grace period must outlast the 2 s between a client's reports of what it holds.
 	flags = append([]string{"--mounts=0", "--rtt=2ms", "--set=grace=3s"}, flags...)
 	g := &copyGrid{Grid: gridtest.Start(t, flags...), t: t, ctx: t.Context(), files: map[string][]byte{}}

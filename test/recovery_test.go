@@ -118,6 +118,9 @@ func TestWhatAForcedPromotionGaveUpIsSalvaged(t *testing.T) {
 func TestABackupRestoresAGridThatHasLostAllItsMetadata(t *testing.T) {
 	for name, witnessLost := range map[string]bool{"the witness survives": false, "the witness is lost too": true} {
 		t.Run(name, func(t *testing.T) {
+			if !witnessLost {
+				gridtest.Long(t)
+			}
 			g := startCopyGrid(t)
 			g.fill("old", 40)
 			g.waitForOneCopyAtEachSite()
@@ -186,6 +189,7 @@ func (g *copyGrid) replace(name string) {
 }
 
 func TestEveryVoterIsReplacedUnderLoadWithNoFailedCall(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 20)
 	output, err := g.Try("node", "replace", "witness", "--address=127.0.0.1:1")
@@ -263,6 +267,7 @@ func (g *copyGrid) ping(from *transport.Dialer, to config.Node) error {
 }
 
 func TestAReplacedMachineLosesTheConnectionsThatItHas(t *testing.T) {
+	gridtest.Long(t)
 	const victim = "northgate-store1"
 	g := startCopyGrid(t)
 	g.fill("f", 20)

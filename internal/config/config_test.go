@@ -59,6 +59,9 @@ func TestSavedGridCanBeMoved(t *testing.T) {
 	got, err := Load(filepath.Join(there, FileName))
 	want, _ := parse([]byte(sample()), there)
 	want.file = FileName
+	if err == nil {
+		got.follower = nil
+	}
 	if err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("loaded %+v, %v; want %+v", got, err, want)
 	}

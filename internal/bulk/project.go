@@ -1,0 +1,180 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// firstSerial is the lowest that a real store gives a copy. Loaded copies are
+	// numbered below it, where a store that has ever held one is taken to have them.
+	firstSerial = 1 << 40
+	firstUID    = 20_000
+)
+
+// A project is one user's tree, made by one session.
+type project struct {
+	env     namespace.Env
+	random  *rand.Rand
+	stores  [2][]uint32
+	uid     uint32
+	session uint64
+	changes uint64 // so far
+	top     folder
+
+	first, files int // its share of the plan's
+	sampleEvery  int
+	sample       []string
+}
+
+type folder struct {
+	ref   *wire.Ref
+	path  string
+	depth int
+}
+
+// prepare adds to base all that the projects share. It returns them with the state
+// to build on, which is base with stores that take the loaded copies.
+func prepare(base *kv.Memory, plan Plan) (projects []*project, stage *kv.Memory, err error) {
+	stores, standIns, err := prepareStores(base)
+	if err != nil {
+		return nil, nil, err
+	}
+	seal, tx := auth.NewSeal(make([]byte, 32)), kv.NewDraft(base)
+	var root folder
+	for first := 0; first < plan.Files; first += projectFiles {
+		n := len(projects)
+		p := &project{
+			env: namespace.Env{
+				Env:  catalog.Env{Now: time.Now().UnixNano(), Sites: wire.BothSites, Seal: seal},
+				Peer: auth.Identity{Role: auth.RoleAdmin, Name: fmt.Sprint("bulk", n)},
+			},
+			random: rand.New(rand.NewPCG(uint64(n), 0)), stores: stores, uid: firstUID + uint32(n),
+			first: first, files: min(projectFiles, plan.Files-first),
+		}
+		if plan.Sample > 0 {
+			p.sampleEvery = max(1, plan.Files/plan.Sample)
+		}
+		opened, err := p.do(tx, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+		if p.session = opened.Session; err == nil && n == 0 {
+			root, err = p.mkdir(tx, folder{ref: &wire.Ref{Ino: wire.RootIno}}, Root, 0o1777)
+		}
+		if err == nil {
+			root.ref.Ticket = seal.Ticket(p.env.Peer.Holder(), root.ref.Ino)
+			p.top, err = p.mkdir(tx, root, projectName(p.random, n), 0o755)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("making /%s: %w", Root, err)
+		}
+		projects = append(projects, p)
+	}
+	if err := base.Apply(tx.Changes()); err != nil {
+		return nil, nil, err
+	}
+	stage = base.Clone()
+	return projects, stage, stage.Apply(standIns)
+}
+
+// prepareStores returns each site's stores, and the keys of stand-ins for them.
+func prepareStores(base *kv.Memory) (bySite [2][]uint32, standIns kv.Changes, err error) {
+	table, err := catalog.Table(base)
+	if err != nil {
+		return bySite, nil, err
+	}
+	fresh := kv.NewDraft(&kv.Memory{})
+	for _, s := range table {
+		used := s.Floor > firstSerial
+		err := base.Update(func(tx kv.Txn) error {
+			if err := catalog.EachEntry(tx, s.ID, 0, func(catalog.Entry) bool { used = true; return false }); err != nil {
+				return err
+			}
+			// Below its floor, the catalog forgets that a new store had nothing.
+			_, err := catalog.Sweep(tx, catalog.Env{}, catalog.Listing{Store: s, Through: firstSerial})
+			return err
+		})
+		if err == nil && !used {
+			err = fmt.Errorf("%s has never held a copy; save some large files first", s.Name)
+		}
+		if err == nil {
+			_, err = catalog.Register(fresh, s.Name, s.Site, &wire.RegisterStore{LastSerial: firstSerial})
+		}
+		if err != nil {
+			return bySite, nil, err
+		}
+		bySite[s.Site] = append(bySite[s.Site], s.ID)
+	}
+	return bySite, fresh.Changes(), nil
+}
+
+// fill makes the project's files, and returns the keys that this changed.
+func (p *project) fill(ctx context.Context, base kv.Reader) (kv.Changes, error) {
+	tx, trail := kv.NewDraft(base), []folder{p.top}
+	for made := 0; made < p.files && ctx.Err() == nil; {
+		trail = trail[:nextDepth(p.random, len(trail))]
+		parent := trail[len(trail)-1]
+		dir, err := p.mkdir(tx, parent, folderName(p.random, parent.depth, p.changes), 0o755)
+		if err != nil {
+			return nil, err
+		}
+		trail = append(trail, dir)
+		pattern := filePattern(p.random)
+		for i := range min(folderSize(p.random), p.files-made) {
+			if err := p.save(tx, dir, fmt.Sprintf(pattern, i), p.first+made); err != nil {
+				return nil, err
+			}
+			made++
+		}
+	}
+	for done := false; !done; {
+		var err error
+		if done, err = namespace.EndSession(tx, p.session); err != nil {
+			return nil, err
+		}
+	}
+	return tx.Changes(), ctx.Err()
+}
+
+func (p *project) do(tx kv.Txn, req *wire.Request) (*wire.Reply, error) {
+	p.changes++
+	req.Session, req.Id, req.Floor, req.Caller = p.session, p.changes, p.changes, &wire.Caller{Uid: p.uid, Gid: p.uid}
+	p.env.Now += p.random.Int64N(int64(time.Millisecond))
+	reply := namespace.Change(tx, p.env, req)
+	return reply, reply.Failure.Err()
+}
+
+func (p *project) nextIno() uint64 { return p.session<<32 | p.changes }
+
+func (p *project) mkdir(tx kv.Txn, in folder, name string, perm uint32) (folder, error) {
+	create := &wire.Create{Dir: in.ref, Name: []byte(name), Ino: p.nextIno(), Mode: syscall.S_IFDIR | perm}
+	reply, err := p.do(tx, &wire.Request{Op: &wire.Request_Create{Create: create}})
+	return folder{reply.Attr.Ref(), in.path + "/" + name, in.depth + 1}, err
+}
+
+// save makes the plan's nth file.
+func (p *project) save(tx kv.Txn, in folder, name string, n int) error {
+	ino := p.nextIno()
+	upload := &wire.Upload{Id: &wire.BlobID{Session: p.session, Number: p.changes}, Size: fileSize(p.random), Checksum: p.random.Uint32()}
+	for _, stores := range p.stores {
+		held := &wire.Copy{Store: stores[p.random.IntN(len(stores))], Serial: uint64(n) + 1}
+		receipt := &wire.Receipt{Ino: ino, Blob: upload.Id, Size: upload.Size, Checksum: upload.Checksum, Copy: held}
+		p.env.Seal.SealReceipt(receipt)
+		upload.Receipts = append(upload.Receipts, receipt)
+	}
+	if p.sampleEvery > 0 && n%p.sampleEvery == 0 {
+		p.sample = append(p.sample, in.path+"/"+name)
+	}
+	_, err := p.do(tx, &wire.Request{Op: &wire.Request_Create{Create: &wire.Create{
+		Dir: in.ref, Name: []byte(name), Ino: ino, Mode: 0o644,
+		Save: &wire.Save{Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Length: upload.Size}}},
+	}}})
+	return err
+}

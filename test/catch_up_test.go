@@ -1,0 +1,240 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/bulk"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/fsck"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// load restarts the grid with a large namespace, and returns some of its paths.
+func (g *copyGrid) load(plan bulk.Plan) []string {
+	gridtest.Eventually(g.t, "a copy on every store", func() error {
+		g.fill(fmt.Sprintf("seed%x-", noise(2)), 20)
+		copies, err := g.census()
+		for _, store := range g.Config().Stores() {
+			if !slices.ContainsFunc(copies, func(c storedCopy) bool { return c.store.Name == store.Name }) {
+				return fmt.Errorf("%s has none: %v", store.Name, err)
+			}
+		}
+		return nil
+	})
+	g.waitForOneCopyAtEachSite()
+	g.Stop()
+	sample, err := bulk.Load(g.ctx, g.Config(), plan)
+	g.must(err)
+	g.Up()
+	g.WaitHealthy()
+	return sample
+}
+
+func TestALoadedNamespaceKeepsEveryRule(t *testing.T) {
+	gridtest.Long(t)
+	const files = 120_000
+	g := startCopyGrid(t)
+	sample := g.load(bulk.Plan{Files: files, Sample: 10})
+	g.save(sample[9], []byte("real"))
+	g.readAll(gridtest.South)
+	if r := g.fsck("--limit=1"); len(r.Counts) != 1 || r.Counts[fsck.Lost] != files-1 {
+		t.Errorf("fsck should miss only the contents: %+v", r)
+	}
+}
+
+// atOnce runs do for each name, many at a time.
+func (g *copyGrid) atOnce(names []string, do func(name string) error) {
+	g.t.Helper()
+	var group errgroup.Group
+	group.SetLimit(256)
+	for _, name := range names {
+		group.Go(func() error { return do(name) })
+	}
+	g.must(group.Wait())
+}
+
+// metric sums a counter over Northgate's metadata servers.
+func (g *copyGrid) metric(name string) (sum float64) {
+	for _, p := range g.State().Processes {
+		if !strings.HasPrefix(p.Name, gridtest.North+"-meta") {
+			continue
+		}
+		page, err := http.Get(p.Metrics + "/metrics")
+		g.must(err)
+		for lines := bufio.NewScanner(page.Body); lines.Scan(); {
+			if text, ok := strings.CutPrefix(lines.Text(), name+" "); ok {
+				value, err := strconv.ParseFloat(text, 64)
+				g.must(err)
+				sum += value
+			}
+		}
+		page.Body.Close()
+	}
+	return sum
+}
+
+// settle waits until the debts meet a condition, for as long as they keep changing.
+func (g *copyGrid) settle(done func(*wire.Debts) bool) {
+	g.t.Helper()
+	for last := (*wire.Debts)(nil); last == nil || !done(last); time.Sleep(200 * time.Millisecond) {
+		gridtest.Eventually(g.t, "repair to get on", func() error {
+			reply, err := g.router.Do(g.ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: &wire.Upkeep{
+				Op: &wire.Upkeep_SurveyStores{SurveyStores: &wire.SurveyStores{}},
+			}}})
+			if err != nil {
+				return err
+			}
+			debts := reply.Upkeep.Debts
+			if debts.BytesPerSecond, debts.FilesPerSecond = 0, 0; debts.EqualVT(last) {
+				return fmt.Errorf("it is stuck at %v", debts)
+			}
+			last = debts
+			return nil
+		})
+	}
+}
+
+func settled(d *wire.Debts) bool { return d.Files+d.UntidyBlobs+d.DeadCopies == 0 }
+
+// A catchUpCost runs from the start of the returning site to the end of all repair.
+type catchUpCost struct{ keysRead, bytesSent float64 }
+
+func measureCatchUp(b *testing.B, files int, byIndex bool) catchUpCost {
+	const changed, size = 100_000, 256 // small contents, so that they hide no metadata
+	journal := map[bool]string{false: "1GiB", true: "4MiB"}[byIndex]
+	g := startCopyGrid(b, "--rtt=9ms", "--set=store_gone_after=24h", "--set=journal_bytes="+journal)
+	began := time.Now()
+	names := g.load(bulk.Plan{Files: files, Sample: changed})
+	b.Logf("loaded %d files in %v; a server's disk holds %s", files, time.Since(began).Round(time.Second), human.Bytes(diskUse(g.Disk("northgate-meta1"))))
+
+	g.Kill(gridtest.South)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	for _, name := range names {
+		g.files[name] = noise(size)
+	}
+	g.atOnce(names, func(name string) error { return g.north.WriteFile(g.ctx, name, g.files[name], 0o644) })
+	// What Northgate can do alone is no part of catching up.
+	g.settle(func(d *wire.Debts) bool { return d.DeadCopies <= changed && d.UnsettledFiles == 0 })
+
+	const keysRead, exported = "twinfs_ledger_keys_read_total", "twinfs_ledger_export_bytes_total"
+	keys, state, bytes := g.metric(keysRead), g.metric(exported), g.LinkBytes(gridtest.North, gridtest.South)
+	began = time.Now()
+	g.Start(gridtest.South)
+	g.WaitFor("two-site mode", inMode(status.TwoSite))
+	rejoined := time.Since(began)
+	g.settle(func(d *wire.Debts) bool { return d.SingleSiteFiles == 0 })
+	safe := time.Since(began)
+	g.settle(settled)
+	cost := catchUpCost{g.metric(keysRead) - keys, float64(g.LinkBytes(gridtest.North, gridtest.South) - bytes)}
+	if state = g.metric(exported) - state; (state > 0) != byIndex {
+		b.Fatalf("the wrong path was taken: %.0f bytes of state were sent", state)
+	}
+	b.Logf("two-site after %v, all files at both sites after %v, tidy after %v; %.0f bytes of state were sent",
+		rejoined.Round(100*time.Millisecond), safe.Round(100*time.Millisecond), time.Since(began).Round(time.Second), state)
+	b.ReportMetric(cost.keysRead, "keys-read")
+	b.ReportMetric(cost.bytesSent, "bytes-sent")
+	b.ReportMetric(0, "ns/op")
+
+	g.WaitHealthy()
+	g.Wipe(gridtest.North)
+	g.readAll(gridtest.South)
+	return cost
+}
+
+// BenchmarkCatchUp fails if catching up costs more in a larger namespace.
+func BenchmarkCatchUp(b *testing.B) {
+	for _, path := range []string{"journal", "index"} {
+		var costs []catchUpCost
+		for _, files := range []int{200_000, 10_000_000} {
+			b.Run(fmt.Sprint(path, "/", files), func(b *testing.B) { costs = append(costs, measureCatchUp(b, files, path == "index")) })
+		}
+		apart := func(a, b float64) bool { return max(a, b) > 1.2*min(a, b) }
+		if n := len(costs) - 1; n > 0 && (apart(costs[0].keysRead, costs[n].keysRead) || apart(costs[0].bytesSent, costs[n].bytesSent)) {
+			b.Errorf("by the %s, the costs differ by over 20%%: %+v", path, costs)
+		}
+	}
+}
+
+// diskUse counts the blocks that a folder's files take.
+func diskUse(dir string) (bytes int64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+// The disk that a node may use whatever it holds, as docs/repair.md states.
+const (
+	storeOverhead = 32 << 20
+	metaOverhead  = 128 << 20
+)
+
+// BenchmarkCreateAndDelete fails unless the space of deleted files comes back. The
+// survivors of each round are scattered among the others, so no pack dies whole.
+func BenchmarkCreateAndDelete(b *testing.B) {
+	const rounds, perRound, keepOneIn = 10, 20_000, 5
+	g := startCopyGrid(b)
+	source := noise(8 << 20)
+	var written, live int64
+	for round := range rounds {
+		var names, doomed []string
+		for i := range perRound {
+			name, size := fmt.Sprint(round, "-", i), 1+rand.IntN(32<<10)
+			if i%1001 == 0 {
+				size = 1 + rand.IntN(4<<20)
+			}
+			g.files[name], names, written = source[i:][:size], append(names, name), written+int64(size)
+			if i%keepOneIn == 0 {
+				live += int64(size)
+			} else {
+				doomed = append(doomed, name)
+			}
+		}
+		g.atOnce(names, func(name string) error { return g.north.WriteFile(g.ctx, name, g.files[name], 0o644) })
+		g.atOnce(doomed, func(name string) error { return g.north.Remove(g.ctx, name) })
+		for _, name := range doomed {
+			delete(g.files, name)
+		}
+	}
+	began := time.Now()
+	g.settle(settled)
+	var used, allowed map[string]int64
+	gridtest.Eventually(b, "the space to come back", func() error {
+		used, allowed = map[string]int64{}, map[string]int64{config.RoleStore: 2 * live * 11 / 10}
+		for _, node := range g.Config().Nodes {
+			used[node.Role] += diskUse(node.Data)
+			allowed[node.Role] += map[string]int64{config.RoleStore: storeOverhead, config.RoleMeta: metaOverhead}[node.Role]
+		}
+		if used[config.RoleStore] > allowed[config.RoleStore] || used[config.RoleMeta] > allowed[config.RoleMeta] {
+			return fmt.Errorf("used %v, allowed %v", used, allowed)
+		}
+		return nil
+	})
+	b.Logf("wrote %s and kept %s; %v after the last deletion, the stores use %s and the metadata servers %s", human.Bytes(written),
+		human.Bytes(live), time.Since(began).Round(time.Second), human.Bytes(used[config.RoleStore]), human.Bytes(used[config.RoleMeta]))
+	b.ReportMetric(float64(used[config.RoleStore])/float64(2*live), "used/live")
+	b.ReportMetric(0, "ns/op")
+	g.readAll(gridtest.South)
+	g.wantSound()
+}

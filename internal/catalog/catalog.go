@@ -46,6 +46,7 @@ const (
 	MaxBlobSize    = 1 << 30
 	MaxInline      = 128 << 10 // bytes in one inline blob
 	MaxInlineTotal = 1 << 20   // inline bytes in one save
+	MaxUnsettled   = 256 << 20 // inline bytes in the whole catalog
 	MaxEdits       = 1 << 16   // in one save
 	MaxUploads     = 4096      // in one save
 
@@ -60,6 +61,8 @@ type Env struct {
 	Now   int64      // nanoseconds since 1970
 	Sites wire.Sites // the sites in sync, which a save must reach
 	Seal  *auth.Seal
+	// NoInline refuses inline bytes with NeedsCopy: the stores could not take them.
+	NoInline bool
 }
 
 // Contents sums up a file's contents. The namespace keeps it in the inode. The

@@ -108,6 +108,7 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 	}
 	s := b.standing()
 	c.want.bytes += b.Size * s.short.owing
+	c.want.inline += b.Size * s.short.unsettled
 	c.want.untidy += packBits(s.need == Untidy)
 	if s.need != Nothing {
 		c.requireKey(queueKey(s.need, b.place), b.BlobName.append(newValue(16)))

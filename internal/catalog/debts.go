@@ -65,25 +65,26 @@ func (b *Blob) standing() standing {
 	}}
 }
 
-// totals is the one key that all queues share. A plain two-site save of a new
-// file neither reads nor writes it.
+// totals is the one key that all queues share. A two-site save of a new
+// file to the stores neither reads nor writes it.
 type totals struct {
 	place  uint64 // the last given out, in any queue
 	files  tally
 	bytes  uint64 // of the blobs that are owing
 	untidy uint64 // blobs
 	dead   uint64 // copies
+	inline uint64 // bytes that have yet to settle
 }
 
 func (t *totals) encode() []byte {
-	return t.files.append(appendUints(newValue(32), t.place, t.bytes, t.untidy, t.dead))
+	return t.files.append(appendUints(newValue(32), t.place, t.bytes, t.untidy, t.dead, t.inline))
 }
 
 func (k *books) totals() *totals {
 	if k.sums == nil {
 		t := new(totals)
 		k.load(totalsKey, func(d *decoder) {
-			d.uints(&t.place, &t.bytes, &t.untidy, &t.dead)
+			d.uints(&t.place, &t.bytes, &t.untidy, &t.dead, &t.inline)
 			t.files = d.tally()
 		})
 		k.sums = t
@@ -108,6 +109,7 @@ func (f *file) account(b *Blob, before, after standing) {
 	f.short.replace(before.short, after.short)
 	t := f.totals()
 	t.bytes += b.Size * (after.short.owing - before.short.owing)
+	t.inline += b.Size * (after.short.unsettled - before.short.unsettled)
 	t.untidy += packBits(after.need == Untidy) - packBits(before.need == Untidy)
 	if before.need == after.need {
 		return
@@ -131,7 +133,7 @@ func DebtsFor(r kv.Reader, sites wire.Sites) (*wire.Debts, error) {
 	t := k.totals()
 	debts := &wire.Debts{
 		SingleSiteFiles: t.files.single, Files: t.files.owing, Bytes: t.bytes, UnreachableFiles: t.files.lost,
-		UnsettledFiles: t.files.unsettled, UntidyBlobs: t.untidy, DeadCopies: t.dead,
+		UnsettledFiles: t.files.unsettled, UnsettledBytes: t.inline, UntidyBlobs: t.untidy, DeadCopies: t.dead,
 	}
 	for site := range 2 {
 		if sites == wire.SiteSet(site) {

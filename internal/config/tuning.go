@@ -24,6 +24,12 @@ type Tuning struct {
 	JournalBytes int64 `key:"journal_bytes"`
 	// CacheBytes bounds a metadata server's cache of the namespace.
 	CacheBytes int64 `key:"cache_bytes"`
+	// InlineBytes is the largest save whose contents may ride in the journal, which
+	// spares it a round trip. Zero sends all contents to the stores first.
+	InlineBytes int64 `key:"inline_bytes"`
+	// InlineRate is how many bytes a second may do so. Each is written to six disks
+	// instead of two, so beyond this rate only the smaller saves ride.
+	InlineRate int64 `key:"inline_rate"`
 	// StoreCapacity bounds what one store holds. Zero is its whole file system.
 	StoreCapacity int64 `key:"store_capacity"`
 	// ScrubRate is how many bytes a second a store reads in search of rot. Zero
@@ -40,6 +46,8 @@ func DefaultTuning() Tuning {
 		SessionTimeout: 30 * time.Second,
 		StoreGoneAfter: 10 * time.Minute,
 		JournalBytes:   256 << 20,
+		InlineBytes:    64 << 10,
+		InlineRate:     16 << 20,
 		ScrubRate:      16 << 20,
 		ScrubRest:      time.Hour,
 		CacheBytes:     256 << 20,

@@ -35,11 +35,14 @@ func keyOf(b *wire.Blob) blobKey { return blobKey{b.Id.GetSession(), b.Id.GetNum
 func (b *base) size() int64        { return int64(b.attr.GetSize()) }
 func (b *base) generation() uint64 { return b.attr.GetGeneration() }
 
-// add records the layout from an offset on, in place of what was known there.
+// add records the layout from an offset on, in place of what was known there. One
+// that came without its inline bytes is of no use to a reader, and is not kept.
 func (b *base) add(from int64, layout *wire.Layout) {
-	p := page{from, int64(cmp.Or(layout.MoreFrom, math.MaxInt64)), layout}
-	b.pages = slices.DeleteFunc(b.pages, func(old page) bool { return p.from <= old.from && old.to <= p.to })
-	b.pages = slices.Insert(b.pages, b.pagesUpTo(from), p)
+	if !slices.ContainsFunc(layout.Blobs, func(blob *wire.Blob) bool { return blob.Withheld }) {
+		p := page{from, int64(cmp.Or(layout.MoreFrom, math.MaxInt64)), layout}
+		b.pages = slices.DeleteFunc(b.pages, func(old page) bool { return p.from <= old.from && old.to <= p.to })
+		b.pages = slices.Insert(b.pages, b.pagesUpTo(from), p)
+	}
 	b.sites, b.held = wire.Sites(layout.Sites), layout.Version
 	for _, p := range b.pages {
 		b.held = min(b.held, p.Version)

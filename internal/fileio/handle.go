@@ -92,7 +92,7 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 // over the caller's use of the view.
 func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
 	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened), flags: f, created: opened.Created}
-	err := h.moveTo(ctx, sightingOf(opened, 0, h.permit).askedAt(asked))
+	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
 	if err == nil && h.mayWrite() {
 		v.mu.Lock()
 		v.forfeitLocks() // before this handle can be blamed for them

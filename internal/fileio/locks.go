@@ -148,7 +148,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if session.Ended() {
 		return errLocksLost
 	}
-	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0, h.permit))
+	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0))
 }
 
 func (h *Handle) startSetLock(ctx context.Context, session *route.Session, l *wire.Lock) *route.Call {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -62,6 +63,7 @@ type log struct {
 	passing bool // its bytes are freed once they are on the stores, not once they are saved
 	freed   bool
 	changed chan struct{} // closed at the next change, if someone waits for one
+	offered *wire.BlobID  // its name in a save that carried it inline
 	upload  *upload       // the latest attempt
 }
 
@@ -159,6 +161,18 @@ func (l *log) state() (size int64, sealed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.size, l.sealed
+}
+
+// offer returns a sealed log as an inline upload, or nil if it is over the limit or
+// on its way to the stores.
+func (l *log) offer(session *route.Session, limit int64) *wire.Upload {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.upload != nil || len(l.memory) == 0 || l.size > limit {
+		return nil
+	}
+	l.offered = session.NewBlob()
+	return &wire.Upload{Id: l.offered, Size: uint64(l.size), Checksum: wire.Checksum(0, l.memory), Inline: l.memory}
 }
 
 // free gives up the bytes. The caller holds l.mu.

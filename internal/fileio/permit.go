@@ -75,5 +75,5 @@ func (p *permit) look(ctx context.Context, from int64) (sighting, error) {
 	p.mu.Lock()
 	p.grant, p.got = reply.Grant, time.Now()
 	p.mu.Unlock()
-	return sightingOf(reply, from, p).askedAt(asked), nil
+	return sightingOf(reply, from).askedAt(asked), nil
 }

@@ -103,7 +103,7 @@ func (h *Handle) adoptExisting(ctx context.Context) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.ino, v.birth, h.permit = file.Ino, nil, newPermit(e.router, caller, reply)
-	v.adopt(sightingOf(reply, 0, h.permit))
+	v.adopt(sightingOf(reply, 0))
 	return nil
 }
 

@@ -90,6 +90,9 @@ type save struct {
 	author *Handle
 	edits  []*wire.Edit
 	logs   []*log // that the edits use
+
+	inline  bool // the logs' bytes rode in the last request
+	refused bool // the primary had no room for them
 }
 
 // freeze takes the open draft for saving, or returns nil if it is not wanted.
@@ -132,7 +135,7 @@ func (v *view) settle(s *save, reply *wire.Reply, err error) {
 		if v.birth != nil {
 			v.birth, s.author.permit = nil, newPermit(v.engine.router, s.author.permit.caller, reply)
 		}
-		v.adopt(sightingOf(reply, 0, s.author.permit).askedAt(time.Now())) // the base cannot be newer
+		v.adopt(sightingOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
 	s.draft.finish(err)
 }
@@ -145,6 +148,8 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 		reply, uploads, err = s.round(ctx)
 		switch {
 		case errors.Is(err, wire.SessionExpired):
+		case errors.Is(err, wire.NeedsCopy) && s.inline:
+			s.refused = true
 		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
 			// The pause also lets news of a change of mode arrive.
 			if !sleep(ctx, 10*time.Millisecond<<round) {
@@ -190,7 +195,8 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	return reply, uploads, err
 }
 
-// bring waits until every log is on the stores, under the given session.
+// bring makes the logs ready to be committed under the given session. Unless they
+// can ride in the request, it waits until they are on the stores.
 func (s *save) bring(ctx context.Context, session *route.Session) ([]*upload, error) {
 	v, e := s.view, s.view.engine
 	v.mu.Lock()
@@ -200,6 +206,12 @@ func (s *save) bring(ctx context.Context, session *route.Session) ([]*upload, er
 	t := v.target(s.author)
 	v.mu.Unlock()
 
+	if s.inline = false; len(s.logs) == 1 && !s.refused {
+		if small := s.logs[0].offer(session, e.router.InlineLimit()); small != nil {
+			s.inline = true
+			return []*upload{{result: small}}, nil
+		}
+	}
 	uploads := make([]*upload, len(s.logs))
 	for i, l := range s.logs {
 		uploads[i] = e.uploading(l, t)
@@ -226,7 +238,9 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 		return nil, errLocksLost
 	}
 	d.sent = true
-	body := &wire.Save{Edits: s.edits, Change: d.change}
+	// Any other view can fetch the bytes when it comes to read them.
+	pinned := v.private && s.author.flags.Read
+	body := &wire.Save{Edits: s.edits, Change: d.change, Brief: !pinned}
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}

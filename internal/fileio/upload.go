@@ -20,9 +20,12 @@ type target struct {
 // upload is one attempt to put a log on the stores. The fields after done are
 // set by the time it is closed.
 type upload struct {
-	ino    uint64
-	cancel context.CancelFunc
-	done   chan struct{}
+	ino uint64
+	// offered is the name to use, if the bytes were refused inline. A straggling copy
+	// of that request and the next one then cannot both be committed.
+	offered *wire.BlobID
+	cancel  context.CancelFunc
+	done    chan struct{}
 
 	session *route.Session
 	sites   wire.Sites // that the copies were made for; zero if that changed meanwhile
@@ -69,8 +72,8 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 		l.upload.cancel()
 	}
 	ctx, cancel := context.WithCancel(e.ctx)
-	u := &upload{ino: t.ino, cancel: cancel, done: make(chan struct{})}
-	l.upload = u
+	u := &upload{ino: t.ino, offered: l.offered, cancel: cancel, done: make(chan struct{})}
+	l.upload, l.offered = u, nil
 	var source blobio.Source
 	if !l.freed {
 		source = logSource{l}
@@ -114,7 +117,9 @@ func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t ta
 		if t.permit == nil && wire.SessionOf(t.ino) != u.session.ID() {
 			return wire.Errorf(wire.SessionExpired, "it ended while a new file was being written")
 		}
-		job.ID = u.session.NewBlob()
+		if job.ID = u.offered; job.ID.GetSession() != u.session.ID() {
+			job.ID = u.session.NewBlob()
+		}
 		u.result, err = e.blobs.Upload(ctx, job)
 	}
 	if sites == e.router.Sites() {

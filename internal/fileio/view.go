@@ -49,16 +49,15 @@ func (v *view) size() int64 { return v.unsaved().size(v.base.size()) }
 
 // sighting is a server's account of the file.
 type sighting struct {
-	attr     *wire.Attr
-	layout   *wire.Layout
-	from     int64
-	asked    time.Time // if known
-	stale    bool
-	readable bool // else the layout lacks the bytes of inline blobs
+	attr   *wire.Attr
+	layout *wire.Layout
+	from   int64
+	asked  time.Time // if known
+	stale  bool
 }
 
-func sightingOf(reply *wire.Reply, from int64, by *permit) sighting {
-	return sighting{attr: reply.Attr, layout: reply.Layout, from: from, stale: reply.Stale, readable: by.read}
+func sightingOf(reply *wire.Reply, from int64) sighting {
+	return sighting{attr: reply.Attr, layout: reply.Layout, from: from, stale: reply.Stale}
 }
 
 func (s sighting) askedAt(t time.Time) sighting {
@@ -101,7 +100,7 @@ func (v *view) adopt(s sighting) {
 		return
 	default:
 		v.adoptAttr(s.attr)
-		if s.layout.GetVersion() < b.held || !s.readable && len(b.pages) > 0 {
+		if s.layout.GetVersion() < b.held {
 			return
 		}
 		if s.layout.GetVersion() > b.held && !v.private {

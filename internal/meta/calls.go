@@ -146,7 +146,7 @@ func (s *server) change(c call) {
 
 // send writes replies as they become ready, and the standing when it changes.
 func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
-	told := s.standing.Load()
+	told, toldLimit := s.standing.Load(), uint32(0)
 	quiet := time.NewTimer(reassurance)
 	defer quiet.Stop()
 	for {
@@ -156,8 +156,9 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.mu.Unlock()
 
 		batch := &wire.Replies{}
-		if now := s.standing.Load(); tell || now.changed != told.changed {
+		if now := s.standing.Load(); tell || now.changed != told.changed || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
+			toldLimit = batch.Standing.InlineLimit
 		}
 		if err := sendSplit(stream, batch, replies); err != nil {
 			return err
@@ -201,6 +202,7 @@ func (s *server) describe(st *standing) *wire.Standing {
 	described := &wire.Standing{
 		Role: st.Role, Epoch: st.Epoch, Primary: s.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
+		InlineLimit: s.inlineLimit(),
 	}
 	if st.Role > wire.Standing_STALE && !st.Current(s.holder.Now()) {
 		described.Role, described.Writable = wire.Standing_STALE, false

@@ -22,6 +22,7 @@ type office struct {
 	ctx      context.Context
 	end      context.CancelFunc
 	repairer *repair.Repairer
+	valve    *valve
 
 	door    sync.RWMutex // held to put a job in; taken to shut the queue
 	jobs    chan *job
@@ -31,6 +32,7 @@ type office struct {
 func newOffice(s *server, epoch uint64) *office {
 	o := &office{server: s, epoch: epoch, jobs: make(chan *job, jobQueue), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
+	o.valve = newValve(s.grid.Tuning)
 	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)
 	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)
 	return o
@@ -40,6 +42,7 @@ func (o *office) run() {
 	var duties sync.WaitGroup
 	duties.Go(o.sequence)
 	duties.Go(o.confirm)
+	duties.Go(o.regulate)
 	duties.Go(func() { o.Keeper.Run(o.ctx) })
 	duties.Go(func() { o.repairer.Run(o.ctx) })
 	duties.Wait()
@@ -124,7 +127,7 @@ func (o *office) change(c call, repairs int) {
 	o.submit(&job{
 		from: c.from,
 		run: func(tx kv.Txn, env namespace.Env) {
-			env.Peer = c.from.peer
+			env.Peer, env.NoInline = c.from.peer, !o.valve.take(inlineBytes(c.Request))
 			reply = namespace.Change(tx, env, c.Request)
 		},
 		done: func(err error) {

@@ -45,12 +45,13 @@ func (c *call) open(op *wire.Open) error {
 	return c.show(res, op.From)
 }
 
-// layout keeps the bytes that ride in it from a caller who may only write.
+// layout keeps the bytes that ride in it from a caller who may only write, or who
+// does not want them.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
 	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
-	if err == nil && allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) {
+	if err == nil && (c.brief || allowed&mayRead == 0 && !c.surelyPermits(n, mayRead)) {
 		for _, blob := range layout.Blobs {
-			blob.Inline = nil
+			blob.Inline, blob.Withheld = nil, len(blob.Inline) > 0
 		}
 	}
 	return layout, err

@@ -174,6 +174,7 @@ func (c *call) present(res result, req *wire.Request) error {
 	if res.show&showAccount != 0 {
 		c.reply.Account = accounts.Added(c.r, req.GetAccountChange())
 	}
+	c.brief = req.GetSave().GetBrief() || req.GetCreate().GetSave().GetBrief()
 	c.reply.Created = res.show&showCreated != 0
 	return c.show(res, 0)
 }

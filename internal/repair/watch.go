@@ -258,3 +258,18 @@ func (r *Repairer) judge(ctx context.Context, id uint32) {
 		r.log.Warn("store is silent", "store", s.Name, "given_up", s.Gone)
 	}
 }
+
+// CanSettle reports whether inline bytes would find the stores that a save to the
+// given sites needs: one at each of two, or two at one.
+func (r *Repairer) CanSettle(sites wire.Sites) bool {
+	var roomy [2]int
+	for _, s := range r.scene.Load().stores {
+		if sites.Has(s.Site) && !s.Down && !s.Gone && !s.Draining && !s.Full {
+			roomy[s.Site]++
+		}
+	}
+	if sites == wire.BothSites {
+		return roomy[0] > 0 && roomy[1] > 0
+	}
+	return roomy[0]+roomy[1] > 1
+}

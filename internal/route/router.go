@@ -63,6 +63,7 @@ type Router struct {
 	wake        chan struct{} // tells the watcher that calls are waiting
 	session     atomic.Pointer[Session]
 	sites       atomic.Uint32
+	inlineLimit atomic.Uint32
 	stop        context.CancelFunc
 	workers     sync.WaitGroup
 
@@ -177,6 +178,9 @@ func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wi
 
 // Sites returns the sites that a save must reach, as a primary last said.
 func (r *Router) Sites() wire.Sites { return wire.Sites(r.sites.Load()) }
+
+// InlineLimit returns how many bytes may ride in a save, as a primary last said.
+func (r *Router) InlineLimit() int64 { return int64(r.inlineLimit.Load()) }
 
 // Writable returns the error with which a change would fail at once, if any.
 func (r *Router) Writable() error {

@@ -46,6 +46,7 @@ func (r *Router) reconsider(now time.Time) {
 	primary := r.primary()
 	if primary != nil && primary.standing.Sites != 0 {
 		r.sites.Store(primary.standing.Sites)
+		r.inlineLimit.Store(primary.standing.InlineLimit)
 	}
 	r.writable.note(r.writablePrimary(), now)
 	r.current.note(r.choose(func(l *link) bool { return l.role() >= wire.Standing_FOLLOWER }), now)

@@ -284,11 +284,12 @@ type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Standing_Role          `protobuf:"varint,1,opt,name=role,proto3,enum=twinfs.v1.Standing_Role" json:"role,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Primary       string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`                 // as far as this server knows
-	Sites         uint32                 `protobuf:"varint,4,opt,name=sites,proto3" json:"sites,omitempty"`                    // the Sites that a save must reach
-	Writable      bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`              // PRIMARY only: enough machines are in sync to take changes
-	LeftOut       bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"` // it knows that the roster has dropped it, so waiting will not help
-	Position      *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`               // the end of its journal, for choosing among stale servers
+	Primary       string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`                             // as far as this server knows
+	Sites         uint32                 `protobuf:"varint,4,opt,name=sites,proto3" json:"sites,omitempty"`                                // the Sites that a save must reach
+	Writable      bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`                          // PRIMARY only: enough machines are in sync to take changes
+	LeftOut       bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the roster has dropped it, so waiting will not help
+	Position      *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`                           // the end of its journal, for choosing among stale servers
+	InlineLimit   uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to ride in one save
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +371,13 @@ func (x *Standing) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *Standing) GetInlineLimit() uint32 {
+	if x != nil {
+		return x.InlineLimit
+	}
+	return 0
 }
 
 type Request struct {
@@ -2395,6 +2403,7 @@ type Save struct {
 	Uploads       []*Upload              `protobuf:"bytes,3,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Edits         []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
 	Change        *AttrChange            `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"` // applied after the edits
+	Brief         bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`  // the reply's layout is to leave out the bytes of inline blobs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2462,6 +2471,13 @@ func (x *Save) GetChange() *AttrChange {
 		return x.Change
 	}
 	return nil
+}
+
+func (x *Save) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 // Upload is a blob that a save brings: on the stores that gave the receipts, or
@@ -2965,7 +2981,7 @@ const file_meta_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\"f\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
-	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\"\x9e\x02\n" +
+	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\"\xc1\x02\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2973,7 +2989,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05sites\x18\x04 \x01(\rR\x05sites\x12\x1a\n" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x19\n" +
 	"\bleft_out\x18\x06 \x01(\bR\aleftOut\x12/\n" +
-	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\"6\n" +
+	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12!\n" +
+	"\finline_limit\x18\b \x01(\rR\vinlineLimit\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
@@ -3136,13 +3153,14 @@ const file_meta_proto_rawDesc = "" +
 	"\vmust_create\x18\x04 \x01(\bR\n" +
 	"mustCreate\x12!\n" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
-	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xd5\x01\n" +
+	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xeb\x01\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
 	"\auploads\x18\x03 \x03(\v2\x11.twinfs.v1.UploadR\auploads\x12%\n" +
 	"\x05edits\x18\x04 \x03(\v2\x0f.twinfs.v1.EditR\x05edits\x12-\n" +
-	"\x06change\x18\x05 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\"\xa3\x01\n" +
+	"\x06change\x18\x05 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12\x14\n" +
+	"\x05brief\x18\x06 \x01(\bR\x05brief\"\xa3\x01\n" +
 	"\x06Upload\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +

@@ -79,6 +79,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Writable = m.Writable
 	r.LeftOut = m.LeftOut
 	r.Position = m.Position.CloneVT()
+	r.InlineLimit = m.InlineLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -897,6 +898,7 @@ func (m *Save) CloneVT() *Save {
 	r.File = m.File.CloneVT()
 	r.Grant = m.Grant.CloneVT()
 	r.Change = m.Change.CloneVT()
+	r.Brief = m.Brief
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*Upload, len(rhs))
 		for k, v := range rhs {
@@ -1178,6 +1180,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		return false
 	}
 	if !this.Position.EqualVT(that.Position) {
+		return false
+	}
+	if this.InlineLimit != that.InlineLimit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2610,6 +2615,9 @@ func (this *Save) EqualVT(that *Save) bool {
 	if !this.Change.EqualVT(that.Change) {
 		return false
 	}
+	if this.Brief != that.Brief {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2963,6 +2971,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InlineLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InlineLimit))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
@@ -5276,6 +5289,16 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Brief {
+		i--
+		if m.Brief {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Change != nil {
 		size, err := m.Change.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5829,6 +5852,9 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Position != nil {
 		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InlineLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InlineLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6796,6 +6822,9 @@ func (m *Save) SizeVT() (n int) {
 		l = m.Change.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Brief {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7363,6 +7392,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InlineLimit", wireType)
+			}
+			m.InlineLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InlineLimit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12329,6 +12377,26 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Brief", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Brief = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -527,7 +527,8 @@ type Blob struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"` // CRC-32C of all its bytes
 	Copies        []*Copy                `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"` // the bytes themselves, while they ride in the journal
+	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`      // the bytes themselves, while they ride in the journal
+	Withheld      bool                   `protobuf:"varint,6,opt,name=withheld,proto3" json:"withheld,omitempty"` // they do, but have been left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,6 +596,13 @@ func (x *Blob) GetInline() []byte {
 		return x.Inline
 	}
 	return nil
+}
+
+func (x *Blob) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
 }
 
 // Extent maps a range of a file to a range of a blob.
@@ -1186,13 +1194,14 @@ const file_types_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"4\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9a\x01\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xb6\x01\n" +
 	"\x04Blob\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12'\n" +
 	"\x06copies\x18\x04 \x03(\v2\x0f.twinfs.v1.CopyR\x06copies\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"m\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\x12\x1a\n" +
+	"\bwithheld\x18\x06 \x01(\bR\bwithheld\"m\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +

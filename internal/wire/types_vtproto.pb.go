@@ -155,6 +155,7 @@ func (m *Blob) CloneVT() *Blob {
 	r.Id = m.Id.CloneVT()
 	r.Size = m.Size
 	r.Checksum = m.Checksum
+	r.Withheld = m.Withheld
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*Copy, len(rhs))
 		for k, v := range rhs {
@@ -566,6 +567,9 @@ func (this *Blob) EqualVT(that *Blob) bool {
 		}
 	}
 	if string(this.Inline) != string(that.Inline) {
+		return false
+	}
+	if this.Withheld != that.Withheld {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1222,6 +1226,16 @@ func (m *Blob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Withheld {
+		i--
+		if m.Withheld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Inline) > 0 {
 		i -= len(m.Inline)
@@ -1900,6 +1914,9 @@ func (m *Blob) SizeVT() (n int) {
 	l = len(m.Inline)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Withheld {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3133,6 +3150,26 @@ func (m *Blob) UnmarshalVT(dAtA []byte) error {
 				m.Inline = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withheld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -783,6 +783,7 @@ type Debts struct {
 	DeadCopies       uint64                 `protobuf:"varint,9,opt,name=dead_copies,json=deadCopies,proto3" json:"dead_copies,omitempty"`                // awaiting deletion
 	StoresInSurvey   uint32                 `protobuf:"varint,10,opt,name=stores_in_survey,json=storesInSurvey,proto3" json:"stores_in_survey,omitempty"` // whose lost or leaving copies are not all counted yet
 	KeptSites        uint32                 `protobuf:"varint,11,opt,name=kept_sites,json=keptSites,proto3" json:"kept_sites,omitempty"`                  // the Sites where a forced promotion has stopped deletion
+	UnsettledBytes   uint64                 `protobuf:"varint,12,opt,name=unsettled_bytes,json=unsettledBytes,proto3" json:"unsettled_bytes,omitempty"`   // those of bytes that are still in the journal
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -894,6 +895,13 @@ func (x *Debts) GetKeptSites() uint32 {
 	return 0
 }
 
+func (x *Debts) GetUnsettledBytes() uint64 {
+	if x != nil {
+		return x.UnsettledBytes
+	}
+	return 0
+}
+
 var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
@@ -957,7 +965,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12&\n" +
-	"\x05debts\x18\v \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\"\x96\x03\n" +
+	"\x05debts\x18\v \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\"\xbf\x03\n" +
 	"\x05Debts\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x14\n" +
@@ -972,7 +980,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x10stores_in_survey\x18\n" +
 	" \x01(\rR\x0estoresInSurvey\x12\x1d\n" +
 	"\n" +
-	"kept_sites\x18\v \x01(\rR\tkeptSitesB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"kept_sites\x18\v \x01(\rR\tkeptSites\x12'\n" +
+	"\x0funsettled_bytes\x18\f \x01(\x04R\x0eunsettledBytesB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_upkeep_proto_rawDescOnce sync.Once

@@ -275,6 +275,7 @@ func (m *Debts) CloneVT() *Debts {
 	r.DeadCopies = m.DeadCopies
 	r.StoresInSurvey = m.StoresInSurvey
 	r.KeptSites = m.KeptSites
+	r.UnsettledBytes = m.UnsettledBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -734,6 +735,9 @@ func (this *Debts) EqualVT(that *Debts) bool {
 		return false
 	}
 	if this.KeptSites != that.KeptSites {
+		return false
+	}
+	if this.UnsettledBytes != that.UnsettledBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1442,6 +1446,11 @@ func (m *Debts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnsettledBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsettledBytes))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.KeptSites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptSites))
 		i--
@@ -1819,6 +1828,9 @@ func (m *Debts) SizeVT() (n int) {
 	}
 	if m.KeptSites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptSites))
+	}
+	if m.UnsettledBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsettledBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3443,6 +3455,25 @@ func (m *Debts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptSites |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledBytes", wireType)
+			}
+			m.UnsettledBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsettledBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,6 +12,9 @@ import (
 // TempPrefix starts the name of a file that a crash in WriteFile may leave.
 const TempPrefix = ".incomplete-"
 
+// syncFile is a variable so that a test can see what is synced, and when.
+var syncFile = (*os.File).Sync
+
 // WriteFile replaces the file at path.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	dir := filepath.Dir(path)
@@ -20,7 +23,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 		return err
 	}
 	_, err = f.Write(data)
-	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
+	if err = errors.Join(err, f.Chmod(perm), syncFile(f), f.Close()); err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {
@@ -51,5 +54,5 @@ func SyncDir(dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.Sync(), d.Close())
+	return errors.Join(syncFile(d), d.Close())
 }

@@ -99,6 +99,9 @@ func (c *chaos) fault() {
 		c.Trim(N1, N2, S1, S2)
 	case dice < 90:
 		c.Switchover(c.random.IntN(2))
+	case dice < 91:
+		c.StallDisks(true, one)
+		c.Run(c.between(0, 10*time.Second))
 	default:
 		c.mend()
 	}
@@ -179,6 +182,7 @@ func (c *chaos) loseDisk(one roster.Seat, site roster.Seats) {
 func (c *chaos) mend() {
 	c.Heal()
 	c.Resume(all...)
+	c.StallDisks(false, all...)
 	c.Start(all...)
 	c.StartStores(allStores...)
 	c.FillStores(false, allStores...)

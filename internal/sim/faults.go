@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+
 	"github.com/twinfs/twinfs/internal/roster"
 )
 
@@ -52,6 +54,11 @@ func (w *World) Resume(seats ...roster.Seat) {
 			}
 		}
 	})
+}
+
+// StallDisks makes the servers' journals stop syncing, or go on.
+func (w *World) StallDisks(stalled bool, seats ...roster.Seat) {
+	w.each(fmt.Sprint("set stalled=", stalled, " at"), seats, func(n *node) { n.stalled = stalled })
 }
 
 // Wipe kills the servers and empties their disks.

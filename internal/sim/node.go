@@ -19,6 +19,7 @@ type node struct {
 	rate    float64 // of its clock
 	disk    *disk
 	backup  *disk
+	stalled bool     // its journal's syncs do not finish
 	process *process // nil while it is down
 }
 
@@ -127,7 +128,7 @@ func (p *process) settle() {
 	w.referee.inspect(p.node)
 	p.followOffice()
 	p.answerWaiters()
-	if !p.syncing && p.disk.synced < p.disk.end() {
+	if !p.syncing && !p.stalled && p.disk.synced < p.disk.end() {
 		p.sync()
 	}
 }

@@ -29,7 +29,7 @@ type referee struct {
 
 	state     kv.Reader                 // after the newest commit
 	deletions map[[2]uint64]bool        // by store and serial
-	storedOn  map[catalog.BlobName]uint // the stores that replies have named, a bit each
+	storedOn  map[catalog.BlobName]uint // the stores that replies have named or it settled on, a bit each
 	harmed    *store                    // the last to lose copies
 }
 
@@ -94,7 +94,7 @@ func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
 			}
 		}
 		if count := bits.OnesCount(stores); blob.Inline == nil && (count < 2 || sites == wire.BothSites && copies != sites) {
-			r.failf("record %d was confirmed with %d copies at sites %02b, with sites %02b in sync", seq, count, copies, sites)
+			r.failf("record %d was confirmed with %d copies of %v at sites %02b, with sites %02b in sync", seq, count, blob, copies, sites)
 		}
 	}
 }

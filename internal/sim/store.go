@@ -105,7 +105,11 @@ func (s *store) replicate(b *catalog.Blob) *wire.Receipt {
 	if b.Inline == 0 && !slices.ContainsFunc(b.Copies, readable) {
 		return nil
 	}
-	return s.put(b.BlobName, b.Size, b.Checksum)
+	receipt := s.put(b.BlobName, b.Size, b.Checksum)
+	if receipt != nil && b.Inline != 0 {
+		s.world.referee.storedOn[b.BlobName] |= 1 << (s.id - 1) // no reply need ever name it
+	}
+	return receipt
 }
 
 func (s *store) list(after, through uint64) (listed []*wire.ListedCopy) {

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Each story here needs one guard that random faults too seldom put to the test.
+
+func (s story) rosterChanges(within time.Duration) {
+	s.t.Helper()
+	version := s.Roster().Version
+	s.expect(s.Until(within, func() bool { return s.Roster().Version > version }), "a new roster")
+}
+
+func TestARosterSurvivesAPowerCutAsItIsCommitted(t *testing.T) {
+	tell(t, func(s story) {
+		s.Switchover(south)
+		s.rosterChanges(time.Second)
+		s.Kill(all...)
+		s.Start(N1, N2, S2, W) // all but the only one that knows of the commit
+		s.saves(north, site, wire.BothSites)
+	})
+}
+
+func TestTheAbsentSiteHasOneVoice(t *testing.T) {
+	tell(t, func(s story) {
+		s.Cut(Northgate, Southmere)
+		s.saves(north, site, northOnly)
+		s.Backup(N1)
+		// A rejoin that only N1 and Southmere knew of would be forgotten below.
+		s.Heal()
+		s.Cut(Witness.With(N2), Southmere.With(N1))
+		s.keepsRoster(site)
+		s.RollBack(N1)
+		s.Heal()
+		s.Cut(Southmere, Northgate|Witness)
+		s.Start(N1)
+		s.saves(north, 2*site, northOnly)
+	})
+}
+
+func TestTrap4ADroppedServersReadLeaseIsWaitedOut(t *testing.T) {
+	tell(t, func(s story) {
+		s.StallDisks(true, S2)
+		s.rosterChanges(2 * site)
+		s.Cut(roster.Seats(0).With(S2), roster.Servers|Witness)
+		s.saves(north, server, wire.BothSites)
+	})
+}
+
+func TestAPrimaryWhoseDiskStallsHandsOver(t *testing.T) {
+	tell(t, func(s story) {
+		s.StallDisks(true, N1)
+		s.saves(south, 4*site, wire.BothSites)
+		s.primaryIs(N2)
+	})
+}
+
+func TestAFollowerRefusesADeposedPrimary(t *testing.T) {
+	tell(t, func(s story) {
+		// The old primary's last record is held up until the new one has committed.
+		old := s.nodes[N1].process
+		s.Cut(roster.Seats(0).With(N1), roster.Servers|Witness)
+		s.saves(south, server, wire.BothSites)
+		epochs := s.nodes[S1].disk.epochs
+		epoch, seq := epochs[0].Epoch, epochs[1].Seq
+		late := &wire.Append{Epoch: epoch, Prev: &wire.Position{Epoch: epoch, Seq: seq - 1}, Records: []*wire.Record{{Epoch: epoch, Seq: seq}}}
+		follower := s.nodes[S1].process
+		follower.run(func() {
+			follower.step(&wire.PeerMessage{From: uint32(N1), Boot: old.replica.Boot, ToBoot: follower.replica.Boot, Append: late})
+		})
+		s.saves(south, time.Second, wire.BothSites)
+	})
+}

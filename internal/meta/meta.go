@@ -60,6 +60,8 @@ type server struct {
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
+	// primaryStart is what the last primary's wall clock read when holder.Now was zero.
+	primaryStart atomic.Int64
 
 	mu      sync.Mutex
 	replica *replica.Replica // nil before it starts and after it stops
@@ -153,6 +155,9 @@ func (s *server) setReplica(r *replica.Replica) {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
+	if wall := m.Append.GetWallTime(); wall != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
+		s.primaryStart.Store(wall - int64(s.holder.Now()))
+	}
 	s.step(func(r *replica.Replica, now time.Duration) {
 		if m.Ack != nil {
 			s.noteLag(r, now, roster.Seat(m.From))

@@ -95,5 +95,14 @@ func (s *server) stillCurrent(before *standing) bool {
 }
 
 func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {
-	return namespace.Env{Env: catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}, Peer: peer}
+	return namespace.Env{Env: catalog.Env{Now: s.gridTime(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}, Peer: peer}
+}
+
+// gridTime is the primary's wall clock, as far as this server knows. Stores expire
+// grants by it, so a follower whose own is slow would give out dead ones.
+func (s *server) gridTime() int64 {
+	if start := s.primaryStart.Load(); start != 0 && s.office.Load() == nil {
+		return start + int64(s.holder.Now())
+	}
+	return time.Now().UnixNano()
 }

@@ -87,7 +87,12 @@ func (k caller) mark(save *Call) {
 func (k caller) moveIn(from *Call, to string) {
 	moved := *k.do(Save, to, func(c *Call) error {
 		c.Value = from.Value
-		return k.rename(from.Path, to)
+		stale, err := k.flagged(func() error { return k.rename(from.Path, to) })
+		if stale && isAbsent(err) { // the look-up before it was answered by a stale site
+			c.Negative, c.Stale = true, true
+			return nil
+		}
+		return err
 	})
 	moved.Op, moved.Path, moved.Value, moved.End = Remove, from.Path, 0, k.recorder.now()
 	k.recorder.add(entry{Call: &moved})

@@ -55,6 +55,11 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	if !w.Until(10*time.Second, func() bool { return w.Saves(0) > before[0]+4 && w.Saves(1) > before[1]+4 }) {
 		w.referee.failf("saves did not resume:%s", w.describe())
 	}
+	calm := w.now
+	unread := func(n *node) bool { return n.lastCurrentRead < calm }
+	if !w.Until(10*time.Second, func() bool { return !slices.ContainsFunc(w.nodes[:W], unread) }) {
+		w.referee.failf("a server gives no current answers:%s", w.describe())
+	}
 	w.Quiesce()
 	return w.Digest(), w.Err()
 }

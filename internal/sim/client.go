@@ -209,6 +209,9 @@ func (c *client) read() {
 			if errors.Is(reply.Failure.Err(), wire.WrongServer) {
 				return // no answer; the real client asks another server
 			}
+			if !reply.Stale {
+				w.nodes[server].lastCurrentRead = w.now
+			}
 			size := reply.Attr.GetSize()
 			if size > writer.sent || size < saved && !reply.Stale && !w.referee.forced {
 				w.referee.failf("%s said that %s has %d bytes (stale: %v), when %d were saved and %d sent",

@@ -21,6 +21,8 @@ type node struct {
 	backup  *disk
 	stalled bool     // its journal's syncs do not finish
 	process *process // nil while it is down
+
+	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
 }
 
 // A process is one life of a node's server, and the Host of its core.

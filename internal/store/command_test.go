@@ -118,3 +118,21 @@ func TestScrubReportsRotThatNobodyReads(t *testing.T) {
 	r.nodes[0].rot(data)
 	r.awaitReport(receipt.Copy)
 }
+
+func TestOneReportOfDamageDoesNotWaitForAnother(t *testing.T) {
+	r := newRig(t, 0)
+	r.slowReports.Store(true)
+	r.nodes[0].stop()
+	r.grid.Tuning.ScrubRest = 20 * time.Millisecond
+	r.nodes[0].start()
+	var copies []*wire.Copy
+	for i := range uint64(100) {
+		data := random(small)
+		blob := &wire.Blob{Size: small, Checksum: wire.Checksum(0, data), Inline: data}
+		copies = append(copies, r.command(0, &wire.StoreCommand{Put: []*wire.InodeBlob{{Ino: ino + i, Blob: blob}}}).Results[0].Receipt.Copy)
+		r.nodes[0].rot(data)
+	}
+	for _, c := range copies {
+		r.awaitReport(c)
+	}
+}

@@ -46,6 +46,8 @@ type rig struct {
 	skew     atomic.Int64 // of the primary's clock
 	crossed  atomic.Int64 // bulk bytes sent between the sites
 
+	slowReports atomic.Bool // they are heard, but never answered
+
 	mu      sync.Mutex
 	reports []*wire.ReportCopy
 }
@@ -126,7 +128,7 @@ func (r *rig) awaitReport(c *wire.Copy) {
 	})
 }
 
-func (n *node) Do(_ context.Context, req *wire.Request) (*wire.Reply, error) {
+func (n *node) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	r := n.rig
 	reply := &wire.UpkeepReply{Store: n.info.Id, Epoch: 1, Now: time.Now().UnixNano() + r.skew.Load()}
 	switch upkeep := req.GetUpkeep(); {
@@ -137,7 +139,9 @@ func (n *node) Do(_ context.Context, req *wire.Request) (*wire.Reply, error) {
 	case upkeep.GetHeartbeat() != nil:
 		reply.Register = n.forget.Swap(false)
 	case upkeep.GetReport() != nil:
-		r.report(upkeep.GetReport())
+		if r.report(upkeep.GetReport()); r.slowReports.Load() {
+			<-ctx.Done()
+		}
 	}
 	return &wire.Reply{Upkeep: reply, Stores: r.stores()}, nil
 }

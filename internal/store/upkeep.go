@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/depot"
 	"github.com/twinfs/twinfs/internal/transport"
@@ -19,8 +21,9 @@ const (
 	upkeepTimeout  = 10 * time.Second
 	tendEvery      = time.Second
 
-	damageQueue  = 16 << 10
-	damageMemory = 5 * time.Second // for which a copy is not reported again
+	damageReports = 128 // in flight
+	damageQueue   = 16 << 10
+	damageMemory  = 5 * time.Second // for which a copy is not reported again
 
 	// capacityFile, in the data folder, overrides the capacity while it exists.
 	capacityFile = "capacity"
@@ -127,7 +130,12 @@ func (s *server) noteDamage(name depot.Name) {
 	}
 }
 
+// reportDamage sends many reports at once. Each waits for a commit, and until it
+// has one the grid counts the copy as sound.
 func (s *server) reportDamage(ctx context.Context) {
+	var reports errgroup.Group
+	reports.SetLimit(damageReports)
+	defer reports.Wait()
 	recent, since := map[depot.Name]bool{}, time.Now()
 	for {
 		select {
@@ -143,8 +151,11 @@ func (s *server) reportDamage(ctx context.Context) {
 			recent[name] = true
 			damagedCopies.Inc()
 			s.Log.Warn("a copy is damaged", "inode", name.Ino, "serial", name.Serial)
-			for !s.reportOwn(ctx, name) && sleep(ctx, heartbeatEvery) {
-			}
+			reports.Go(func() error {
+				for !s.reportOwn(ctx, name) && sleep(ctx, heartbeatEvery) {
+				}
+				return nil
+			})
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/pathlease"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -59,6 +60,9 @@ type caller struct {
 	office     *office
 	turnedAway atomic.Bool
 
+	leases *pathlease.Holder
+	recall atomic.Uint64 // to be sent
+
 	wake    chan struct{}
 	mu      sync.Mutex
 	replies []*wire.Reply
@@ -90,6 +94,7 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 		return transport.Error(err)
 	}
 	defer s.streams.close(c.peer)
+	c.holdLeases()
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
 	s.tasks.Go(func() { hangUp(s.receive(c, stream)) })
@@ -105,7 +110,9 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if err != nil {
 			return err
 		}
-		if len(batch.Requests) == 0 {
+		if batch.Recalled != 0 {
+			s.leasesReturned(c, batch.Recalled)
+		} else if len(batch.Requests) == 0 {
 			c.queue(nil, 0)
 		}
 		arrived := time.Now()
@@ -155,7 +162,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.replies, c.cost, c.pinged = nil, 0, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{}
+		batch := &wire.Replies{Recall: c.recall.Swap(0)}
 		if now := s.standing.Load(); tell || now.changed != told.changed || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
@@ -183,7 +190,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, replies []*wire.Reply) error {
-	for batch.Standing != nil || len(replies) > 0 {
+	for batch.Standing != nil || batch.Recall != 0 || len(replies) > 0 {
 		n := 0
 		for size := 0; n < len(replies) && size < replyBatchBytes; n++ {
 			size += replies[n].SizeVT()

@@ -11,7 +11,7 @@
 //     step go out. So a server never gives up a lease that it is still using.
 //   - No answer rests on a record that might yet be cut, unless it is flagged.
 //
-// Lock order: server.mu, then the ledger's locks.
+// Lock order: server.mu, then the ledger's locks or the lease table's, then a caller's.
 package meta
 
 import (
@@ -30,6 +30,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/pathlease"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/salvage"
@@ -48,6 +49,7 @@ type server struct {
 	grid   *config.Grid
 	holder *seat.Holder
 	ledger *ledger.Ledger
+	leases *pathlease.Table
 	log    *slog.Logger
 
 	ctx   context.Context
@@ -105,7 +107,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 }
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
-	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan call, readQueue)}
+	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan call, readQueue), leases: pathlease.New(holder.Now())}
 	// The server outlives stop for as long as it takes to hand over.
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
 	defer s.fail(nil)
@@ -122,7 +124,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 		return err
 	}
 	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log}
-	r, err := replica.New(c, s.ledger, (*host)(s), holder.Now())
+	r, err := replica.New(c, leasedJournal{s.ledger, s}, (*host)(s), holder.Now())
 	if err != nil {
 		return errors.Join(err, s.ledger.Close())
 	}
@@ -134,7 +136,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	s.startReaders()
 	s.tasks.Go(func() { s.retireOn(stop) })
 	unwatch := monitor.Watch(s)
-	s.fail(holder.Run(s.ctx, s.deliver, func() { s.step((*replica.Replica).Tick) }))
+	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
 
 	unwatch()
 	s.setReplica(nil)
@@ -152,6 +154,14 @@ func (s *server) setReplica(r *replica.Replica) {
 	if s.replica = r; r != nil {
 		s.publish(s.holder.Now())
 	}
+}
+
+func (s *server) tick() {
+	s.leases.Sweep(s.holder.Now(), s.ledger.Committed())
+	s.step(func(r *replica.Replica, now time.Duration) {
+		r.Tick(now)
+		r.Synced(now) // a lease that held up a record may have run out
+	})
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {

@@ -59,6 +59,7 @@ func (s *server) answerRead(c call) {
 	if current && before.Role == wire.Standing_PRIMARY {
 		horizon = ledger.Committed
 	}
+	committed := s.ledger.Committed()
 	view := s.ledger.View(horizon)
 	reply := namespace.Read(view, s.env(c.from.peer, before.Sites), c.Request)
 	if err := view.Close(); err != nil {
@@ -73,6 +74,7 @@ func (s *server) answerRead(c call) {
 	case !s.stillCurrent(before):
 		c.refuse(wire.WrongServer)
 	case view.Needs() == 0:
+		s.lease(c, reply, before, committed)
 		c.answer(reply)
 	default:
 		s.tasks.Go(func() {

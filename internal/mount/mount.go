@@ -4,7 +4,8 @@
 //
 // Invariants:
 //   - The kernel may cache no name and no attribute: every time-out is zero, so
-//     each step of each path is looked up by a server, as the calling user.
+//     each step of each path is looked up by a server, as the calling user, unless
+//     the router has a lease on it.
 //   - Reads and writes bypass the page cache where the kernel can still map such
 //     files. Pages that do exist are dropped by every open.
 //   - A node id is the inode's number, which is never used twice.

@@ -32,9 +32,11 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 }
 
 func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
-	reply, err := c.ask(dir, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{
-		Dir: dir.ref(), Names: [][]byte{[]byte(name)},
-	}}})
+	var reply *wire.Reply
+	err := c.asCaller(dir, func(caller *wire.Caller) (err error) {
+		reply, err = c.fs.router.Step(c, caller, &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}})
+		return err
+	})
 	return reply.GetAttr(), err
 }
 

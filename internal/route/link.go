@@ -42,6 +42,7 @@ type link struct {
 type outbox struct {
 	requests []*wire.Request
 	ping     bool
+	recalled uint64
 	ready    chan struct{}
 	cancel   context.CancelFunc
 }
@@ -167,9 +168,12 @@ func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
 		case <-out.ready:
 		}
 		r.mu.Lock()
-		requests, ping := out.requests, out.ping
-		out.requests, out.ping = nil, false
+		requests, ping, recalled := out.requests, out.ping, out.recalled
+		out.requests, out.ping, out.recalled = nil, false, 0
 		r.mu.Unlock()
+		if recalled != 0 && s.Send(&wire.Requests{Recalled: recalled}) != nil {
+			return
+		}
 		// A failed Send breaks the stream, and Recv reports why.
 		if ping && s.Send(&wire.Requests{}) != nil {
 			return
@@ -202,6 +206,11 @@ func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
 	if l.out != out {
 		return
 	}
+	if batch.Recall != 0 {
+		r.steps.drop()
+		out.recalled = batch.Recall
+		signal(out.ready)
+	}
 	was := l.role()
 	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0
 	l.heard, l.asked, l.suspect, l.err = now, time.Time{}, false, nil
@@ -231,6 +240,9 @@ func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
 func (r *Router) hangUp(l *link, cause error) {
 	if l.out != nil {
 		l.out.cancel()
+	}
+	if l.standing != nil {
+		r.steps.drop() // the server can no longer recall them
 	}
 	for _, c := range l.calls {
 		r.takeBack(c)

@@ -66,6 +66,7 @@ type Router struct {
 	inlineLimit atomic.Uint32
 	stop        context.CancelFunc
 	workers     sync.WaitGroup
+	steps       steps
 
 	mu       sync.Mutex
 	closed   bool

@@ -186,6 +186,7 @@ func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
 type Requests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Recalled      uint64                 `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"` // the client has obeyed this recall
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,10 +228,18 @@ func (x *Requests) GetRequests() []*Request {
 	return nil
 }
 
+func (x *Requests) GetRecalled() uint64 {
+	if x != nil {
+		return x.Recalled
+	}
+	return 0
+}
+
 type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // sent first, on every change, and for a ping
+	Recall        uint64                 `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`    // if not zero, drop every lease on a path, then send this back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +286,13 @@ func (x *Replies) GetStanding() *Standing {
 		return x.Standing
 	}
 	return nil
+}
+
+func (x *Replies) GetRecall() uint64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
 }
 
 // Standing is what a server can do for a client just now.
@@ -936,6 +952,7 @@ type Reply struct {
 	Account       *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
 	Upkeep        *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
+	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,13 +1113,23 @@ func (x *Reply) GetStatus() *Status {
 	return nil
 }
 
+func (x *Reply) GetLeaseNanos() int64 {
+	if x != nil {
+		return x.LeaseNanos
+	}
+	return 0
+}
+
 // Lookup follows names from dir, and stops early at a symbolic link. Reply:
 // attr, and in resolved how many names it used. A directory's times may lag
 // here; GetAttr's never do.
 type Lookup struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Names         [][]byte               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Dir   *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Names [][]byte               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	// If one name leads to a directory, the server may promise in lease_nanos that it
+	// will go on doing so for this caller, unless it sends a recall.
+	Lease         bool `protobuf:"varint,10,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1149,6 +1176,13 @@ func (x *Lookup) GetNames() [][]byte {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *Lookup) GetLease() bool {
+	if x != nil {
+		return x.Lease
+	}
+	return false
 }
 
 // GetAttr's reply: attr. With sites, also a layout that has only its sites.
@@ -2976,12 +3010,14 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fupkeep.proto\x1a\fstatus.proto\":\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"V\n" +
 	"\bRequests\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\"f\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12\x1a\n" +
+	"\brecalled\x18\x02 \x01(\x04R\brecalled\"~\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
-	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\"\xc1\x02\n" +
+	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
+	"\x06recall\x18\x03 \x01(\x04R\x06recall\"\xc1\x02\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3038,7 +3074,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromoteB\x04\n" +
-	"\x02op\"\xee\x04\n" +
+	"\x02op\"\x8f\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3058,10 +3094,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x06stores\x18\x0f \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x121\n" +
 	"\aaccount\x18\x10 \x01(\v2\x17.twinfs.v1.AccountReplyR\aaccount\x12.\n" +
 	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12)\n" +
-	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\"@\n" +
+	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
+	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
+	"leaseNanos\"V\n" +
 	"\x06Lookup\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\fR\x05names\"C\n" +
+	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
+	"\x05lease\x18\n" +
+	" \x01(\bR\x05lease\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +
 	"\x05sites\x18\x02 \x01(\bR\x05sites\"@\n" +

@@ -25,6 +25,7 @@ func (m *Requests) CloneVT() *Requests {
 		return (*Requests)(nil)
 	}
 	r := new(Requests)
+	r.Recalled = m.Recalled
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -49,6 +50,7 @@ func (m *Replies) CloneVT() *Replies {
 	}
 	r := new(Replies)
 	r.Standing = m.Standing.CloneVT()
+	r.Recall = m.Recall
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -378,6 +380,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Account = m.Account.CloneVT()
 	r.Upkeep = m.Upkeep.CloneVT()
 	r.Status = m.Status.CloneVT()
+	r.LeaseNanos = m.LeaseNanos
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -423,6 +426,7 @@ func (m *Lookup) CloneVT() *Lookup {
 	}
 	r := new(Lookup)
 	r.Dir = m.Dir.CloneVT()
+	r.Lease = m.Lease
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1109,6 +1113,9 @@ func (this *Requests) EqualVT(that *Requests) bool {
 			}
 		}
 	}
+	if this.Recalled != that.Recalled {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1143,6 +1150,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		}
 	}
 	if !this.Standing.EqualVT(that.Standing) {
+		return false
+	}
+	if this.Recall != that.Recall {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2008,6 +2018,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Status.EqualVT(that.Status) {
 		return false
 	}
+	if this.LeaseNanos != that.LeaseNanos {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2035,6 +2048,9 @@ func (this *Lookup) EqualVT(that *Lookup) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.Lease != that.Lease {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2872,6 +2888,11 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Recalled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recalled))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Requests[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2916,6 +2937,11 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recall != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recall))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Standing != nil {
 		size, err := m.Standing.MarshalToSizedBufferVT(dAtA[:i])
@@ -3854,6 +3880,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaseNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Status != nil {
 		size, err := m.Status.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4057,6 +4090,16 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lease {
+		i--
+		if m.Lease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Names) > 0 {
 		for iNdEx := len(m.Names) - 1; iNdEx >= 0; iNdEx-- {
@@ -5800,6 +5843,9 @@ func (m *Requests) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Recalled != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recalled))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5819,6 +5865,9 @@ func (m *Replies) SizeVT() (n int) {
 	if m.Standing != nil {
 		l = m.Standing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recall != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recall))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6348,6 +6397,9 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Status.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LeaseNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6367,6 +6419,9 @@ func (m *Lookup) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Lease {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7055,6 +7110,25 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recalled", wireType)
+			}
+			m.Recalled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recalled |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7176,6 +7250,25 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recall", wireType)
+			}
+			m.Recall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Recall |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9292,6 +9385,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseNanos", wireType)
+			}
+			m.LeaseNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9411,6 +9523,26 @@ func (m *Lookup) UnmarshalVT(dAtA []byte) error {
 			m.Names = append(m.Names, make([]byte, postIndex-iNdEx))
 			copy(m.Names[len(m.Names)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -222,3 +222,6 @@ func centreNamed(r kv.Reader, name string) (*wire.Centre, error) {
 func localIndex(locals []*wire.LocalID, centre string) int {
 	return slices.IndexFunc(locals, func(l *wire.LocalID) bool { return l.Centre == centre })
 }
+
+// Owns reports whether a key is one of this package's.
+func Owns(key []byte) bool { return len(key) > 0 && key[0] == 'a' }

@@ -1,0 +1,59 @@
+package meta
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/pathlease"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// leasedJournal is the ledger as the replica sees it: a record does not count as
+// synced while a client may be relying on a directory that it changes.
+type leasedJournal struct {
+	*ledger.Ledger
+	server *server
+}
+
+func (j leasedJournal) Append(records []*wire.Record) {
+	now := j.server.holder.Now()
+	for _, record := range records {
+		// The ledger will say so if the changes are malformed.
+		namespace.ChangedDirectories(record.Changes, func(dir uint64) { j.server.leases.Changes(now, record.Seq, dir) })
+	}
+	j.Ledger.Append(records)
+}
+
+func (j leasedJournal) Synced() uint64 {
+	return j.server.leases.Acknowledgeable(j.server.holder.Now(), j.Ledger.Synced())
+}
+
+func (c *caller) holdLeases() {
+	// One user's clients are penalized together, or new streams would get round it.
+	c.leases = &pathlease.Holder{Account: c.peer.Holder(), Notify: func(recall uint64) {
+		c.recall.Store(recall)
+		c.queue(nil, 0)
+	}}
+	if c.peer.Role != auth.RoleUser {
+		c.leases.Account = fmt.Sprintf("%p", c)
+	}
+}
+
+func (s *server) leasesReturned(c *caller, recall uint64) {
+	s.leases.Returned(s.holder.Now(), c.leases, recall)
+	s.step((*replica.Replica).Synced)
+}
+
+// lease adds a lease to the reply, if it is one step to a directory and the client
+// wants one. The read began under the standing, with the given record committed.
+func (s *server) lease(c call, reply *wire.Reply, under *standing, committed uint64) {
+	op := c.GetLookup()
+	if !op.GetLease() || len(op.Names) != 1 || reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR {
+		return
+	}
+	reply.LeaseNanos = int64(s.leases.Grant(s.holder.Now(), under.Until, c.from.leases, committed, op.Dir.GetIno(), reply.Attr.Ino))
+}

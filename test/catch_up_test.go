@@ -184,6 +184,20 @@ func diskUse(dir string) (bytes int64) {
 	return bytes
 }
 
+// steadyDiskUse returns what each role uses, once that has stood still for a while.
+func (g *copyGrid) steadyDiskUse() (used map[string]int64) {
+	for before := int64(0); ; time.Sleep(5 * time.Second) {
+		used = map[string]int64{}
+		for _, node := range g.Config().Nodes {
+			used[node.Role] += diskUse(node.Data)
+		}
+		if used[config.RoleStore]>>20 == before>>20 {
+			return used
+		}
+		before = used[config.RoleStore]
+	}
+}
+
 // The disk that a node may use whatever it holds, as docs/repair.md states.
 const (
 	storeOverhead = 32 << 20
@@ -219,18 +233,10 @@ func BenchmarkCreateAndDelete(b *testing.B) {
 	}
 	began := time.Now()
 	g.settle(settled)
-	var used, allowed map[string]int64
-	gridtest.Eventually(b, "the space to come back", func() error {
-		used, allowed = map[string]int64{}, map[string]int64{config.RoleStore: 2 * live * 11 / 10}
-		for _, node := range g.Config().Nodes {
-			used[node.Role] += diskUse(node.Data)
-			allowed[node.Role] += map[string]int64{config.RoleStore: storeOverhead, config.RoleMeta: metaOverhead}[node.Role]
-		}
-		if used[config.RoleStore] > allowed[config.RoleStore] || used[config.RoleMeta] > allowed[config.RoleMeta] {
-			return fmt.Errorf("used %v, allowed %v", used, allowed)
-		}
-		return nil
-	})
+	used := g.steadyDiskUse()
+	if stores := int64(len(g.Config().Stores())); used[config.RoleStore] > 2*live*11/10+stores*storeOverhead || used[config.RoleMeta] > 4*metaOverhead {
+		b.Errorf("%d bytes are live, and the nodes use %v", live, used)
+	}
 	b.Logf("wrote %s and kept %s; %v after the last deletion, the stores use %s and the metadata servers %s", human.Bytes(written),
 		human.Bytes(live), time.Since(began).Round(time.Second), human.Bytes(used[config.RoleStore]), human.Bytes(used[config.RoleMeta]))
 	b.ReportMetric(float64(used[config.RoleStore])/float64(2*live), "used/live")

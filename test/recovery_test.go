@@ -18,6 +18,7 @@ import (
 	"github.com/twinfs/twinfs/internal/ports"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -25,6 +26,20 @@ func (g *copyGrid) save(name string, data []byte) {
 	g.t.Helper()
 	g.files[name] = data
 	g.must(g.north.WriteFile(g.ctx, name, data, 0o640))
+}
+
+// saveInline makes a file in the root whose bytes ride in the journal.
+func (g *copyGrid) saveInline(name string, data []byte) {
+	g.t.Helper()
+	g.files[name] = data
+	session, err := g.router.Session(g.ctx)
+	g.must(err)
+	upload := &wire.Upload{Id: session.NewBlob(), Size: uint64(len(data)), Checksum: wire.Checksum(0, data), Inline: data}
+	_, err = g.router.Do(g.ctx, &wire.Request{Op: &wire.Request_Create{Create: &wire.Create{
+		Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte(name), Ino: session.NewIno(), Mode: 0o644,
+		Save: &wire.Save{Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Length: upload.Size}}},
+	}}})
+	g.must(err)
 }
 
 func (g *copyGrid) remove(name string) {
@@ -64,7 +79,8 @@ func TestWhatAForcedPromotionGaveUpIsSalvaged(t *testing.T) {
 	g.save("run/sparse", []byte("head"))
 	g.must(g.north.Truncate(g.ctx, "run/sparse", 3<<20))
 	g.files["run/sparse"] = append([]byte("head"), make([]byte, 3<<20-4)...)
-	g.save("last", noise(100)) // the servers die before they have marked this committed
+	g.Kill(g.storesAt(gridtest.South)...)
+	g.saveInline("last", noise(100)) // it is on no store, and perhaps not yet marked committed
 	g.Kill(gridtest.South)
 	lost := maps.Clone(g.files)
 	maps.DeleteFunc(lost, func(name string, data []byte) bool { return shared[name] != nil && bytes.Equal(shared[name], data) })

@@ -219,3 +219,26 @@ func FuzzImport(f *testing.F) {
 		wantSame(t, contents(t, openLedger(t, fs, small), Latest), want)
 	})
 }
+
+func TestChangedKeysComeOnceEachFromTheIndexAndTheJournal(t *testing.T) {
+	l := openLedger(t, vfs.NewMem(), small)
+	fill(t, l, "a", 100)
+	since := l.Committed()
+	l.Retain(since)
+	propose(l, "a000007", "-", "a000008", "early")
+	fill(t, l, "b", 600)
+	propose(l, "a000008", "late", "a000009", "late")
+	settle(t, l)
+	tidy(t, l)
+	if l.First() <= since+1 {
+		t.Fatal("the journal still has every record")
+	}
+	var changed string
+	must(t, l.ChangedKeys(since, []byte("a"), []byte("b"), func(key []byte) bool {
+		changed += string(key) + " "
+		return true
+	}))
+	if changed != "a000007 a000008 a000009 " {
+		t.Errorf("it names %s", changed)
+	}
+}

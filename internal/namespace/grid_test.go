@@ -113,6 +113,7 @@ func (g *grid) check() {
 	if aliases != g.count(aliasTable) || orphans != g.count(orphanTable) {
 		g.Error("aliases or orphans are left over")
 	}
+	Check(g.keys, func(ino uint64, fault string) { g.Errorf("inode %d: %s", ino, fault) })
 	g.must(catalog.Check(g.keys))
 }
 

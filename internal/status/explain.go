@@ -47,8 +47,8 @@ func (s *survey) explain(r *Report) {
 			explainStores(r, site)
 		}
 		if wire.Sites(s.best.Debts.GetKeptSites()).Has(i) {
-			r.why("Since a forced promotion, %s deletes nothing, so that what was given up can be recovered.", site)
-			r.todo("When you have what you need from there, run `twinfs node release %s`.", site)
+			r.why("Since a forced promotion or a restore, %s deletes nothing, so that what was given up can be recovered.", site)
+			r.todo("`twinfs salvage` lists and recovers what a forced promotion gave up. When you have what you need from there, run `twinfs node release %s`.", site)
 		}
 	}
 	explainWitness(r)

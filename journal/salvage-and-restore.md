@@ -1,0 +1,19 @@
+# What salvage compares, and why a restore starts a new history
+
+**Salvage.** Comparing the whole diverged namespace with the grid's would list every file that the grid has changed or
+deleted since, and would cost a scan. The diverged ledger already knows which keys it changed while the other site was
+away: that is how it would have caught it up. So salvage visits only those inodes. Generations cannot tell whether
+contents differ, since each side may have saved once more; the extents can.
+
+Writing it showed a gap, by reading and not by a failure. A server learns that a record is committed a moment after
+clients do, and that mark is not synced. If all that it had beyond the fork was such a record, it cut it as never
+committed, and kept nothing to salvage. Now a server at the losing site sets aside any record from before a forced
+promotion that it would have cut.
+
+**Restore.** Keeping the backup's list of epochs looked natural. But two journals are taken to agree wherever their
+epochs do, and four empty servers that are started by mistake found a new grid with an epoch 1 of its own. So a
+restored ledger claims that all its records are of one new epoch, and anything else is seen to have diverged.
+
+That epoch must be above any that a store has seen, and nobody who knows it may be left. A fixed lead over the
+backup's fails when the same backup is restored twice, so it is the time in seconds if that is higher. A wrong clock
+can make stores refuse commands; it cannot lose data.

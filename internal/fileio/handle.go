@@ -78,6 +78,15 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	return v.join(ctx, caller, reply, asked, f)
 }
 
+// OpenAs is Open for reading, with a reply that the caller already has: it was
+// asked for at the given time, and this client has saved nothing to the file since.
+func (e *Engine) OpenAs(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
+	if e.find(opened.Attr.GetIno()) != nil { // it may have unsaved work, or be saving
+		return e.Open(ctx, caller, opened.Attr.Ref(), f)
+	}
+	return e.acquire(opened.Attr.GetIno(), f.Private).join(ctx, caller, opened, asked, f)
+}
+
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
 	asked := time.Now()

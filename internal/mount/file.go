@@ -48,6 +48,12 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	n, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
 	var handle *fileio.Handle
 	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
+		if flags.Read && !flags.Write {
+			if early, ok := fs.foresight.take(in.Pid, n.ino, &fs.changes); ok && early.caller.EqualVT(caller) {
+				handle, err = fs.engine.OpenAs(c, caller, early.reply, early.asked, flags)
+				return err
+			}
+		}
 		handle, err = fs.engine.Open(c, caller, n.ref(), flags)
 		return err
 	})

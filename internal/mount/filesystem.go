@@ -29,12 +29,13 @@ type fileSystem struct {
 	direct     bool // reads and writes bypass the page cache
 	seeSyscall bool // it is safe to ask which system call a caller is in
 
-	nodes   nodeTable
-	files   handleTable[openFile]
-	streams handleTable[dirStream]
-	recent  recentAnswers
-	scans   scanTable
-	changes changeClock
+	nodes     nodeTable
+	files     handleTable[openFile]
+	streams   handleTable[dirStream]
+	recent    recentAnswers
+	foresight foresight
+	scans     scanTable
+	changes   changeClock
 
 	calls    atomic.Int64 // in progress
 	stopping atomic.Bool  // they are to give up

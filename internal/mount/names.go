@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -34,7 +36,12 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
 	var reply *wire.Reply
 	err := c.asCaller(dir, func(caller *wire.Caller) (err error) {
-		reply, err = c.fs.router.Step(c, caller, &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}})
+		early := earlyOpen{caller: caller, asked: time.Now(), changes: c.fs.changes.now()}
+		op := &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}, Open: c.fs.foresight.expectsOpen(c.from.Pid)}
+		if reply, err = c.fs.router.Step(c, caller, op); op.Open && reply.GetGrant() != nil {
+			early.reply, early.came = reply, time.Now()
+			c.fs.foresight.put(c.from.Pid, early)
+		}
 		return err
 	})
 	return reply.GetAttr(), err

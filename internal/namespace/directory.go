@@ -106,7 +106,19 @@ func (c *call) lookup(op *wire.Lookup) error {
 		}
 	}
 	c.reply.Attr, err = c.attr(n, c.r.Peek)
+	if err == nil && op.Open && n.kind() == typeFile {
+		c.openToo()
+	}
 	return err
+}
+
+// openToo adds what an Open for reading would reply, if that would surely succeed.
+func (c *call) openToo() {
+	opening := *c
+	opening.reply = &wire.Reply{Resolved: c.reply.Resolved}
+	if opening.unlessGuessed(opening.open(&wire.Open{File: c.reply.Attr.Ref(), Read: true})) == nil {
+		c.reply = opening.reply
+	}
 }
 
 func (c *call) readDir(op *wire.ReadDir) error {

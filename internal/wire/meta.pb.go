@@ -1129,7 +1129,10 @@ type Lookup struct {
 	Names [][]byte               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
 	// If one name leads to a directory, the server may promise in lease_nanos that it
 	// will go on doing so for this caller, unless it sends a recall.
-	Lease         bool `protobuf:"varint,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease bool `protobuf:"varint,10,opt,name=lease,proto3" json:"lease,omitempty"`
+	// If it finds a regular file that the caller may read, the reply is also that of
+	// an Open for reading.
+	Open          bool `protobuf:"varint,11,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1184,13 @@ func (x *Lookup) GetNames() [][]byte {
 func (x *Lookup) GetLease() bool {
 	if x != nil {
 		return x.Lease
+	}
+	return false
+}
+
+func (x *Lookup) GetOpen() bool {
+	if x != nil {
+		return x.Open
 	}
 	return false
 }
@@ -3096,12 +3106,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
 	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
-	"leaseNanos\"V\n" +
+	"leaseNanos\"j\n" +
 	"\x06Lookup\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
 	"\x05lease\x18\n" +
-	" \x01(\bR\x05lease\"C\n" +
+	" \x01(\bR\x05lease\x12\x12\n" +
+	"\x04open\x18\v \x01(\bR\x04open\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +
 	"\x05sites\x18\x02 \x01(\bR\x05sites\"@\n" +

@@ -427,6 +427,7 @@ func (m *Lookup) CloneVT() *Lookup {
 	r := new(Lookup)
 	r.Dir = m.Dir.CloneVT()
 	r.Lease = m.Lease
+	r.Open = m.Open
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2050,6 +2051,9 @@ func (this *Lookup) EqualVT(that *Lookup) bool {
 		}
 	}
 	if this.Lease != that.Lease {
+		return false
+	}
+	if this.Open != that.Open {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4090,6 +4094,16 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Open {
+		i--
+		if m.Open {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Lease {
 		i--
@@ -6421,6 +6435,9 @@ func (m *Lookup) SizeVT() (n int) {
 		}
 	}
 	if m.Lease {
+		n += 2
+	}
+	if m.Open {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9543,6 +9560,26 @@ func (m *Lookup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lease = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Open = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

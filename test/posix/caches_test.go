@@ -20,6 +20,7 @@ import (
 var cacheTests = []twinTest{
 	{"an absent name appears", absentNameAppears},
 	{"a name follows a rename", nameFollowsRename},
+	{"a path follows an exchange of directories", pathFollowsExchange},
 	{"size and pages follow a close", sizeAndPagesFollowClose},
 	{"reads in flight bring no old pages back", readsInFlightBringNothingBack},
 	{"a mapping follows the next open", mappingFollowsNextOpen},
@@ -50,6 +51,31 @@ func nameFollowsRename(t *testing.T, dir twins) {
 		must(t, os.Rename(dir.join("next").there, dir.join("current").there))
 		wantContents(t, dir.join("current/file").here, text)
 	}
+}
+
+// The readers keep leases on both directories, and keep renewing them.
+func pathFollowsExchange(t *testing.T, dir twins) {
+	for _, name := range []string{"a", "b"} {
+		must(t, os.Mkdir(dir.join(name).there, 0o755))
+		save(t, dir.join(name+"/file").there, name)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var readers errgroup.Group
+	for range 4 {
+		readers.Go(func() (err error) {
+			for ctx.Err() == nil && err == nil {
+				_, err = os.Stat(dir.join("a/file").here)
+			}
+			return err
+		})
+	}
+	defer stop()
+	for round := range 20 {
+		must(t, unix.Renameat2(unix.AT_FDCWD, dir.join("a").there, unix.AT_FDCWD, dir.join("b").there, unix.RENAME_EXCHANGE))
+		wantContents(t, dir.join("a/file").here, "ba"[round%2:][:1])
+	}
+	stop()
+	must(t, readers.Wait())
 }
 
 func sizeAndPagesFollowClose(t *testing.T, dir twins) {

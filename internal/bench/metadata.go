@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A Router sends requests to the metadata servers, as route.Router does.
+type Router interface {
+	Do(context.Context, *wire.Request) (*wire.Reply, error)
+	Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error)
+}
+
+// MetadataOptions describes a load on the metadata servers alone. No mount and no
+// cache is in the way, so every operation counted is one that a server answered.
+type MetadataOptions struct {
+	Routers []Router // workers are dealt out among them
+	Server  string   // if set, it gets every read
+	Files   int
+	Dirs    int
+	Workers int
+	Limit   time.Duration
+	Seed    uint64
+}
+
+// MetadataResult is what Metadata measured. Times are in milliseconds.
+type MetadataResult struct {
+	Folder    string  `json:"folder"`
+	Reads     int     `json:"reads"`
+	Changes   int     `json:"changes"`
+	PerSecond float64 `json:"operations_per_s"`
+	ReadP50   float64 `json:"read_p50_ms"`
+	ReadP99   float64 `json:"read_p99_ms"`
+	ChangeP50 float64 `json:"change_p50_ms"`
+	ChangeP99 float64 `json:"change_p99_ms"`
+}
+
+type metadataRun struct {
+	MetadataOptions
+	dirs, files []*wire.Attr
+
+	mu             sync.Mutex
+	reads, changes []time.Duration
+}
+
+// Metadata makes empty files in a new folder, then reads nine times in ten, a few
+// files far more than the rest, and otherwise creates, renames and removes. Every
+// answer is checked.
+func Metadata(ctx context.Context, o MetadataOptions) (*MetadataResult, error) {
+	r := &metadataRun{MetadataOptions: o, dirs: make([]*wire.Attr, o.Dirs), files: make([]*wire.Attr, o.Files)}
+	folder := (&Options{Seed: o.Seed}).Folder()
+	top, err := create(ctx, o.Routers[0], &wire.Attr{Ino: wire.RootIno}, folder, syscall.S_IFDIR)
+	if err == nil {
+		err = r.each(ctx, o.Dirs, func(ctx context.Context, router Router, n int) (err error) {
+			r.dirs[n], err = create(ctx, router, top, dirName(n), syscall.S_IFDIR)
+			return err
+		})
+	}
+	if err == nil {
+		err = r.each(ctx, o.Files, func(ctx context.Context, router Router, n int) (err error) {
+			r.files[n], err = create(ctx, router, r.dirs[n%o.Dirs], fmt.Sprint("f", n), syscall.S_IFREG)
+			return err
+		})
+	}
+	began := time.Now()
+	if err == nil {
+		err = r.each(ctx, o.Workers, func(ctx context.Context, router Router, n int) error { return r.work(ctx, router, n, began) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := &MetadataResult{Folder: folder, Reads: len(r.reads), Changes: len(r.changes)}
+	result.PerSecond = math.Round(float64(result.Reads+result.Changes) / time.Since(began).Seconds())
+	result.ReadP50, result.ReadP99 = middleAndTail(r.reads)
+	result.ChangeP50, result.ChangeP99 = middleAndTail(r.changes)
+	return result, nil
+}
+
+func middleAndTail(times []time.Duration) (p50, p99 float64) {
+	if len(times) == 0 {
+		return 0, 0
+	}
+	slices.Sort(times)
+	return float64(times[len(times)/2].Microseconds()) / 1000, float64(times[len(times)*99/100].Microseconds()) / 1000
+}
+
+func (r *metadataRun) each(ctx context.Context, count int, do func(context.Context, Router, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(r.Workers)
+	for n := 0; n < count && ctx.Err() == nil; n++ {
+		group.Go(func() error { return do(ctx, r.Routers[n%len(r.Routers)], n) })
+	}
+	return group.Wait()
+}
+
+func create(ctx context.Context, router Router, dir *wire.Attr, name string, kind uint32) (*wire.Attr, error) {
+	op := &wire.Create{Dir: dir.Ref(), Name: []byte(name), Mode: kind | 0o755, Exclusive: true}
+	reply, err := router.Do(ctx, &wire.Request{Caller: &wire.Caller{}, Op: &wire.Request_Create{Create: op}})
+	return reply.GetAttr(), err
+}
+
+func (r *metadataRun) work(ctx context.Context, router Router, worker int, began time.Time) (err error) {
+	random := rand.New(rand.NewPCG(r.Seed, uint64(worker)))
+	var reads, changes []time.Duration
+	for n := random.IntN(10); err == nil && time.Since(began) < r.Limit; n++ {
+		start := time.Now()
+		if n%10 == 0 {
+			err = r.change(ctx, router, worker, len(changes))
+			changes = append(changes, time.Since(start))
+		} else {
+			err = r.read(ctx, router, random)
+			reads = append(reads, time.Since(start))
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reads, r.changes = append(r.reads, reads...), append(r.changes, changes...)
+	return err
+}
+
+// change takes a worker's file through its life: each step fails unless the one
+// before it has happened.
+func (r *metadataRun) change(ctx context.Context, router Router, worker, step int) (err error) {
+	dir, name := r.dirs[(worker+step/3)%r.Dirs], fmt.Sprint("w", worker, "-", step/3)
+	req := &wire.Request{Caller: &wire.Caller{}}
+	switch step % 3 {
+	case 0:
+		_, err = create(ctx, router, dir, name+".tmp", syscall.S_IFREG)
+		return err
+	case 1:
+		req.Op = &wire.Request_Rename{Rename: &wire.Rename{FromDir: dir.Ref(), FromName: []byte(name + ".tmp"), ToDir: dir.Ref(), ToName: []byte(name)}}
+	default:
+		req.Op = &wire.Request_Remove{Remove: &wire.Remove{Dir: dir.Ref(), Name: []byte(name)}}
+	}
+	_, err = router.Do(ctx, req)
+	return err
+}
+
+func (r *metadataRun) read(ctx context.Context, router Router, random *rand.Rand) (err error) {
+	n := min(int(math.Pow(float64(r.Files+1), random.Float64())), r.Files) - 1 // Zipf, with exponent 1
+	file, req := r.files[n], &wire.Request{Caller: &wire.Caller{}}
+	lookup := func(name string) {
+		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: r.dirs[n%r.Dirs].Ref(), Names: [][]byte{[]byte(name)}}}
+	}
+	switch dice := random.IntN(9); {
+	case dice < 4:
+		lookup(fmt.Sprint("f", n))
+	case dice < 5:
+		lookup(fmt.Sprint("absent", n))
+		file = nil
+	case dice < 7:
+		req.Op = &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: file.Ref()}}
+	default:
+		req.Op = &wire.Request_Open{Open: &wire.Open{File: file.Ref(), Read: true}}
+	}
+	var reply *wire.Reply
+	if r.Server != "" {
+		reply, err = router.Ask(ctx, r.Server, req)
+	} else {
+		reply, err = router.Do(ctx, req)
+	}
+	switch {
+	case err != nil && (file != nil || !errors.Is(err, wire.NotFound)):
+		return err
+	case reply.Stale || !reply.Attr.EqualVT(file):
+		return fmt.Errorf("%w: %v for %v", ErrWrongAnswer, reply, req)
+	}
+	return nil
+}

@@ -40,3 +40,30 @@ func TestTheMakerOfAFileClosesLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadGivesTheGenerationThatFstatMeasured(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, "--rtt=2ms")
+	save := func(text string) {
+		if err := os.WriteFile(filepath.Join(g.Mount(gridtest.North), "file"), []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	save("first")
+	f, err := os.Open(filepath.Join(g.Mount(gridtest.South), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	save("the second")
+	f.Stat() // may be answered as of the open
+	info, err := f.Stat()
+	if err != nil {
+		t.Fatal(err)
+	}
+	save("a third, and longer")
+	got := make([]byte, info.Size())
+	if _, err := f.ReadAt(got, 0); err != nil || string(got) != "the second" {
+		t.Errorf("got %q, %v", got, err)
+	}
+}

@@ -33,6 +33,23 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	return v.show(a)
 }
 
+// Follow is for stat. If a server's attributes are newer than the inode's view,
+// it moves the view now and returns that one's. Left to the next read, the move
+// could go further, and the size given here would cut that generation short.
+func (e *Engine) Follow(ctx context.Context, a *wire.Attr) *wire.Attr {
+	v := e.find(a.GetIno())
+	if v == nil {
+		return a
+	}
+	v.mu.Lock()
+	h, behind := v.latest, v.saving == nil && a.Generation > v.base.generation()
+	v.mu.Unlock()
+	if h == nil || !behind || h.Refresh(ctx) != nil {
+		return a
+	}
+	return h.Attr()
+}
+
 // OpenStale reports whether the inode has a shared view that is flagged stale.
 func (e *Engine) OpenStale(ino uint64) bool {
 	v := e.find(ino)

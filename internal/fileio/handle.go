@@ -102,6 +102,9 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
 	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened), flags: f, created: opened.Created}
 	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
+	v.mu.Lock()
+	v.latest = h
+	v.mu.Unlock()
 	if err == nil && h.mayWrite() {
 		v.mu.Lock()
 		v.forfeitLocks() // before this handle can be blamed for them

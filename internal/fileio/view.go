@@ -29,6 +29,7 @@ type view struct {
 	open    *draft
 	saver   bool // a goroutine is saving drafts
 	writers []*Handle
+	latest  *Handle // the last to be opened; it may have closed
 	locks   map[lockOwner]*heldLock
 }
 

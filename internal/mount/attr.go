@@ -70,7 +70,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	case err != nil:
 		return fs.status(err)
 	default:
-		fs.fillAttr(&out.Attr, reply.Attr)
+		fs.fillAttr(&out.Attr, fs.engine.Follow(c, reply.Attr))
 	}
 	return fuse.OK
 }

@@ -7,6 +7,11 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
+// reunion is how long a server that a primary has reached again, after a silence,
+// gives no flagged answers. It is racing through old states, whose contents may
+// have been deleted, and its clients are about to reach that primary too.
+const reunion = time.Second
+
 // following is a follower's state under one primary.
 type following struct {
 	epoch   uint64
@@ -18,6 +23,8 @@ type following struct {
 
 	leaseEnd time.Duration
 	revoked  bool
+
+	heard, reunionEnd time.Duration
 
 	restoring bool // it outlasts the epoch
 }
@@ -34,7 +41,10 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	if m.Epoch > f.epoch {
 		*f = following{epoch: m.Epoch, primary: from, restoring: f.restoring}
 	}
-	f.round = m.Round
+	if f.heard == 0 || now-f.heard > roster.Lease {
+		f.reunionEnd = now + reunion
+	}
+	f.round, f.heard = m.Round, now
 	if m.Revoke {
 		f.revoked, f.leaseEnd = true, 0
 	}

@@ -49,6 +49,8 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
+	case p == nil && now < f.reunionEnd:
+		s.Role = wire.Standing_NONE
 	}
 	return s
 }

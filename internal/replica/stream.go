@@ -112,6 +112,11 @@ func (p *primary) stream(now time.Duration) {
 }
 
 func (p *primary) streamTo(now time.Duration, f *follower) {
+	if !p.waitFor.Has(f.seat) && !p.voter.Heard(now, f.seat) {
+		// It may still hear us. It would then give up generations that its site
+		// can serve, for ones whose contents are out of its reach.
+		return
+	}
 	if !f.matched {
 		if p.phase == opening && f.round == 0 && f.next == p.first {
 			f.matched = true // most likely it is; if not, it will refuse

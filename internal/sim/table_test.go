@@ -377,3 +377,27 @@ func TestASiteCanTakeOverFromTheMomentThatItCountsAsUp(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteThatCanOnlyListenKeepsWhatItCanServe(t *testing.T) {
+	tell(t, func(s story) {
+		s.Mute(Southmere, Northgate)
+		s.Run(site)
+		s.saves(north, site, northOnly)
+		held := len(s.nodes[S1].disk.records)
+		s.saves(north, site, northOnly)
+		s.Run(time.Second)
+		s.expect(len(s.nodes[S1].disk.records) == held, "no single-site records at Southmere")
+	})
+}
+
+func TestAServerGivesNoFlaggedAnswersAsItStartsToCatchUp(t *testing.T) {
+	tell(t, func(s story) {
+		s.Cut(Northgate, Southmere)
+		s.Run(site)
+		held := len(s.nodes[S1].disk.records)
+		s.Heal()
+		s.expect(s.Until(site, func() bool { return len(s.nodes[S1].disk.records) > held }), "S1 to catch up")
+		s.expect(s.Role(S1) != wire.Standing_STALE, "S1 to leave reads to the primary")
+		s.recovers()
+	})
+}

@@ -80,6 +80,9 @@ func (o *office) upkeep(c call) (*wire.Reply, error) {
 	if !o.leased() || errors.Is(err, wire.Deposed) {
 		return nil, wire.WrongServer
 	}
+	if answer != nil {
+		answer.Now = o.grantTime()
+	}
 	return &wire.Reply{Upkeep: answer}, err
 }
 

@@ -81,6 +81,9 @@ func (s *server) publish(now time.Duration) {
 type host server
 
 func (h *host) Send(to roster.Seat, m *wire.PeerMessage) {
+	if m.Append.GetBeat() {
+		m.Append.GrantTime = (*server)(h).grantTime()
+	}
 	h.outbox = append(h.outbox, outgoing{to, m})
 }
 

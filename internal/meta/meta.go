@@ -62,8 +62,8 @@ type server struct {
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
-	// primaryStart is what the last primary's wall clock read when holder.Now was zero.
-	primaryStart atomic.Int64
+	// grantOrigin is the grantTime at which holder.Now was zero.
+	grantOrigin atomic.Int64
 
 	mu      sync.Mutex
 	replica *replica.Replica // nil before it starts and after it stops
@@ -108,6 +108,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan call, readQueue), leases: pathlease.New(holder.Now())}
+	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
 	// The server outlives stop for as long as it takes to hand over.
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
 	defer s.fail(nil)
@@ -165,8 +166,8 @@ func (s *server) tick() {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
-	if wall := m.Append.GetWallTime(); wall != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
-		s.primaryStart.Store(wall - int64(s.holder.Now()))
+	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
+		s.grantOrigin.Store(at - int64(s.holder.Now()))
 	}
 	s.step(func(r *replica.Replica, now time.Duration) {
 		if m.Ack != nil {

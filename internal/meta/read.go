@@ -97,14 +97,11 @@ func (s *server) stillCurrent(before *standing) bool {
 }
 
 func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {
-	return namespace.Env{Env: catalog.Env{Now: s.gridTime(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}, Peer: peer}
+	env := catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}
+	return namespace.Env{Env: env, Peer: peer, GrantSkew: s.grantTime() - env.Now}
 }
 
-// gridTime is the primary's wall clock, as far as this server knows. Stores expire
-// grants by it, so a follower whose own is slow would give out dead ones.
-func (s *server) gridTime() int64 {
-	if start := s.primaryStart.Load(); start != 0 && s.office.Load() == nil {
-		return start + int64(s.holder.Now())
-	}
-	return time.Now().UnixNano()
-}
+// grantTime is the clock by which grants expire. It starts from a wall clock, but
+// never steps, and each primary passes it on to the followers and the stores. By
+// their own clocks, a slow server would give out grants that are already dead.
+func (s *server) grantTime() int64 { return s.grantOrigin.Load() + int64(s.holder.Now()) }

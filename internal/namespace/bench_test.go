@@ -55,7 +55,7 @@ func BenchmarkCreateAndSave(b *testing.B) {
 	for _, req := range requests {
 		keys := &spy{Reader: s.keys}
 		draft := kv.NewDraft(keys)
-		if reply := Change(draft, Env{s.env, s.peer}, req); reply.Failure != nil {
+		if reply := Change(draft, Env{Env: s.env, Peer: s.peer}, req); reply.Failure != nil {
 			b.Fatal(reply.Failure)
 		}
 		changes := draft.Changes()
@@ -79,7 +79,7 @@ func BenchmarkLookup(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		if reply := Read(s.keys, Env{s.env, s.peer}, requests[i%len(requests)]); reply.Failure != nil {
+		if reply := Read(s.keys, Env{Env: s.env, Peer: s.peer}, requests[i%len(requests)]); reply.Failure != nil {
 			b.Fatal(reply.Failure)
 		}
 	}

@@ -86,7 +86,7 @@ func TestMissingOperationsAreRefused(t *testing.T) {
 		}
 	}
 	for _, req := range []*wire.Request{nil, {Session: c.session, Id: 1 << 20}, {Session: c.session, Op: &wire.Request_Create{}}} {
-		if Read(c.keys, Env{c.env, c.peer}, req).Failure == nil {
+		if Read(c.keys, Env{Env: c.env, Peer: c.peer}, req).Failure == nil {
 			t.Errorf("%v was answered", req)
 		}
 	}

@@ -173,7 +173,7 @@ var wrappers = []any{
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {
 	c.Helper()
 	c.env.Now += 1000
-	env := Env{c.env, c.peer}
+	env := Env{Env: c.env, Peer: c.peer}
 	var reply *wire.Reply
 	switch req.Class() {
 	case wire.Read:

@@ -200,7 +200,7 @@ func TestHotPathsDoNotScanOrDependOnSiblings(t *testing.T) {
 	c.create("d", typeDir|0o755)
 	c.create("d/f", 0o644)
 	c.create("d/empty", typeDir|0o755)
-	env := Env{g.env, c.peer}
+	env := Env{Env: g.env, Peer: c.peer}
 
 	reads := &spy{Reader: g.keys}
 	for _, op := range []any{lookupOf("d"), lookupOf("d/f"), &wire.Open{File: c.ref("d/f"), Write: true}} {

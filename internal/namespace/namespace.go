@@ -28,6 +28,8 @@ import (
 type Env struct {
 	catalog.Env
 	Peer auth.Identity
+	// GrantSkew is how far the clock by which grants expire is ahead of Now.
+	GrantSkew int64
 }
 
 // Format makes the root directory if there is none. Like /tmp, it is open to all

@@ -108,7 +108,7 @@ func (c *call) load(ref *wire.Ref) (*inode, error) {
 func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 	g := &wire.Grant{
 		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
-		Session: c.session, Expires: c.env.Now + int64(GrantLife),
+		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLife),
 	}
 	c.env.Seal.SealGrant(g)
 	return g

@@ -125,7 +125,7 @@ func (r *Repairer) Handle(ctx context.Context, peer auth.Identity, req *wire.Upk
 	if err != nil {
 		return nil, err
 	}
-	reply.Epoch, reply.Now = r.primary.Epoch(), time.Now().UnixNano()
+	reply.Epoch = r.primary.Epoch()
 	return reply, nil
 }
 

@@ -182,9 +182,6 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		Prev:   &wire.Position{Epoch: p.epochAt(f.next - 1), Seq: f.next - 1},
 		Revoke: p.phase == resigning, Restore: f.restore, Diverged: f.diverged,
 	}
-	if beat {
-		m.WallTime = p.host.WallTime().UnixNano()
-	}
 	if p.phase != comparing {
 		m.Commit, m.Retain = p.journal.Committed(), p.journal.Retained()
 		f.told = m.Commit

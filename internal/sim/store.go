@@ -217,6 +217,7 @@ func (w *World) RollBackStores(indexes ...int) {
 		old := s.backup.image()
 		for i, c := range old.copies {
 			old.copies[i].revived = !slices.Contains(s.copies, c) || c.revived
+			delete(w.referee.deletions, [2]uint64{uint64(s.id), c.serial}) // the sweep may take it back
 		}
 		s.boot, s.life, s.shelf = 0, 0, old
 	})

@@ -637,10 +637,10 @@ type Append struct {
 	Beat          bool                   `protobuf:"varint,8,opt,name=beat,proto3" json:"beat,omitempty"`                            // answer even if there is nothing new
 	LeaseFrom     int64                  `protobuf:"varint,9,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"` // a read lease, from an Ack's sent
 	LeaseNanos    int64                  `protobuf:"varint,10,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
-	Revoke        bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                     // no more reads in this epoch
-	Restore       bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                   // the journal no longer reaches back to prev: fetch the state
-	Diverged      bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                 // the follower has commits that the primary's history lacks
-	WallTime      int64                  `protobuf:"varint,14,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"` // in a beat, the primary's clock, by which grants expire
+	Revoke        bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                        // no more reads in this epoch
+	Restore       bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                      // the journal no longer reaches back to prev: fetch the state
+	Diverged      bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                    // the follower has commits that the primary's history lacks
+	GrantTime     int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"` // in a beat, the clock by which grants expire
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -766,9 +766,9 @@ func (x *Append) GetDiverged() bool {
 	return false
 }
 
-func (x *Append) GetWallTime() int64 {
+func (x *Append) GetGrantTime() int64 {
 	if x != nil {
-		return x.WallTime
+		return x.GrantTime
 	}
 	return 0
 }
@@ -1008,7 +1008,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
-	"\awilling\x18\x04 \x01(\bR\awilling\"\x8f\x03\n" +
+	"\awilling\x18\x04 \x01(\bR\awilling\"\x91\x03\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1025,8 +1025,9 @@ const file_peer_proto_rawDesc = "" +
 	"leaseNanos\x12\x16\n" +
 	"\x06revoke\x18\v \x01(\bR\x06revoke\x12\x18\n" +
 	"\arestore\x18\f \x01(\bR\arestore\x12\x1a\n" +
-	"\bdiverged\x18\r \x01(\bR\bdiverged\x12\x1b\n" +
-	"\twall_time\x18\x0e \x01(\x03R\bwallTime\"\xbc\x02\n" +
+	"\bdiverged\x18\r \x01(\bR\bdiverged\x12\x1d\n" +
+	"\n" +
+	"grant_time\x18\x0e \x01(\x03R\tgrantTime\"\xbc\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +

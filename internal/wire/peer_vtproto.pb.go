@@ -216,7 +216,7 @@ func (m *Append) CloneVT() *Append {
 	r.Revoke = m.Revoke
 	r.Restore = m.Restore
 	r.Diverged = m.Diverged
-	r.WallTime = m.WallTime
+	r.GrantTime = m.GrantTime
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -625,7 +625,7 @@ func (this *Append) EqualVT(that *Append) bool {
 	if this.Diverged != that.Diverged {
 		return false
 	}
-	if this.WallTime != that.WallTime {
+	if this.GrantTime != that.GrantTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1313,8 +1313,8 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WallTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
+	if m.GrantTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantTime))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -1848,8 +1848,8 @@ func (m *Append) SizeVT() (n int) {
 	if m.Diverged {
 		n += 2
 	}
-	if m.WallTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTime))
+	if m.GrantTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3639,9 +3639,9 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 			m.Diverged = bool(v != 0)
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantTime", wireType)
 			}
-			m.WallTime = 0
+			m.GrantTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3651,7 +3651,7 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.WallTime |= int64(b&0x7F) << shift
+				m.GrantTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,4 +50,6 @@ func logNormal(r *rand.Rand, median, sigma float64) float64 {
 
 func folderSize(r *rand.Rand) int { return int(min(logNormal(r, 8, 2), projectFiles)) }
 
-func fileSize(r *rand.Rand) uint64 { return 1 + uint64(min(logNormal(r, 64<<10, 3), catalog.MaxBlobSize-1)) }
+func fileSize(r *rand.Rand) uint64 {
+	return 1 + uint64(min(logNormal(r, 64<<10, 3), catalog.MaxBlobSize-1))
+}

@@ -173,7 +173,7 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 		}
 	}
 	set := &wire.SetAttr{File: file, Change: change}
-	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
+	reply, err := e.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
 	if err != nil {
 		return nil, err
 	}

@@ -19,12 +19,13 @@ type draft struct {
 	changedBy *wire.Caller
 	changed   time.Time
 
-	wanted bool          // someone waits for it to be saved
-	sent   bool          // a primary may have it
-	lost   bool          // it was written under locks that have been lost
-	frozen chan struct{} // closed when it stops taking edits
-	done   chan struct{} // closed when it has been saved, or has failed
-	err    error
+	wanted  bool          // someone waits for it to be saved
+	amended bool          // a truncation was put under it after it was frozen
+	sent    bool          // a primary may have it
+	lost    bool          // it was written under locks that have been lost
+	frozen  chan struct{} // closed when it stops taking edits
+	done    chan struct{} // closed when it has been saved, or has failed
+	err     error
 }
 
 // draftFor returns the open draft, with the handle noted as one of its writers.

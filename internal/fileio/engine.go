@@ -13,6 +13,8 @@
 //   - One write call lands in one draft, and a draft commits whole or not at all.
 //   - A view's drafts commit in order. When one fails, the next is dropped too,
 //     and every handle that wrote to either stays failed.
+//   - A creation that was answered early is committed before any request of this
+//     client's that could tell, and before a flush of its handle succeeds.
 //   - Memory, spool space and the size of a save are bounded; writers wait.
 //
 // Lock order: view.writing or view.ordering, view.mu, log.mu. Engine.mu and the
@@ -63,6 +65,8 @@ type Engine struct {
 	ahead  *cache // large blocks, fetched for sequential readers
 	recent *cache // middling blocks, for small reads and interleaved writers' files
 	scraps *cache // small blocks, fetched for sequential readers of randomly written files
+
+	nursery nursery
 
 	ctx     context.Context // of work that outlives the call which began it
 	stop    context.CancelFunc
@@ -139,11 +143,21 @@ func (e *Engine) acquire(ino uint64, private bool) *view {
 	if private || v == nil {
 		v = &view{engine: e, ino: ino, private: private}
 		if !private {
-			e.shared[ino] = v
+			e.shared[ino], v.keys = v, []uint64{ino}
 		}
 	}
 	e.views[v]++
 	return v
+}
+
+// alias shares a view under the number that its file turned out to have. If that
+// file is open here already the two views stay apart, as if on two machines.
+func (e *Engine) alias(v *view, ino uint64) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.shared[ino] == nil {
+		e.shared[ino], v.keys = v, append(v.keys, ino)
+	}
 }
 
 // find returns the inode's shared view, or nil if it is not open.
@@ -170,8 +184,8 @@ func (e *Engine) release(v *view) {
 	last := e.views[v] == 0
 	if last {
 		delete(e.views, v)
-		if !v.private {
-			delete(e.shared, v.ino)
+		for _, ino := range v.keys {
+			delete(e.shared, ino)
 		}
 	}
 	e.mu.Unlock()

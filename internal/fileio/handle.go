@@ -26,6 +26,11 @@ type NewFile struct {
 	Dir         *wire.Ref
 	Name        []byte
 	Mode, Umask uint32 // permission bits
+
+	// Vacancy, from a current look-up of the name just now, lets Create answer
+	// without waiting for the link. All requests must then go through Engine.Do.
+	Vacancy   *wire.Vacancy
+	DirParent uint64 // goes with Vacancy: the directory that Dir is in
 }
 
 func (n NewFile) request(f Flags) *wire.Create {
@@ -41,6 +46,7 @@ type Handle struct {
 	permit  *permit
 	flags   Flags
 	created bool
+	birth   *birth // if it created its file early
 	stream  stream
 
 	// Guarded by view.mu.
@@ -54,6 +60,10 @@ var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
 // Open opens a regular file, and brings its shared view up to date.
 func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, f Flags) (*Handle, error) {
 	if err := e.SaveAttrs(ctx, file.GetIno()); err != nil {
+		return nil, err
+	}
+	file, err := e.resolve(ctx, file)
+	if err != nil {
 		return nil, err
 	}
 	write := f.Write || f.Truncate
@@ -89,8 +99,13 @@ func (e *Engine) OpenAs(ctx context.Context, caller *wire.Caller, opened *wire.R
 
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
+	if n.mayBeEarly(f) && len(e.nursery.named(n.Dir, n.Name)) == 0 {
+		if h, err := e.createEarly(ctx, n, f); h != nil || err != nil {
+			return h, err
+		}
+	}
 	asked := time.Now()
-	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: n.request(f)}})
+	reply, err := e.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: n.request(f)}})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +115,8 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 // join makes a handle from the reply that opened the file. The handle takes
 // over the caller's use of the view.
 func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
-	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened), flags: f, created: opened.Created}
+	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
+	h.permit.bind(opened)
 	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
 	v.mu.Lock()
 	v.latest = h
@@ -135,6 +151,9 @@ func (h *Handle) madeWithTruncate() bool { return h.created && h.flags.Truncate 
 
 // Created reports whether opening the handle made the file.
 func (h *Handle) Created() bool { return h.created }
+
+// Early reports whether that was answered before it was committed.
+func (h *Handle) Early() bool { return h.birth != nil }
 
 // Attr returns the view's attributes, with its unsaved work.
 func (h *Handle) Attr() *wire.Attr {

@@ -72,6 +72,9 @@ func (h *Handle) Lock(ctx context.Context, l *wire.Lock, wait bool) error {
 		// Writes that went with a lost lock must not pass for published.
 		return cmp.Or(h.unlock(ctx, l), h.failure())
 	}
+	if err := h.birth.await(ctx); err != nil {
+		return err
+	}
 	held := h.view.heldBy(ownerOf(l))
 	if l.Kind == wire.Lock_SHARED && held != nil && held.exclusive {
 		if err := h.view.sync(ctx); err != nil {
@@ -152,14 +155,17 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 }
 
 func (h *Handle) startSetLock(ctx context.Context, session *route.Session, l *wire.Lock) *route.Call {
-	set := &wire.SetLock{File: h.permit.file, Lock: l, Grant: h.permit.held()}
+	set := &wire.SetLock{File: h.permit.ref(), Lock: l, Grant: h.permit.held()}
 	req := &wire.Request{Session: session.ID(), Caller: h.permit.caller, Op: &wire.Request_SetLock{SetLock: set}}
 	return h.view.engine.router.Start(ctx, req)
 }
 
 // TestLock returns a lock that conflicts with l, or nil.
 func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error) {
-	test := &wire.TestLock{File: h.permit.file, Lock: l}
+	if err := h.birth.await(ctx); err != nil {
+		return nil, err
+	}
+	test := &wire.TestLock{File: h.permit.ref(), Lock: l}
 	reply, err := h.view.engine.router.Do(ctx, &wire.Request{Caller: h.permit.caller, Op: &wire.Request_TestLock{TestLock: test}})
 	return reply.GetLock(), err
 }

@@ -18,19 +18,30 @@ const renewAfter = 2 * time.Minute
 type permit struct {
 	router *route.Router
 	caller *wire.Caller
-	file   *wire.Ref
 	read   bool
 
 	mu    sync.Mutex
+	file  *wire.Ref // nil until it exists
 	grant *wire.Grant
 	got   time.Time
 }
 
-func newPermit(router *route.Router, caller *wire.Caller, opened *wire.Reply) *permit {
-	return &permit{
-		router: router, caller: caller, file: opened.Attr.Ref(), read: opened.Grant.GetRead(),
-		grant: opened.Grant, got: time.Now(),
-	}
+// newPermit returns a permit that has yet to be bound.
+func newPermit(router *route.Router, caller *wire.Caller, read bool) *permit {
+	return &permit{router: router, caller: caller, read: read}
+}
+
+// bind takes the file and its grant from the reply that opened it.
+func (p *permit) bind(opened *wire.Reply) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now()
+}
+
+func (p *permit) ref() *wire.Ref {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.file
 }
 
 // held returns the grant, expired or not. That is enough for a metadata server.
@@ -67,7 +78,7 @@ func (p *permit) forSession(ctx context.Context, s *route.Session) *wire.Grant {
 // look fetches the newest layout from an offset on, and renews the grant.
 func (p *permit) look(ctx context.Context, from int64) (sighting, error) {
 	asked := time.Now()
-	open := &wire.Open{File: p.file, Held: p.held(), From: uint64(from)}
+	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from)}
 	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})
 	if err != nil {
 		return sighting{}, err

@@ -8,20 +8,6 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// birth is the creation that a view's first save carries with it.
-type birth struct {
-	NewFile
-	exclusive bool
-}
-
-// request is exclusive even if the caller is not, because the uploads were made
-// for this inode and no other.
-func (b *birth) request(ino uint64, body *wire.Save) *wire.Create {
-	create := b.NewFile.request(Flags{Write: true, Exclusive: true})
-	create.Ino, create.Save = ino, body
-	return create
-}
-
 // Put writes the whole of a file's new contents. The name appears, or its
 // contents are replaced, in one step at Commit. One goroutine uses a Put.
 type Put struct {
@@ -51,10 +37,10 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, n NewFile, exclus
 		}
 	}
 	v := e.acquire(session.NewIno(), true)
+	h := &Handle{view: v, permit: newPermit(e.router, caller, false), flags: flags}
 	v.mu.Lock()
-	v.birth = &birth{n, exclusive}
+	v.birth = &birth{NewFile: n, handle: h, exclusive: exclusive}
 	v.mu.Unlock()
-	h := &Handle{view: v, permit: &permit{caller: caller}, flags: flags}
 	// The name may yet turn out to have a file.
 	if err := h.Truncate(ctx, 0); err != nil {
 		h.Discard()
@@ -78,15 +64,19 @@ func (e *Engine) lookUpRegular(ctx context.Context, caller *wire.Caller, n NewFi
 	return nil, wire.Errorf(wire.Exists, "the name belongs to something other than a regular file")
 }
 
-func (v *view) mayAdopt() bool {
+func (h *Handle) mayAdopt() bool {
+	v := h.view
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.birth != nil && !v.birth.exclusive
+	return h.birth != nil || v.birth != nil && !v.birth.exclusive
 }
 
 // adoptExisting turns a save that was to create a file into one for the file
 // that took the name first. If that has gone again, the creation stands.
 func (h *Handle) adoptExisting(ctx context.Context) error {
+	if h.birth != nil {
+		return h.birth.await(ctx)
+	}
 	v, e, caller := h.view, h.view.engine, h.permit.caller
 	file, err := e.lookUpRegular(ctx, caller, v.birth.NewFile)
 	if errors.Is(err, wire.NotFound) {
@@ -102,7 +92,7 @@ func (h *Handle) adoptExisting(ctx context.Context) error {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.ino, v.birth, h.permit = file.Ino, nil, newPermit(e.router, caller, reply)
+	v.born(reply)
 	v.adopt(sightingOf(reply, 0))
 	return nil
 }

@@ -82,7 +82,7 @@ func (h *Handle) readAhead(off, end int64) {
 // prefetch reports whether the cache had room for all of the piece.
 func (h *Handle) prefetch(c *cache, x piece) bool {
 	for at := x.at - x.at%c.blockSize; at < x.at+x.length; at += c.blockSize {
-		if h.view.engine.ahead.find(h.permit.file.Ino, x.blob, at) == nil && h.load(c, x.blob, at) == nil {
+		if h.view.engine.ahead.find(h.permit.ref().GetIno(), x.blob, at) == nil && h.load(c, x.blob, at) == nil {
 			return false
 		}
 	}
@@ -94,7 +94,7 @@ func (h *Handle) prefetch(c *cache, x piece) bool {
 // readers when the first is interrupted.
 func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
 	e := h.view.engine
-	b, isNew := c.claim(h.permit.file.Ino, blob, at)
+	b, isNew := c.claim(h.permit.ref().GetIno(), blob, at)
 	if isNew {
 		e.spawn(func() {
 			b.data = make([]byte, b.size)
@@ -108,7 +108,7 @@ func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
 func (h *Handle) cached(blob *wire.Blob, at int64) (*cache, *block) {
 	e := h.view.engine
 	for _, c := range [...]*cache{e.ahead, e.recent, e.scraps} {
-		if b := c.find(h.permit.file.Ino, blob, at); b != nil {
+		if b := c.find(h.permit.ref().GetIno(), blob, at); b != nil {
 			return c, b
 		}
 	}
@@ -145,5 +145,5 @@ func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int
 }
 
 func (h *Handle) readStores(ctx context.Context, blob *wire.Blob, p []byte, at int64) error {
-	return h.view.engine.blobs.ReadAt(ctx, h.permit.fresh(ctx), h.permit.file.Ino, blob, p, at)
+	return h.view.engine.blobs.ReadAt(ctx, h.permit.fresh(ctx), h.permit.ref().GetIno(), blob, p, at)
 }

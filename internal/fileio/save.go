@@ -14,12 +14,21 @@ import (
 // maxRounds bounds how often one save is amended and sent again.
 const maxRounds = 8
 
+var errOtherFile = wire.Errorf(wire.Invalid, "the contents were uploaded for another inode")
+
 // Flush is close(2). It returns nil once all that this handle has written is
 // safe, whoever's save took it along, and costs nothing if that is so already.
 // If ctx ends, the save goes on.
 func (h *Handle) Flush(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
+	if h.last == nil && v.birth != nil && h.birth != nil { // no save will create it
+		v.mu.Unlock()
+		if err := h.birth.await(ctx); err != nil {
+			return err
+		}
+		v.mu.Lock()
+	}
 	d, failed := h.last, h.failed
 	if failed == nil && d != nil {
 		v.want(d)
@@ -80,6 +89,7 @@ func (v *view) saveDrafts() {
 	for s := v.freeze(); s != nil; s = v.freeze() {
 		reply, err := s.commit(v.engine.ctx)
 		v.settle(s, reply, err)
+		s.yield()
 	}
 }
 
@@ -91,8 +101,11 @@ type save struct {
 	edits  []*wire.Edit
 	logs   []*log // that the edits use
 
-	inline  bool // the logs' bytes rode in the last request
-	refused bool // the primary had no room for them
+	inline  bool   // the logs' bytes rode in the last request
+	refused bool   // the primary had no room for them
+	creates bool   // the last request was to create the file too
+	ino     uint64 // that the uploads were made for
+	turn    *birth // whose turn it has
 }
 
 // freeze takes the open draft for saving, or returns nil if it is not wanted.
@@ -133,7 +146,7 @@ func (v *view) settle(s *save, reply *wire.Reply, err error) {
 			v.moves++
 		}
 		if v.birth != nil {
-			v.birth, s.author.permit = nil, newPermit(v.engine.router, s.author.permit.caller, reply)
+			v.born(reply)
 		}
 		v.adopt(sightingOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
@@ -146,8 +159,11 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 	for round := range maxRounds {
 		var uploads []*upload
 		reply, uploads, err = s.round(ctx)
+		if err != nil {
+			s.yield()
+		}
 		switch {
-		case errors.Is(err, wire.SessionExpired):
+		case errors.Is(err, wire.SessionExpired), err == errOtherFile:
 		case errors.Is(err, wire.NeedsCopy) && s.inline:
 			s.refused = true
 		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
@@ -158,7 +174,9 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 			if errors.Is(err, wire.NeedsCopy) {
 				s.topUp(uploads)
 			}
-		case errors.Is(err, wire.Exists) && s.view.mayAdopt():
+		case errors.Is(err, wire.Gone) && s.creates && s.author.birth != nil: // the birth will say what has
+			return nil, cmp.Or(s.author.birth.await(ctx), err)
+		case errors.Is(err, wire.Exists) && s.author.mayAdopt():
 			if err := s.author.adoptExisting(ctx); err != nil {
 				return nil, err
 			}
@@ -182,6 +200,10 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if b := s.author.birth; b != nil && !isClosed(b.done) {
+		b.turn <- struct{}{}
+		s.turn = b
+	}
 	req, err := s.request(session, uploads)
 	if err != nil {
 		return nil, nil, err
@@ -195,16 +217,23 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	return reply, uploads, err
 }
 
+// yield lets the birth go on by itself, if the save has its turn.
+func (s *save) yield() {
+	if s.turn != nil {
+		<-s.turn.turn
+		s.turn = nil
+	}
+}
+
 // bring makes the logs ready to be committed under the given session. Unless they
 // can ride in the request, it waits until they are on the stores.
 func (s *save) bring(ctx context.Context, session *route.Session) ([]*upload, error) {
 	v, e := s.view, s.view.engine
 	v.mu.Lock()
-	if v.birth != nil && wire.SessionOf(v.ino) != session.ID() {
-		v.ino = session.NewIno()
-	}
+	v.numberFor(session)
 	t := v.target(s.author)
 	v.mu.Unlock()
+	s.ino = t.ino
 
 	if s.inline = false; len(s.logs) == 1 && !s.refused {
 		if small := s.logs[0].offer(session, e.router.InlineLimit()); small != nil {
@@ -234,8 +263,15 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.forfeitLocks()
-	if d.lost {
+	switch {
+	case d.lost:
 		return nil, errLocksLost
+	case v.birth != nil && v.birth.early != nil && v.birth.err != nil:
+		return nil, v.birth.err
+	case v.ino != s.ino:
+		return nil, errOtherFile
+	case d.amended:
+		s.edits, _ = d.layers.edits()
 	}
 	d.sent = true
 	// Any other view can fetch the bytes when it comes to read them.
@@ -245,10 +281,11 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 		body.Uploads = append(body.Uploads, u.result)
 	}
 	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.permit.caller)}
-	if v.birth != nil {
+	if s.creates = v.birth != nil; s.creates {
+		req.Caller = s.author.permit.caller
 		req.Op = &wire.Request_Create{Create: v.birth.request(v.ino, body)}
 	} else {
-		body.File, body.Grant = s.author.permit.file, s.author.permit.held()
+		body.File, body.Grant = s.author.permit.ref(), s.author.permit.held()
 		req.Op = &wire.Request_Save{Save: body}
 	}
 	return req, nil

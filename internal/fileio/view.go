@@ -14,6 +14,7 @@ import (
 type view struct {
 	engine  *Engine
 	private bool
+	keys    []uint64 // under which the Engine shares it; guarded by Engine.mu
 
 	writing  sync.Mutex // held through each edit, so that a save cannot split one
 	ordering sync.Mutex // keeps lock requests in the order of their bookkeeping
@@ -127,8 +128,11 @@ func (v *view) adoptAttr(a *wire.Attr) {
 func (h *Handle) Refresh(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
-	newest := v.newest
+	newest, unborn := v.newest, v.birth != nil
 	v.mu.Unlock()
+	if unborn {
+		return nil
+	}
 	s, err := h.permit.look(ctx, 0)
 	if err != nil {
 		return err

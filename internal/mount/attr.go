@@ -58,6 +58,10 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		fs.fillAttr(&out.Attr, attr)
 		return fuse.OK
 	}
+	if attr := fs.engine.Unborn(in.NodeId); attr != nil {
+		fs.fillAttr(&out.Attr, attr)
+		return fuse.OK
+	}
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
@@ -77,7 +81,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 
 // getAttr needs no permission beyond the node's ticket, and so no groups.
 func (c *call) getAttr(n *node, sites bool) (*wire.Reply, error) {
-	reply, err := c.fs.router.Do(c, &wire.Request{
+	reply, err := c.fs.engine.Do(c, &wire.Request{
 		Caller: c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil),
 		Op:     &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref(), Sites: sites}},
 	})

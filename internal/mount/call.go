@@ -125,7 +125,7 @@ func groupsMatter(a *wire.Attr, uid uint32) bool {
 // ask sends a request whose permission depends on one node.
 func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error) {
 	err = c.asCaller(n, func(caller *wire.Caller) error {
-		reply, err = c.fs.router.Do(c, &wire.Request{Caller: caller, Op: request.Op})
+		reply, err = c.fs.engine.Do(c, &wire.Request{Caller: caller, Op: request.Op})
 		return err
 	})
 	return reply, err
@@ -135,5 +135,5 @@ func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error
 // permission bits: a second directory's, an owner, or a set-group-ID bit.
 func (c *call) askWithGroups(request *wire.Request) (*wire.Reply, error) {
 	request.Caller = c.caller()
-	return c.fs.router.Do(c, request)
+	return c.fs.engine.Do(c, request)
 }

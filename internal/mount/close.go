@@ -26,7 +26,7 @@ const (
 // passed over if it is sure that the closing process wrote nothing and that
 // another flush is to come. In any doubt it saves.
 type closeState struct {
-	truncated bool     // the open emptied a file that existed
+	truncated bool     // the open emptied a file that existed, or that yet may
 	writers   []uint64 // the kernel's lock owners: one for each process
 	saved     bool     // an earlier flush has saved, and may have been the opener's last
 }

@@ -36,8 +36,13 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 
 func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.streams.remove(in.Fh) }
 
-// FsyncDir has nothing to do: a change to a directory is safe when it returns.
-func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+// FsyncDir commits the names of new files that are still open. Any other change to
+// a directory is safe when it returns.
+func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	return fs.status(fs.engine.SyncDir(c, fs.nodes.get(in.NodeId).ref()))
+}
 
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)

@@ -70,6 +70,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	defer c.endChange()
 	dir, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
 	file := fileio.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}
+	file.Vacancy, file.DirParent = c.takeVacancy(dir, name), dir.parent.Load()
 	var handle *fileio.Handle
 	create := func(caller *wire.Caller) (err error) {
 		handle, err = fs.engine.Create(c, caller, file, flags)
@@ -107,7 +108,7 @@ func (fs *fileSystem) fillOpen(out *fuse.OpenOut, n *node, handle *fileio.Handle
 	}
 	out.Fh = fs.files.add(&openFile{
 		Handle: handle, node: n, writable: flags.Write, opener: thread(flags.Pid),
-		closing: closeState{truncated: flags.Truncate && !handle.Created()},
+		closing: closeState{truncated: flags.Truncate && (!handle.Created() || handle.Early())},
 	})
 	// Through the page cache, an append would be cut at page boundaries and kept at
 	// an offset that is only the kernel's guess.

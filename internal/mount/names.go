@@ -34,6 +34,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 }
 
 func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
+	if err := c.fs.engine.SyncName(c, dir.ino, name); err != nil {
+		return nil, err
+	}
 	var reply *wire.Reply
 	err := c.asCaller(dir, func(caller *wire.Caller) (err error) {
 		early := earlyOpen{caller: caller, asked: time.Now(), changes: c.fs.changes.now()}
@@ -44,6 +47,7 @@ func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
 		}
 		return err
 	})
+	c.noteVacancy(dir, name, reply)
 	return reply.GetAttr(), err
 }
 

@@ -15,6 +15,8 @@ type node struct {
 	attr   atomic.Pointer[wire.Attr]
 	parent atomic.Uint64 // the directory in which it was last found
 
+	vacancy atomic.Pointer[vacancy] // of a directory: the name last found to be free
+
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 
 	writers     atomic.Int32  // opens for writing

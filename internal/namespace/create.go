@@ -110,6 +110,22 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	return n, c.checkUnused(n.ino)
 }
 
+// vacancy says what newInode would give a regular file in dir, or is nil unless
+// the caller may surely make one.
+func (c *call) vacancy(dir *inode) *wire.Vacancy {
+	if !c.surelyPermits(dir, mayWrite|mayExec) {
+		return nil
+	}
+	v := &wire.Vacancy{Uid: c.who.UID, Gid: c.who.GID, HasAcl: dir.defaults.Extended()}
+	if dir.mode&setgid != 0 {
+		v.Gid = dir.gid
+	}
+	if dir.defaults != nil {
+		v.DefaultMode = new(dir.defaults.Mode())
+	}
+	return v
+}
+
 func checkTarget(target []byte) error {
 	switch {
 	case len(target) == 0:

@@ -94,11 +94,15 @@ func (c *call) lookup(op *wire.Lookup) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range op.Names {
-		if n, err = c.search(n, name); err != nil {
+	for i, name := range op.Names {
+		dir := n
+		if n, err = c.search(dir, name); err != nil {
 			return err
 		}
 		if n == nil {
+			if i == len(op.Names)-1 {
+				c.reply.Vacancy = c.vacancy(dir)
+			}
 			return wire.NotFound
 		}
 		if c.reply.Resolved++; n.kind() == typeSymlink {

@@ -113,8 +113,13 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 		return c.reply
 	}
 	reply := &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err)}
-	if wire.KindOf(err) == wire.NeedsRepair {
+	switch wire.KindOf(err) {
+	case wire.NeedsRepair:
 		reply.Attr = c.reply.Attr
+	case wire.NotFound:
+		if reply.Vacancy = c.reply.Vacancy; reply.Vacancy != nil {
+			reply.Vacancy.Caller = req.Caller
+		}
 	}
 	return reply
 }

@@ -193,6 +193,14 @@ func (r *Router) Writable() error {
 	return r.whyReadOnly(time.Now())
 }
 
+// Ready reports whether a primary that takes new files has just been heard from.
+func (r *Router) Ready() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	l := r.writablePrimary()
+	return l != nil && !l.standing.Full && time.Since(l.heard) <= recently
+}
+
 // Current reports whether some server gives current answers just now.
 func (r *Router) Current() bool {
 	r.mu.Lock()

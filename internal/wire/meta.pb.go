@@ -130,7 +130,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+	return file_meta_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type Lock_Kind int32
@@ -179,7 +179,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 0}
+	return file_meta_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
@@ -306,6 +306,7 @@ type Standing struct {
 	LeftOut       bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the roster has dropped it, so waiting will not help
 	Position      *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`                           // the end of its journal, for choosing among stale servers
 	InlineLimit   uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to ride in one save
+	Full          bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`                                  // PRIMARY only: it refuses new files for want of space
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +395,13 @@ func (x *Standing) GetInlineLimit() uint32 {
 		return x.InlineLimit
 	}
 	return 0
+}
+
+func (x *Standing) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type Request struct {
@@ -953,6 +961,7 @@ type Reply struct {
 	Upkeep        *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	Vacancy       *Vacancy               `protobuf:"bytes,19,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1120,6 +1129,13 @@ func (x *Reply) GetLeaseNanos() int64 {
 	return 0
 }
 
+func (x *Reply) GetVacancy() *Vacancy {
+	if x != nil {
+		return x.Vacancy
+	}
+	return nil
+}
+
 // Lookup follows names from dir, and stops early at a symbolic link. Reply:
 // attr, and in resolved how many names it used. A directory's times may lag
 // here; GetAttr's never do.
@@ -1195,6 +1211,84 @@ func (x *Lookup) GetOpen() bool {
 	return false
 }
 
+// Vacancy comes with the NotFound for a Lookup's last name, if the caller may
+// create a file there. It says what that file would get. It reserves nothing.
+type Vacancy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	DefaultMode   *uint32                `protobuf:"varint,3,opt,name=default_mode,json=defaultMode,proto3,oneof" json:"default_mode,omitempty"` // of the directory's default ACL, in place of the umask
+	HasAcl        bool                   `protobuf:"varint,4,opt,name=has_acl,json=hasAcl,proto3" json:"has_acl,omitempty"`
+	Caller        *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"` // for whom this holds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vacancy) Reset() {
+	*x = Vacancy{}
+	mi := &file_meta_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vacancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vacancy) ProtoMessage() {}
+
+func (x *Vacancy) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
+func (*Vacancy) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Vacancy) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Vacancy) GetGid() uint32 {
+	if x != nil {
+		return x.Gid
+	}
+	return 0
+}
+
+func (x *Vacancy) GetDefaultMode() uint32 {
+	if x != nil && x.DefaultMode != nil {
+		return *x.DefaultMode
+	}
+	return 0
+}
+
+func (x *Vacancy) GetHasAcl() bool {
+	if x != nil {
+		return x.HasAcl
+	}
+	return false
+}
+
+func (x *Vacancy) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 // GetAttr's reply: attr. With sites, also a layout that has only its sites.
 type GetAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1206,7 +1300,7 @@ type GetAttr struct {
 
 func (x *GetAttr) Reset() {
 	*x = GetAttr{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1312,7 @@ func (x *GetAttr) String() string {
 func (*GetAttr) ProtoMessage() {}
 
 func (x *GetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1325,7 @@ func (x *GetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttr.ProtoReflect.Descriptor instead.
 func (*GetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAttr) GetFile() *Ref {
@@ -1259,7 +1353,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1365,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1378,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Access) GetFile() *Ref {
@@ -1315,7 +1409,7 @@ type ReadDir struct {
 
 func (x *ReadDir) Reset() {
 	*x = ReadDir{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1421,7 @@ func (x *ReadDir) String() string {
 func (*ReadDir) ProtoMessage() {}
 
 func (x *ReadDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1434,7 @@ func (x *ReadDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDir.ProtoReflect.Descriptor instead.
 func (*ReadDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadDir) GetDir() *Ref {
@@ -1388,7 +1482,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1494,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1507,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1440,7 +1534,7 @@ type ReadLink struct {
 
 func (x *ReadLink) Reset() {
 	*x = ReadLink{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1546,7 @@ func (x *ReadLink) String() string {
 func (*ReadLink) ProtoMessage() {}
 
 func (x *ReadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1559,7 @@ func (x *ReadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLink.ProtoReflect.Descriptor instead.
 func (*ReadLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadLink) GetFile() *Ref {
@@ -1492,7 +1586,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1598,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1611,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Open) GetFile() *Ref {
@@ -1574,7 +1668,7 @@ type GetXattr struct {
 
 func (x *GetXattr) Reset() {
 	*x = GetXattr{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1680,7 @@ func (x *GetXattr) String() string {
 func (*GetXattr) ProtoMessage() {}
 
 func (x *GetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1693,7 @@ func (x *GetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattr.ProtoReflect.Descriptor instead.
 func (*GetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetXattr) GetFile() *Ref {
@@ -1626,7 +1720,7 @@ type ListXattr struct {
 
 func (x *ListXattr) Reset() {
 	*x = ListXattr{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1732,7 @@ func (x *ListXattr) String() string {
 func (*ListXattr) ProtoMessage() {}
 
 func (x *ListXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1745,7 @@ func (x *ListXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattr.ProtoReflect.Descriptor instead.
 func (*ListXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListXattr) GetFile() *Ref {
@@ -1670,7 +1764,7 @@ type ListStores struct {
 
 func (x *ListStores) Reset() {
 	*x = ListStores{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1776,7 @@ func (x *ListStores) String() string {
 func (*ListStores) ProtoMessage() {}
 
 func (x *ListStores) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1789,7 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 // OpenSession's reply: session, which is below 1<<31, and a grant for uploads to
@@ -1708,7 +1802,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1814,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1827,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 // CloseSession releases the session's locks. No change of it happens afterwards.
@@ -1745,7 +1839,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1851,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1864,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -1784,7 +1878,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1890,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1903,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -1830,7 +1924,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1936,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1949,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -1896,7 +1990,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2002,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2015,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -2013,7 +2107,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2119,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2132,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2075,7 +2169,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2181,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2194,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2138,7 +2232,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2244,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2257,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2224,7 +2318,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2330,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2343,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2312,7 +2406,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2418,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2431,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -2368,7 +2462,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2474,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2487,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -2454,7 +2548,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2560,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2573,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -2539,7 +2633,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2645,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2658,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -2615,7 +2709,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2721,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2734,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -2695,7 +2789,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2801,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2814,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2783,7 +2877,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2889,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2902,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -2838,7 +2932,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2944,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2957,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -2897,7 +2991,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +3003,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +3016,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -2941,7 +3035,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3047,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3060,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -2980,7 +3074,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3086,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3099,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3027,7 +3121,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
-	"\x06recall\x18\x03 \x01(\x04R\x06recall\"\xc1\x02\n" +
+	"\x06recall\x18\x03 \x01(\x04R\x06recall\"\xd5\x02\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3036,7 +3130,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x19\n" +
 	"\bleft_out\x18\x06 \x01(\bR\aleftOut\x12/\n" +
 	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12!\n" +
-	"\finline_limit\x18\b \x01(\rR\vinlineLimit\"6\n" +
+	"\finline_limit\x18\b \x01(\rR\vinlineLimit\x12\x12\n" +
+	"\x04full\x18\t \x01(\bR\x04full\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
@@ -3084,7 +3179,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromoteB\x04\n" +
-	"\x02op\"\x8f\x05\n" +
+	"\x02op\"\xbd\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3106,13 +3201,21 @@ const file_meta_proto_rawDesc = "" +
 	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
 	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
-	"leaseNanos\"j\n" +
+	"leaseNanos\x12,\n" +
+	"\avacancy\x18\x13 \x01(\v2\x12.twinfs.v1.VacancyR\avacancy\"j\n" +
 	"\x06Lookup\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
 	"\x05lease\x18\n" +
 	" \x01(\bR\x05lease\x12\x12\n" +
-	"\x04open\x18\v \x01(\bR\x04open\"C\n" +
+	"\x04open\x18\v \x01(\bR\x04open\"\xaa\x01\n" +
+	"\aVacancy\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
+	"\x03gid\x18\x02 \x01(\rR\x03gid\x12&\n" +
+	"\fdefault_mode\x18\x03 \x01(\rH\x00R\vdefaultMode\x88\x01\x01\x12\x17\n" +
+	"\ahas_acl\x18\x04 \x01(\bR\x06hasAcl\x12)\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.twinfs.v1.CallerR\x06callerB\x0f\n" +
+	"\r_default_mode\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +
 	"\x05sites\x18\x02 \x01(\bR\x05sites\"@\n" +
@@ -3277,7 +3380,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Edit_Kind)(0),        // 1: twinfs.v1.Edit.Kind
@@ -3288,139 +3391,142 @@ var file_meta_proto_goTypes = []any{
 	(*Request)(nil),       // 6: twinfs.v1.Request
 	(*Reply)(nil),         // 7: twinfs.v1.Reply
 	(*Lookup)(nil),        // 8: twinfs.v1.Lookup
-	(*GetAttr)(nil),       // 9: twinfs.v1.GetAttr
-	(*Access)(nil),        // 10: twinfs.v1.Access
-	(*ReadDir)(nil),       // 11: twinfs.v1.ReadDir
-	(*Entry)(nil),         // 12: twinfs.v1.Entry
-	(*ReadLink)(nil),      // 13: twinfs.v1.ReadLink
-	(*Open)(nil),          // 14: twinfs.v1.Open
-	(*GetXattr)(nil),      // 15: twinfs.v1.GetXattr
-	(*ListXattr)(nil),     // 16: twinfs.v1.ListXattr
-	(*ListStores)(nil),    // 17: twinfs.v1.ListStores
-	(*OpenSession)(nil),   // 18: twinfs.v1.OpenSession
-	(*CloseSession)(nil),  // 19: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 20: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 21: twinfs.v1.Hold
-	(*Create)(nil),        // 22: twinfs.v1.Create
-	(*Link)(nil),          // 23: twinfs.v1.Link
-	(*Remove)(nil),        // 24: twinfs.v1.Remove
-	(*Rename)(nil),        // 25: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 26: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 27: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 28: twinfs.v1.SetXattr
-	(*Save)(nil),          // 29: twinfs.v1.Save
-	(*Upload)(nil),        // 30: twinfs.v1.Upload
-	(*Edit)(nil),          // 31: twinfs.v1.Edit
-	(*Lock)(nil),          // 32: twinfs.v1.Lock
-	(*TestLock)(nil),      // 33: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 34: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 35: twinfs.v1.Switchover
-	(*GetStatus)(nil),     // 36: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 37: twinfs.v1.Promote
-	(*Position)(nil),      // 38: twinfs.v1.Position
-	(*Caller)(nil),        // 39: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 40: twinfs.v1.AccountQuery
-	(*AccountChange)(nil), // 41: twinfs.v1.AccountChange
-	(*Upkeep)(nil),        // 42: twinfs.v1.Upkeep
-	(*Failure)(nil),       // 43: twinfs.v1.Failure
-	(*Attr)(nil),          // 44: twinfs.v1.Attr
-	(*Layout)(nil),        // 45: twinfs.v1.Layout
-	(*Grant)(nil),         // 46: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 47: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 48: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 49: twinfs.v1.UpkeepReply
-	(*Status)(nil),        // 50: twinfs.v1.Status
-	(*Ref)(nil),           // 51: twinfs.v1.Ref
-	(*BlobID)(nil),        // 52: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 53: twinfs.v1.Receipt
+	(*Vacancy)(nil),       // 9: twinfs.v1.Vacancy
+	(*GetAttr)(nil),       // 10: twinfs.v1.GetAttr
+	(*Access)(nil),        // 11: twinfs.v1.Access
+	(*ReadDir)(nil),       // 12: twinfs.v1.ReadDir
+	(*Entry)(nil),         // 13: twinfs.v1.Entry
+	(*ReadLink)(nil),      // 14: twinfs.v1.ReadLink
+	(*Open)(nil),          // 15: twinfs.v1.Open
+	(*GetXattr)(nil),      // 16: twinfs.v1.GetXattr
+	(*ListXattr)(nil),     // 17: twinfs.v1.ListXattr
+	(*ListStores)(nil),    // 18: twinfs.v1.ListStores
+	(*OpenSession)(nil),   // 19: twinfs.v1.OpenSession
+	(*CloseSession)(nil),  // 20: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),     // 21: twinfs.v1.KeepAlive
+	(*Hold)(nil),          // 22: twinfs.v1.Hold
+	(*Create)(nil),        // 23: twinfs.v1.Create
+	(*Link)(nil),          // 24: twinfs.v1.Link
+	(*Remove)(nil),        // 25: twinfs.v1.Remove
+	(*Rename)(nil),        // 26: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 27: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 28: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 29: twinfs.v1.SetXattr
+	(*Save)(nil),          // 30: twinfs.v1.Save
+	(*Upload)(nil),        // 31: twinfs.v1.Upload
+	(*Edit)(nil),          // 32: twinfs.v1.Edit
+	(*Lock)(nil),          // 33: twinfs.v1.Lock
+	(*TestLock)(nil),      // 34: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 35: twinfs.v1.SetLock
+	(*Switchover)(nil),    // 36: twinfs.v1.Switchover
+	(*GetStatus)(nil),     // 37: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 38: twinfs.v1.Promote
+	(*Position)(nil),      // 39: twinfs.v1.Position
+	(*Caller)(nil),        // 40: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 41: twinfs.v1.AccountQuery
+	(*AccountChange)(nil), // 42: twinfs.v1.AccountChange
+	(*Upkeep)(nil),        // 43: twinfs.v1.Upkeep
+	(*Failure)(nil),       // 44: twinfs.v1.Failure
+	(*Attr)(nil),          // 45: twinfs.v1.Attr
+	(*Layout)(nil),        // 46: twinfs.v1.Layout
+	(*Grant)(nil),         // 47: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 48: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 49: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 50: twinfs.v1.UpkeepReply
+	(*Status)(nil),        // 51: twinfs.v1.Status
+	(*Ref)(nil),           // 52: twinfs.v1.Ref
+	(*BlobID)(nil),        // 53: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 54: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	7,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	5,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	38, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	39, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	39, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	40, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,  // 6: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	9,  // 7: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	10, // 8: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	11, // 9: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	13, // 10: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	14, // 11: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	15, // 12: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	16, // 13: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	33, // 14: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	17, // 15: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	40, // 16: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	18, // 17: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	19, // 18: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22, // 19: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	23, // 20: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	24, // 21: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	25, // 22: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	27, // 23: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	28, // 24: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	29, // 25: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	34, // 26: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	41, // 27: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	20, // 28: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	42, // 29: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	35, // 30: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	36, // 31: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	37, // 32: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	43, // 33: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	44, // 34: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	45, // 35: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	46, // 36: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	12, // 37: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	32, // 38: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	47, // 39: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	48, // 40: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	49, // 41: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	50, // 42: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	51, // 43: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	51, // 44: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	51, // 45: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	51, // 46: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	46, // 47: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	44, // 48: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	51, // 49: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	51, // 50: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	46, // 51: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	51, // 52: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	51, // 53: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	21, // 54: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	51, // 55: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	29, // 56: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	51, // 57: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	51, // 58: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	51, // 59: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	51, // 60: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	51, // 61: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	51, // 62: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	26, // 63: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	51, // 64: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	51, // 65: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	46, // 66: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	30, // 67: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	31, // 68: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	26, // 69: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	52, // 70: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	53, // 71: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 72: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 73: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	51, // 74: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	32, // 75: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	51, // 76: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	32, // 77: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	46, // 78: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 79: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 80: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	80, // [80:81] is the sub-list for method output_type
-	79, // [79:80] is the sub-list for method input_type
-	79, // [79:79] is the sub-list for extension type_name
-	79, // [79:79] is the sub-list for extension extendee
-	0,  // [0:79] is the sub-list for field type_name
+	10, // 7: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	11, // 8: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	12, // 9: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	14, // 10: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	15, // 11: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	16, // 12: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	17, // 13: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	34, // 14: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	18, // 15: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	41, // 16: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	19, // 17: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	20, // 18: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	23, // 19: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	24, // 20: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	25, // 21: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	26, // 22: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	28, // 23: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	29, // 24: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	30, // 25: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	35, // 26: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	42, // 27: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	21, // 28: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	43, // 29: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	36, // 30: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	37, // 31: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	38, // 32: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	44, // 33: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	45, // 34: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	46, // 35: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	47, // 36: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	13, // 37: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	33, // 38: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	48, // 39: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	49, // 40: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	50, // 41: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	51, // 42: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	9,  // 43: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	52, // 44: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	40, // 45: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	52, // 46: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	52, // 47: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	52, // 48: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	47, // 49: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	45, // 50: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	52, // 51: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	52, // 52: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	47, // 53: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	52, // 54: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	52, // 55: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	22, // 56: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	52, // 57: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	30, // 58: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	52, // 59: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	52, // 60: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	52, // 61: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	52, // 62: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	52, // 63: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	52, // 64: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	27, // 65: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	52, // 66: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	52, // 67: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	47, // 68: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	31, // 69: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	32, // 70: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	27, // 71: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	53, // 72: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	54, // 73: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 74: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 75: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	52, // 76: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	33, // 77: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	52, // 78: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	33, // 79: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	47, // 80: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 81: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 82: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	82, // [82:83] is the sub-list for method output_type
+	81, // [81:82] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3461,14 +3567,15 @@ func file_meta_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
 	}
-	file_meta_proto_msgTypes[23].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[6].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -17,8 +17,10 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -36,16 +38,11 @@ const (
 	defaultPatience = 15 * time.Second
 )
 
-// A Flow says on whose account bulk bytes cross the link.
-type Flow struct {
-	Repair bool   // nobody's save or read waits for them
-	User   uint32 // otherwise, whose they are
-}
-
-// A Pacer decides when bulk bytes may cross the link. Every such send, by a
-// client or a store, asks it first.
+// A Pacer decides when contents may cross the link. Package pace has the real one.
 type Pacer interface {
-	Wait(ctx context.Context, flow Flow, bytes int) error
+	Wait(ctx context.Context, flow pace.Flow, bytes int) error
+	Piece() int
+	End(flow pace.Flow)
 }
 
 // Options configures a Client.
@@ -59,7 +56,7 @@ type Options struct {
 	Sites func() wire.Sites
 	// Report, if set, passes on word of a bad copy. One call runs at a time.
 	Report func(context.Context, *wire.ReportCopy)
-	// Pacer, if set, paces bulk sends across the link.
+	// Pacer, if set, paces what a store forwards across the link.
 	Pacer Pacer
 	// Patience is how long an upload goes on trying while it gets nowhere.
 	Patience time.Duration
@@ -72,6 +69,7 @@ type Client struct {
 	site      int
 	directory *directory
 	reports   *reports
+	lastTurn  atomic.Int64
 	window    int // where this client's share of a large site's stores starts
 
 	ctx   context.Context
@@ -108,6 +106,9 @@ func New(o Options) *Client {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	if o.Pacer == nil {
+		o.Pacer = (*pace.Pacer)(nil)
+	}
 	c := &Client{
 		opts:      o,
 		directory: newDirectory(o.Stores),
@@ -139,14 +140,6 @@ func (c *Client) Close() error {
 	}
 	c.tasks.Wait()
 	return nil
-}
-
-// Pace waits until bytes may be sent across the link.
-func (c *Client) Pace(ctx context.Context, flow Flow, bytes int) error {
-	if c.opts.Pacer == nil {
-		return nil
-	}
-	return c.opts.Pacer.Wait(ctx, flow, bytes)
 }
 
 // Command sends the primary's command to a store, and waits for as long as the

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func sourceFailure(ctx context.Context, err error) error {
 // A Stream is one large upload to one store. It must be closed.
 type Stream struct {
 	op    *operation
-	flow  Flow
+	flow  pace.Flow
 	parts wire.Store_UploadClient
 
 	sent, allowed uint64
@@ -104,7 +105,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{op: op, flow: Flow{User: header.Grant.GetUid()}}
+	s := &Stream{op: op, flow: pace.Flow{Class: pace.Large, User: header.Grant.GetUid(), Turn: c.nextTurn()}}
 	if s.parts, err = op.peer.bulk.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
@@ -124,11 +125,13 @@ func (s *Stream) Send(part *wire.UploadPart) error {
 			return err
 		}
 	}
-	if p := s.op.peer; p.far && len(part.Data) > 0 {
-		if err := p.client.Pace(s.op, s.flow, len(part.Data)); err != nil {
-			return s.op.outcome(err)
-		}
+	if s.op.peer.far && len(part.Data) > 0 {
+		return s.sendPaced(part)
 	}
+	return s.send(part)
+}
+
+func (s *Stream) send(part *wire.UploadPart) error {
 	s.sent += uint64(len(part.Data))
 	err := s.parts.Send(part)
 	if errors.Is(err, io.EOF) { // the store has ended the stream, and its replies say why
@@ -164,7 +167,10 @@ func (s *Stream) Receipt() (*wire.Receipt, error) {
 }
 
 // Close abandons the upload, unless it has ended.
-func (s *Stream) Close() { s.op.end() }
+func (s *Stream) Close() {
+	s.op.peer.client.opts.Pacer.End(s.flow)
+	s.op.end()
+}
 
 func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
 	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing}
@@ -187,6 +193,9 @@ func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (
 func (c *Client) ForwardPut(ctx context.Context, put *wire.PutBlob) (*wire.Receipt, error) {
 	to, err := c.forwardee(ctx, put.Header.GetForward())
 	if err != nil {
+		return nil, err
+	}
+	if err := c.pacePut(ctx, to, put); err != nil {
 		return nil, err
 	}
 	reply, err := c.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: forwardedHeader(put.Header), Chunk: put.Chunk}})

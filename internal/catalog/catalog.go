@@ -29,6 +29,7 @@
 //	N                      the totals, and the last place given out
 //	T                      how many stores are troubled
 //	K site                 nothing may be deleted at this site
+//	L                      the operator's policy for the link
 package catalog
 
 import (

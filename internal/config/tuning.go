@@ -37,6 +37,10 @@ type Tuning struct {
 	ScrubRate int64 `key:"scrub_rate"`
 	// ScrubRest is how long a store waits before each pass over its copies.
 	ScrubRest time.Duration `key:"scrub_rest"`
+	// Pace shares out the link. Turn it off only to measure what it does.
+	Pace bool `key:"pace"`
+	// PaceAlone has each store pace itself by the delay that it sees.
+	PaceAlone bool `key:"pace_alone"`
 }
 
 // DefaultTuning returns the values that hold where the file gives none.
@@ -49,6 +53,7 @@ func DefaultTuning() Tuning {
 		InlineBytes:    64 << 10,
 		InlineRate:     16 << 20,
 		ScrubRate:      16 << 20,
+		Pace:           true,
 		ScrubRest:      time.Hour,
 		CacheBytes:     256 << 20,
 	}

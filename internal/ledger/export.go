@@ -11,7 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const chunkBytes = 512 << 10
+const chunkBytes = 128 << 10
 
 // Export sends the committed state to a server that has the history through
 // since: only the keys that changed afterwards if those are known, and otherwise,

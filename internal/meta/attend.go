@@ -113,15 +113,17 @@ func (s *server) status(c call) (*wire.Reply, error) {
 		return nil, wire.WrongServer
 	}
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.silentStores())
-	var storesErr, debtsErr error
+	var storesErr, debtsErr, policyErr error
 	view := s.ledger.View(ledger.Latest)
 	status.Stores, storesErr = catalog.Stores(view)
 	status.Debts, debtsErr = catalog.Debts(view)
-	if err := errors.Join(storesErr, debtsErr, view.Close()); err != nil {
+	status.LinkPolicy, policyErr = catalog.LinkPolicy(view)
+	if err := errors.Join(storesErr, debtsErr, policyErr, view.Close()); err != nil {
 		return nil, err
 	}
 	if o := s.office.Load(); o != nil {
 		// The primary knows the rates too.
+		status.LinkUse = o.linkUses()
 		if debts, err := o.repairer.Debts(c.from.ctx); err == nil {
 			status.Debts = debts
 		}

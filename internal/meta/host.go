@@ -112,7 +112,7 @@ func (h *host) OpenEpoch(r *wire.Roster) ([]byte, error) {
 func (h *host) Fetch(follower roster.Seat, from uint64, maxBytes int) {
 	s := (*server)(h)
 	s.tasks.Go(func() {
-		records, err := s.ledger.Read(from, maxBytes)
+		records, err := s.readBehind(follower, from, maxBytes)
 		if err != nil && !errors.Is(err, ledger.ErrTrimmed) {
 			s.log.Error("cannot read old records; the follower will fetch the state instead", "from", from, "error", err)
 		}
@@ -152,8 +152,14 @@ func (s *server) importFrom(from roster.Seat, since uint64) error {
 
 // Export implements wire.StateServer.
 func (s *server) Export(req *wire.ExportRequest, stream wire.State_ExportServer) error {
-	if from, err := s.holder.SeatOf(stream.Context()); err != nil || from == roster.Witness {
+	from, err := s.holder.SeatOf(stream.Context())
+	if err != nil || from == roster.Witness {
 		return transport.Error(wire.Errorf(wire.Unauthorized, "only a metadata server may fetch the state"))
 	}
-	return transport.Error(s.ledger.Export(stream.Context(), req.Since, stream.Send))
+	return transport.Error(s.ledger.Export(stream.Context(), req.Since, func(chunk *wire.StateChunk) error {
+		if err := s.paceCatchUp(stream.Context(), from, chunk.SizeVT()); err != nil {
+			return err
+		}
+		return stream.Send(chunk)
+	}))
 }

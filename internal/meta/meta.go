@@ -30,6 +30,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/pathlease"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -51,6 +52,9 @@ type server struct {
 	ledger *ledger.Ledger
 	leases *pathlease.Table
 	log    *slog.Logger
+
+	coordinator *pace.Coordinator
+	pacer       *pace.Pacer
 
 	ctx   context.Context
 	fail  context.CancelCauseFunc
@@ -129,6 +133,8 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	if err != nil {
 		return errors.Join(err, s.ledger.Close())
 	}
+	stopPacing := s.startPacing()
+	defer stopPacing()
 	s.setReplica(r)
 
 	wire.RegisterMetaServer(holder.Server, s)

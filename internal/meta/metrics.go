@@ -135,6 +135,7 @@ func (s *server) Figures(sheet monitor.Sheet) {
 		s.debtFigures(sheet)
 	}
 	ledgerFigures(sheet, s.ledger)
+	s.linkFigures(sheet)
 }
 
 func (s *server) debtFigures(sheet monitor.Sheet) {

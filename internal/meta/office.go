@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/repair"
+	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/tenancy"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -23,6 +25,7 @@ type office struct {
 	end      context.CancelFunc
 	repairer *repair.Repairer
 	valve    *valve
+	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
 
 	door    sync.RWMutex // held to put a job in; taken to shut the queue
 	jobs    chan *job
@@ -45,6 +48,9 @@ func (o *office) run() {
 	duties.Go(o.regulate)
 	duties.Go(func() { o.Keeper.Run(o.ctx) })
 	duties.Go(func() { o.repairer.Run(o.ctx) })
+	for seat := range roster.Witness {
+		duties.Go(func() { o.surveyLink(seat) })
+	}
 	duties.Wait()
 }
 

@@ -65,7 +65,7 @@ func (c call) act() fmt.Stringer {
 	case *wire.Request_Promote:
 		return op.Promote
 	case *wire.Request_Upkeep:
-		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseStrays() != nil {
+		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseStrays() != nil || op.Upkeep.GetSetLinkPolicy() != nil {
 			return op.Upkeep
 		}
 	}

@@ -26,7 +26,8 @@ const (
 // writing. So a quiet grid takes all small saves that way, and a busy one spends
 // a fixed allowance on the smallest, where it buys the most round trips.
 type valve struct {
-	most, rate int64
+	tuning     config.Tuning
+	most, rate int64 // for now; only the regulator uses them
 
 	limit atomic.Int64 // what clients are told
 	shut  atomic.Bool  // inline bytes are refused
@@ -36,10 +37,21 @@ type valve struct {
 }
 
 func newValve(t config.Tuning) *valve {
-	v := &valve{most: min(t.InlineBytes, catalog.MaxInline), rate: t.InlineRate}
+	v := &valve{tuning: t}
+	v.fit(0)
 	v.credit = v.allowance(valveBurst)
 	v.limit.Store(v.most)
 	return v
+}
+
+// fit narrows the valve to a link that is full at the given rate. Zero is one that has
+// room. The journal is not paced, so what rides in it must be small beside the link,
+// both in all and in any one burst.
+func (v *valve) fit(linkRate float64) {
+	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), v.tuning.InlineRate
+	if linkRate > 0 {
+		v.most, v.rate = min(v.most, max(int64(linkRate/8000), tinyInline)), min(v.rate, int64(linkRate/16))
+	}
 }
 
 func (v *valve) allowance(d time.Duration) int64 { return int64(float64(v.rate) * d.Seconds()) }
@@ -84,6 +96,7 @@ func (o *office) regulate() {
 		})
 		if elapsed := time.Since(last); err == nil {
 			last = last.Add(elapsed)
+			o.valve.fit(o.fullLinkRate())
 			o.valve.adjust(elapsed, debts.UnsettledBytes, o.repairer.CanSettle(o.Sites()))
 		}
 	}

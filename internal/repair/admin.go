@@ -31,6 +31,8 @@ func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire
 		}
 		reply.Debts, err = r.Debts(ctx)
 		return err
+	case *wire.Upkeep_SetLinkPolicy:
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.SetLinkPolicy(tx, op.SetLinkPolicy) })
 	case *wire.Upkeep_ReleaseStrays:
 		site := op.ReleaseStrays.GetSite()
 		if site > 1 {

@@ -50,6 +50,7 @@ type Report struct {
 	StoresInSurvey   int     `json:"stores_in_survey"`
 	UnreachableFiles uint64  `json:"unreachable_files"`
 	CatchUp          CatchUp `json:"catch_up"`
+	Link             Link    `json:"link"`
 	Events           []Event `json:"events"` // the last roster changes, oldest first
 	Nodes            []Node  `json:"nodes"`
 
@@ -104,6 +105,7 @@ func (s *survey) report() *Report {
 		CatchUp: catchUpOf(debts), StoresInSurvey: int(debts.GetStoresInSurvey()),
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
+	r.Link = s.link()
 	switch {
 	case monitor.Loopback(r.Console):
 		r.Console = "http://" + r.Console

@@ -35,6 +35,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	if r.CatchUp.Files > 0 {
 		section("Copying", r.CatchUp.String())
 	}
+	section("Link", r.Link.Lines()...)
 	var events []string
 	for _, e := range r.Events[max(0, len(r.Events)-mostEvents):] {
 		events = append(events, fmt.Sprintf("%s  %s", e.Time.Format(time.DateTime), e.Reason))

@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/testgrid"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -102,10 +103,14 @@ func (r *rig) newClient(d *transport.Dialer, patience time.Duration) *blobio.Cli
 	return c
 }
 
-func (r *rig) Wait(_ context.Context, _ blobio.Flow, bytes int) error {
+func (r *rig) Wait(_ context.Context, _ pace.Flow, bytes int) error {
 	r.crossed.Add(int64(bytes))
 	return nil
 }
+
+func (r *rig) Piece() int { return 100 << 10 }
+
+func (r *rig) End(pace.Flow) {}
 
 func (r *rig) stores() (stores []*wire.StoreInfo) {
 	for _, n := range r.nodes {

@@ -7,6 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -45,22 +46,47 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 	if size := uint64(r.Size); req.Offset > size || req.Length > size-req.Offset {
 		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", req.Length, req.Offset, size)
 	}
-	flow := blobio.Flow{Repair: req.Repair && isServer(peer), User: req.Grant.GetUid()}
-	paced := req.Far && (flow.Repair || req.Length > blobio.SmallBlob)
 	for offset, end := int64(req.Offset), int64(req.Offset+req.Length); offset < end; {
 		data := buffer[:min(int64(len(buffer)), end-offset)]
-		if paced {
-			if err := s.others.Pace(ctx, flow, len(data)); err != nil {
-				return err
-			}
-		}
 		if err := r.Fill(data, offset); err != nil {
 			return err
 		}
-		if err := send(&wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}); err != nil {
+		if err := s.sendPaced(ctx, peer, req, data, send); err != nil {
 			return err
 		}
 		offset += int64(len(data))
 	}
 	return nil
+}
+
+// sendPaced sends some of a read's bytes, as the link allows if they must cross it.
+func (s *server) sendPaced(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, data []byte, send func(*wire.Chunk) error) error {
+	for len(data) > 0 {
+		n := len(data)
+		if req.Far {
+			if piece := s.Pacer.Piece(); req.Length > blobio.SmallBlob && n >= piece+piece/2 {
+				n = piece
+			}
+			if err := s.Pacer.Wait(ctx, flowOf(peer, req), n); err != nil {
+				return err
+			}
+		}
+		if err := send(&wire.Chunk{Data: data[:n], Checksum: wire.Checksum(0, data[:n])}); err != nil {
+			return err
+		}
+		data = data[n:]
+	}
+	return nil
+}
+
+func flowOf(peer auth.Identity, req *wire.ReadCopy) pace.Flow {
+	switch {
+	case isServer(peer) && req.Repair:
+		return pace.Flow{Class: pace.Repair}
+	case req.Grant == nil: // a copy that a save is waiting for
+		return pace.Flow{Class: pace.Awaited}
+	case req.Length <= blobio.SmallBlob:
+		return pace.Flow{Class: pace.Small, User: req.Grant.Uid}
+	}
+	return pace.Flow{Class: pace.Large, User: req.Grant.Uid}
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/depot"
 	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -86,9 +87,11 @@ func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) 
 	}
 	router := route.New(route.Options{Dialer: dialer, Log: log})
 	defer router.Close()
+	pacer, stopPacing := pace.Start(dialer, log)
+	defer stopPacing()
 	return Serve(ctx, l, Options{
 		Dialer: dialer, Meta: router, Dir: node.Data, Address: node.Address,
-		Capacity: grid.Tuning.StoreCapacity, Log: log,
+		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, Log: log,
 	})
 }
 
@@ -123,6 +126,9 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	if o.Pacer == nil {
+		o.Pacer = (*pace.Pacer)(nil)
+	}
 	s := &server{
 		Options: o,
 		seal:    o.Dialer.Cred.Seal(),
@@ -149,6 +155,11 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	}
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.InTapHandle(screenCommands))
 	wire.RegisterStoreServer(rpc, s)
+	if s.Dialer.Grid.Tuning.PaceAlone {
+		own := pace.NewCoordinator(s.Dialer, s.Log)
+		wire.RegisterPacingServer(rpc, own)
+		s.tasks.Go(func() { own.Run(ctx) })
+	}
 	s.tasks.Go(func() {
 		<-ctx.Done()
 		rpc.Stop()

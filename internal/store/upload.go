@@ -113,7 +113,9 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 		if err != nil {
 			return nil, err
 		}
+		s.crowd.heldUp.Add(1)
 		onward.send(part)
+		s.crowd.heldUp.Add(-1)
 		if _, err := w.Write(part.Data); err != nil {
 			return nil, err
 		}

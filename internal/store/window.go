@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/blobio"
@@ -15,8 +16,11 @@ const (
 	maxWindow    = 8 << 20
 )
 
-// A crowd counts the uploads that moved in this second, or in the one before.
+// A crowd counts the uploads that moved in this second, or in the one before, or
+// those that are held up by their second hop if they are more.
 type crowd struct {
+	heldUp atomic.Int64
+
 	mu              sync.Mutex
 	since           time.Time
 	round           int
@@ -34,7 +38,7 @@ func (c *crowd) size(round *int) int {
 		*round = c.round
 		c.current++
 	}
-	return max(c.current, c.recent)
+	return max(c.current, c.recent, int(c.heldUp.Load()))
 }
 
 // A window is how far one upload's sender may run ahead.

@@ -38,6 +38,8 @@ type Status struct {
 	WaitingFor    string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
 	Traffic       *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores  uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"` // the Sites from which no store's last heartbeat has come here on time
+	LinkPolicy    *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
+	LinkUse       []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,20 @@ func (x *Status) GetSilentStores() uint32 {
 		return x.SilentStores
 	}
 	return 0
+}
+
+func (x *Status) GetLinkPolicy() *LinkPolicy {
+	if x != nil {
+		return x.LinkPolicy
+	}
+	return nil
+}
+
+func (x *Status) GetLinkUse() []*LinkUse {
+	if x != nil {
+		return x.LinkUse
+	}
+	return nil
 }
 
 // Traffic is a server's totals since it started. Rates come from two of them.
@@ -448,7 +464,8 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf3\x03\n" +
+	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xda\x04\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -465,7 +482,10 @@ const file_status_proto_rawDesc = "" +
 	"\vwaiting_for\x18\f \x01(\tR\n" +
 	"waitingFor\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
-	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\"\x88\x01\n" +
+	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x126\n" +
+	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
+	"linkPolicy\x12-\n" +
+	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\"\x88\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x124\n" +
@@ -512,21 +532,25 @@ var file_status_proto_goTypes = []any{
 	(*StoreInfo)(nil),   // 5: twinfs.v1.StoreInfo
 	(*Debts)(nil),       // 6: twinfs.v1.Debts
 	(*Position)(nil),    // 7: twinfs.v1.Position
+	(*LinkPolicy)(nil),  // 8: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),     // 9: twinfs.v1.LinkUse
 }
 var file_status_proto_depIdxs = []int32{
-	3, // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	5, // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	6, // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
-	4, // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	7, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
-	1, // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
-	2, // 6: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	7, // 7: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
+	5,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	6,  // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
+	4,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
+	7,  // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	1,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
+	8,  // 6: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	9,  // 7: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	2,  // 8: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	7,  // 9: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -534,6 +558,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_link_proto_init()
 	file_types_proto_init()
 	file_upkeep_proto_init()
 	type x struct{}

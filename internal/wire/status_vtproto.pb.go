@@ -37,6 +37,7 @@ func (m *Status) CloneVT() *Status {
 	r.WaitingFor = m.WaitingFor
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
+	r.LinkPolicy = m.LinkPolicy.CloneVT()
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]*VoterStatus, len(rhs))
 		for k, v := range rhs {
@@ -57,6 +58,13 @@ func (m *Status) CloneVT() *Status {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Events = tmpContainer
+	}
+	if rhs := m.LinkUse; rhs != nil {
+		tmpContainer := make([]*LinkUse, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LinkUse = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -249,6 +257,26 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.SilentStores != that.SilentStores {
 		return false
 	}
+	if !this.LinkPolicy.EqualVT(that.LinkPolicy) {
+		return false
+	}
+	if len(this.LinkUse) != len(that.LinkUse) {
+		return false
+	}
+	for i, vx := range this.LinkUse {
+		vy := that.LinkUse[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LinkUse{}
+			}
+			if q == nil {
+				q = &LinkUse{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -420,6 +448,32 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LinkUse) > 0 {
+		for iNdEx := len(m.LinkUse) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LinkUse[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xfa
+		}
+	}
+	if m.LinkPolicy != nil {
+		size, err := m.LinkPolicy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.SilentStores != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentStores))
@@ -877,6 +931,16 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.SilentStores != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentStores))
+	}
+	if m.LinkPolicy != nil {
+		l = m.LinkPolicy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.LinkUse) > 0 {
+		for _, e := range m.LinkUse {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1412,6 +1476,76 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkPolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LinkPolicy == nil {
+				m.LinkPolicy = &LinkPolicy{}
+			}
+			if err := m.LinkPolicy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkUse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LinkUse = append(m.LinkUse, &LinkUse{})
+			if err := m.LinkUse[len(m.LinkUse)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

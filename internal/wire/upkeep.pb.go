@@ -84,6 +84,7 @@ type Upkeep struct {
 	//	*Upkeep_ChangeStore
 	//	*Upkeep_SurveyStores
 	//	*Upkeep_ReleaseStrays
+	//	*Upkeep_SetLinkPolicy
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -180,6 +181,15 @@ func (x *Upkeep) GetReleaseStrays() *ReleaseStrays {
 	return nil
 }
 
+func (x *Upkeep) GetSetLinkPolicy() *LinkPolicy {
+	if x != nil {
+		if x, ok := x.Op.(*Upkeep_SetLinkPolicy); ok {
+			return x.SetLinkPolicy
+		}
+	}
+	return nil
+}
+
 type isUpkeep_Op interface {
 	isUpkeep_Op()
 }
@@ -209,6 +219,10 @@ type Upkeep_ReleaseStrays struct {
 	ReleaseStrays *ReleaseStrays `protobuf:"bytes,12,opt,name=release_strays,json=releaseStrays,proto3,oneof"`
 }
 
+type Upkeep_SetLinkPolicy struct {
+	SetLinkPolicy *LinkPolicy `protobuf:"bytes,20,opt,name=set_link_policy,json=setLinkPolicy,proto3,oneof"`
+}
+
 func (*Upkeep_Register) isUpkeep_Op() {}
 
 func (*Upkeep_Heartbeat) isUpkeep_Op() {}
@@ -220,6 +234,8 @@ func (*Upkeep_ChangeStore) isUpkeep_Op() {}
 func (*Upkeep_SurveyStores) isUpkeep_Op() {}
 
 func (*Upkeep_ReleaseStrays) isUpkeep_Op() {}
+
+func (*Upkeep_SetLinkPolicy) isUpkeep_Op() {}
 
 // RegisterStore begins a store's new life. It takes no upload before the reply,
 // which has store, life, epoch and now. Sent again with the same boot, it gets
@@ -906,7 +922,8 @@ var File_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\fupkeep.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xf2\x02\n" +
+	"\fupkeep.proto\x12\ttwinfs.v1\x1a\n" +
+	"link.proto\x1a\vtypes.proto\"\xb3\x03\n" +
 	"\x06Upkeep\x126\n" +
 	"\bregister\x18\x01 \x01(\v2\x18.twinfs.v1.RegisterStoreH\x00R\bregister\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.twinfs.v1.StoreHeartbeatH\x00R\theartbeat\x12/\n" +
@@ -914,7 +931,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\fchange_store\x18\n" +
 	" \x01(\v2\x16.twinfs.v1.ChangeStoreH\x00R\vchangeStore\x12>\n" +
 	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12A\n" +
-	"\x0erelease_strays\x18\f \x01(\v2\x18.twinfs.v1.ReleaseStraysH\x00R\rreleaseStraysB\x04\n" +
+	"\x0erelease_strays\x18\f \x01(\v2\x18.twinfs.v1.ReleaseStraysH\x00R\rreleaseStrays\x12?\n" +
+	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicyB\x04\n" +
 	"\x02op\"\xa2\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
@@ -1009,9 +1027,10 @@ var file_upkeep_proto_goTypes = []any{
 	(*StoreReport)(nil),     // 8: twinfs.v1.StoreReport
 	(*UpkeepReply)(nil),     // 9: twinfs.v1.UpkeepReply
 	(*Debts)(nil),           // 10: twinfs.v1.Debts
-	(*BlobID)(nil),          // 11: twinfs.v1.BlobID
-	(*Copy)(nil),            // 12: twinfs.v1.Copy
-	(*StoreInfo)(nil),       // 13: twinfs.v1.StoreInfo
+	(*LinkPolicy)(nil),      // 11: twinfs.v1.LinkPolicy
+	(*BlobID)(nil),          // 12: twinfs.v1.BlobID
+	(*Copy)(nil),            // 13: twinfs.v1.Copy
+	(*StoreInfo)(nil),       // 14: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1020,17 +1039,18 @@ var file_upkeep_proto_depIdxs = []int32{
 	5,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
 	6,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
 	7,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
-	11, // 6: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	12, // 7: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 8: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	13, // 9: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	8,  // 10: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	10, // 11: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
+	12, // 7: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	13, // 8: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 9: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	14, // 10: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	8,  // 11: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	10, // 12: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -1038,6 +1058,7 @@ func file_upkeep_proto_init() {
 	if File_upkeep_proto != nil {
 		return
 	}
+	file_link_proto_init()
 	file_types_proto_init()
 	file_upkeep_proto_msgTypes[0].OneofWrappers = []any{
 		(*Upkeep_Register)(nil),
@@ -1046,6 +1067,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_ChangeStore)(nil),
 		(*Upkeep_SurveyStores)(nil),
 		(*Upkeep_ReleaseStrays)(nil),
+		(*Upkeep_SetLinkPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

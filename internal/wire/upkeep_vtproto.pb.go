@@ -94,6 +94,15 @@ func (m *Upkeep_ReleaseStrays) CloneVT() isUpkeep_Op {
 	return r
 }
 
+func (m *Upkeep_SetLinkPolicy) CloneVT() isUpkeep_Op {
+	if m == nil {
+		return (*Upkeep_SetLinkPolicy)(nil)
+	}
+	r := new(Upkeep_SetLinkPolicy)
+	r.SetLinkPolicy = m.SetLinkPolicy.CloneVT()
+	return r
+}
+
 func (m *RegisterStore) CloneVT() *RegisterStore {
 	if m == nil {
 		return (*RegisterStore)(nil)
@@ -455,6 +464,31 @@ func (this *Upkeep_ReleaseStrays) EqualVT(thatIface isUpkeep_Op) bool {
 		}
 		if q == nil {
 			q = &ReleaseStrays{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Upkeep_SetLinkPolicy) EqualVT(thatIface isUpkeep_Op) bool {
+	that, ok := thatIface.(*Upkeep_SetLinkPolicy)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetLinkPolicy, that.SetLinkPolicy; p != q {
+		if p == nil {
+			p = &LinkPolicy{}
+		}
+		if q == nil {
+			q = &LinkPolicy{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -927,6 +961,33 @@ func (m *Upkeep_ReleaseStrays) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Upkeep_SetLinkPolicy) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Upkeep_SetLinkPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetLinkPolicy != nil {
+		size, err := m.SetLinkPolicy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -1608,6 +1669,20 @@ func (m *Upkeep_ReleaseStrays) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Upkeep_SetLinkPolicy) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetLinkPolicy != nil {
+		l = m.SetLinkPolicy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *RegisterStore) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2109,6 +2184,47 @@ func (m *Upkeep) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Upkeep_ReleaseStrays{ReleaseStrays: v}
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetLinkPolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Upkeep_SetLinkPolicy); ok {
+				if err := oneof.SetLinkPolicy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LinkPolicy{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Upkeep_SetLinkPolicy{SetLinkPolicy: v}
 			}
 			iNdEx = postIndex
 		default:

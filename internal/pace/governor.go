@@ -1,0 +1,120 @@
+package pace
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	firstRate = 32e6 // bytes a second
+	leastRate = 250e3
+	// floorDivisor keeps some of the link for paced traffic when the journal, or
+	// someone else's traffic, keeps the queue long whatever we do.
+	floorDivisor = 16
+
+	leastTarget = 3 * time.Millisecond
+	// The delay of an empty link is the least seen in this period and the last. It
+	// has to be forgotten, since routes change and the two clocks drift.
+	basePeriod = 5 * time.Second
+	// sampleLag is about how long measuring adds to the time that a change of rate
+	// takes to show.
+	sampleLag = 7 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// A governor turns one-way delays into a rate. It does no I/O.
+//
+// A queue grows by the excess of the rate over the link's. So the rate is a guess at
+// the link's, corrected by how far the queue is from its target, and the same error
+// slowly moves the guess.
+type governor struct {
+	capacity float64 // the guess
+	rate     float64
+	used     float64 // lately
+	peak     float64 // of used, fading
+
+	queue      time.Duration
+	least      time.Duration // delay, since the last adjustment
+	base       [2]time.Duration
+	roundTrip  time.Duration
+	adjusted   time.Duration
+	nextPeriod time.Duration
+	emptyFor   time.Duration // while senders were kept waiting
+	drainUntil time.Duration
+}
+
+func newGovernor() governor {
+	// Until it first sees a queue, it speeds up as fast as it ever does.
+	g := governor{capacity: firstRate, rate: firstRate, emptyFor: time.Hour}
+	g.forget()
+	return g
+}
+
+// forget is for when delays start to come from another clock.
+func (g *governor) forget() {
+	g.least, g.base, g.roundTrip, g.queue = never, [2]time.Duration{never, never}, never, 0
+}
+
+// observe takes one probe. The delay includes the offset between the clocks.
+func (g *governor) observe(delay, roundTrip time.Duration) {
+	// A busy processor or a lost packet delays some probes, but a queue delays all.
+	g.least = min(g.least, delay)
+	g.base[0] = min(g.base[0], delay)
+	g.roundTrip = min(g.roundTrip, roundTrip)
+}
+
+func (g *governor) target() time.Duration { return max(leastTarget, g.roundTrip/4) }
+
+// adjust sets the rate, given the bytes handed out since the last adjustment and
+// whether more were wanted. It reports false, and does nothing, if no probe has come.
+func (g *governor) adjust(now time.Duration, bytes int64, limited bool) bool {
+	if g.least == never {
+		return false
+	}
+	g.queue = max(g.least-min(g.base[0], g.base[1]), 0)
+	elapsed, lag := max(now-g.adjusted, time.Millisecond), g.roundTrip+sampleLag
+	g.least, g.adjusted = never, now
+	g.used += (float64(bytes)/elapsed.Seconds() - g.used) * min(ratio(elapsed, 3*lag), 1)
+	g.peak = max(g.used, g.peak*math.Exp(-ratio(elapsed, time.Minute)))
+	if now >= g.nextPeriod {
+		// Our own queue would pass for part of the base, so let it drain.
+		g.base, g.nextPeriod = [2]time.Duration{never, g.base[0]}, now+basePeriod
+		g.drainUntil = now + min(g.queue*2, lag)
+	}
+	if bytes == 0 && !limited {
+		g.rate = g.capacity
+		return true
+	}
+
+	// Answering an error within 2.5 lags, and moving the guess four times more
+	// slowly, is about as fast as can be without oscillation.
+	correction := max(ratio(g.target()-g.queue, lag*5/2), -0.5)
+	g.guess(min(elapsed, lag), lag, correction, limited)
+	g.rate = max(g.capacity*(1+correction), g.peak/floorDivisor, leastRate)
+	return true
+}
+
+func (g *governor) guess(step, lag time.Duration, correction float64, limited bool) {
+	growth := correction * ratio(step, 10*lag)
+	switch {
+	case g.queue > g.target()/2:
+		g.emptyFor = 0
+	case limited:
+		// An empty queue does not say how much room there is. The longer it stays
+		// so, the bolder the steps.
+		g.emptyFor += step
+		growth += ratio(step, 3*lag) * min(math.Pow(ratio(g.emptyFor, 24*lag), 2), 1)
+	}
+	switch {
+	case limited:
+	case g.queue > 2*g.target() && g.capacity > g.used*5/4:
+		// The link is full although the permits are not all taken: it has slowed.
+		growth, g.peak = -ratio(step, 3*lag), min(g.peak, g.capacity)
+	default:
+		growth = min(growth, 0)
+	}
+	g.capacity = max(g.capacity*(1+growth), g.peak/floorDivisor, leastRate)
+}
+
+func ratio(a, b time.Duration) float64 { return float64(a) / float64(b) }

@@ -1,0 +1,139 @@
+package pace
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Among saves, each class gets its weight's share when all want the link.
+var weights = [classes]float64{Small: 8, Awaited: 3, Large: 1}
+
+// A claim is the bytes that one sender's flow has asked for and not been permitted.
+type claim struct {
+	Flow
+	id           uint64
+	from         *sender
+	wanted, unit int64
+	leaf         *share // nil unless it is in the queue
+}
+
+// A share is a node of the queue: a group of claims, or one. It divides what it
+// gets among those below it, by start-time fair queueing or in order of turn.
+type share struct {
+	key     int64
+	weight  float64
+	inTurn  bool
+	parent  *share
+	claim   *claim
+	groups  map[int64]*share
+	waiting []*share
+	active  bool    // it is among its parent's waiting
+	served  float64 // bytes over weight, on its parent's clock
+	clock   float64
+}
+
+// A queue decides whose bytes cross next. It does no I/O.
+//
+//	saves ─┬─ small ─── user ─── flows
+//	       ├─ awaited ─ user ─── flows
+//	       └─ large ─── user ─┬─ flows with no turn
+//	repair ─ flows            └─ files, in turn
+type queue struct {
+	root          share
+	saves, repair *share
+}
+
+func newQueue() *queue {
+	q := &queue{}
+	q.saves, q.repair = &share{parent: &q.root}, &share{parent: &q.root}
+	q.setRepairPercent(DefaultRepairPercent)
+	return q
+}
+
+func (q *queue) setRepairPercent(percent uint32) {
+	q.repair.weight, q.saves.weight = float64(percent), float64(100-percent)
+}
+
+func (s *share) group(key int64, weight float64) *share {
+	g := s.groups[key]
+	if g == nil {
+		if s.groups == nil {
+			s.groups = map[int64]*share{}
+		}
+		g = &share{key: key, weight: weight, parent: s}
+		s.groups[key] = g
+	}
+	return g
+}
+
+func (q *queue) groupOf(f Flow) *share {
+	if f.Class >= Repair {
+		return q.repair
+	}
+	user := q.saves.group(int64(f.Class), weights[f.Class]).group(int64(f.User), 1)
+	if f.Turn == 0 {
+		return user.group(0, 1)
+	}
+	files := user.group(1, 1)
+	files.inTurn = true
+	return files
+}
+
+func (q *queue) empty() bool { return len(q.root.waiting) == 0 }
+
+// add puts a claim in the queue, if it is not there.
+func (q *queue) add(c *claim) {
+	if c.leaf != nil {
+		return
+	}
+	c.leaf = &share{key: c.Turn, weight: 1, parent: q.groupOf(c.Flow), claim: c}
+	for s := c.leaf; s.parent != nil && !s.active; s = s.parent {
+		// It gains nothing by having been idle, and is not forgiven what it has had.
+		s.active, s.served = true, max(s.served, s.parent.clock)
+		s.parent.waiting = append(s.parent.waiting, s)
+	}
+}
+
+func (q *queue) remove(c *claim) {
+	for s := c.leaf; s != nil && s.parent != nil && len(s.waiting) == 0; s = s.parent {
+		i := slices.Index(s.parent.waiting, s)
+		s.active, s.parent.waiting = false, slices.Delete(s.parent.waiting, i, i+1)
+	}
+	c.leaf = nil
+}
+
+// take serves the next claim of a queue that is not empty, with about a quantum.
+func (q *queue) take(quantum int64) (c *claim, bytes int64) {
+	s := &q.root
+	for s.claim == nil {
+		next := slices.MinFunc(s.waiting, s.compare)
+		s.clock, s = max(s.clock, next.served), next
+	}
+	c = s.claim
+	bytes = min(c.wanted, max(quantum, c.unit))
+	for ; s.parent != nil; s = s.parent {
+		s.served += float64(bytes) / s.weight
+	}
+	if c.wanted -= bytes; c.wanted == 0 {
+		q.remove(c)
+	}
+	return c, bytes
+}
+
+func (s *share) compare(a, b *share) int {
+	if s.inTurn {
+		return cmp.Compare(a.key, b.key)
+	}
+	return cmp.Compare(a.served, b.served)
+}
+
+// tidy forgets the users who want nothing.
+func (q *queue) tidy() {
+	for _, class := range q.saves.groups {
+		for key, user := range class.groups {
+			if !user.active {
+				delete(class.groups, key)
+			}
+		}
+	}
+}

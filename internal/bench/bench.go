@@ -21,12 +21,13 @@ type Options struct {
 	On       []string // the mounts to write through; workers are dealt out among them
 	From     []string // the mounts to read back through
 
-	Files   int  // files to save; for append, records to add
-	Size    int  // bytes in a file
-	Census  bool // draw sizes up to Size from a real file system's census
-	Dirs    int  // directories that share the files
-	Zipf    bool // a few directories get most of the files
-	Workers int  // parallel callers
+	Files     int  // files to save; for append, records to add
+	Size      int  // bytes in a file
+	LeastSize int  // if above zero, sizes are drawn from here up to Size, evenly in their logarithm
+	Census    bool // draw sizes up to Size from a real file system's census
+	Dirs      int  // directories that share the files
+	Zipf      bool // a few directories get most of the files
+	Workers   int  // parallel callers
 
 	Rate   float64       // for save, files offered a second; 0 is flat out
 	Limit  time.Duration // start no new work in a phase after this long; reading back is never cut short
@@ -52,6 +53,18 @@ type run struct {
 
 // Run measures a workload. It works in a new folder, which it leaves behind.
 func Run(ctx context.Context, o Options) (*Result, error) {
+	r, err := newRun(o)
+	if err != nil {
+		return nil, err
+	}
+	if err := workloads[o.Workload](r, ctx); err != nil {
+		return nil, fmt.Errorf("%s with seed %d: %w", o.Workload, o.Seed, err)
+	}
+	r.result.Latencies = summarize(r.workers)
+	return &r.result, nil
+}
+
+func newRun(o Options) (*run, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
@@ -60,14 +73,7 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		r.workers = append(r.workers, newWorker(&o, i))
 	}
 	r.result.Folder = r.workers[0].on
-	if err := r.makeDirs(); err != nil {
-		return nil, err
-	}
-	if err := workloads[o.Workload](r, ctx); err != nil {
-		return nil, fmt.Errorf("%s with seed %d: %w", o.Workload, o.Seed, err)
-	}
-	r.result.Latencies = summarize(r.workers)
-	return &r.result, nil
+	return r, r.makeDirs()
 }
 
 // Folder returns the name of the run's folder, at the top of each mount.

@@ -64,11 +64,18 @@ func summarize(workers []*worker) map[string]Latency {
 	}
 	latencies := map[string]Latency{}
 	for kind, took := range all {
-		slices.Sort(took)
-		ms := func(q float64) float64 { return float64(took[int(q*float64(len(took)-1))].Microseconds()) / 1000 }
-		latencies[kind] = Latency{Count: len(took), P50: ms(0.5), P90: ms(0.9), P99: ms(0.99), Max: ms(1)}
+		latencies[kind] = latencyOf(took)
 	}
 	return latencies
+}
+
+func latencyOf(took []time.Duration) Latency {
+	if len(took) == 0 {
+		return Latency{}
+	}
+	slices.Sort(took)
+	ms := func(q float64) float64 { return float64(took[int(q*float64(len(took)-1))].Microseconds()) / 1000 }
+	return Latency{Count: len(took), P50: ms(0.5), P90: ms(0.9), P99: ms(0.99), Max: ms(1)}
 }
 
 // WriteTable writes the result for people.

@@ -15,6 +15,9 @@ var census = []struct{ share, bytes float64 }{
 // sizeOf returns the size of file number n. A draw from the census that is too
 // large is drawn again, which keeps the shape of what lies below Size.
 func (o *Options) sizeOf(n int) int {
+	if o.LeastSize > 0 && o.LeastSize < o.Size {
+		return int(float64(o.LeastSize) * math.Pow(float64(o.Size)/float64(o.LeastSize), fraction(scramble(^o.Seed+uint64(n)))))
+	}
 	if !o.Census || float64(o.Size) <= census[0].bytes {
 		return o.Size
 	}

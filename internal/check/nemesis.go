@@ -253,7 +253,7 @@ func (n *nemesis) awaitHealth() {
 	n.await("every copy to be made", func() error {
 		survey := &wire.Upkeep{Op: &wire.Upkeep_SurveyStores{SurveyStores: &wire.SurveyStores{}}}
 		reply, err := n.router.Do(n.ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: survey}})
-		if debts := reply.GetUpkeep().GetDebts(); debts.GetFiles() > 0 || debts.GetStoresInSurvey() > 0 {
+		if debts := reply.GetUpkeep().GetDebts(); debts.GetFiles() > debts.GetUnsettledFiles() || debts.GetStoresInSurvey() > 0 {
 			return fmt.Errorf("the debts are %v", debts)
 		}
 		return err

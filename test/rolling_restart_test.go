@@ -46,10 +46,13 @@ func TestARollingRestartFailsNoCall(t *testing.T) {
 	stop := sync.OnceFunc(func() { over.Store(true); load.Wait() })
 	defer stop()
 	progress := func(when string) {
+		var before [writers]int64
 		for w := range rounds {
-			before := rounds[w].Load()
+			before[w] = rounds[w].Load()
+		}
+		for w := range rounds {
 			gridtest.Eventually(t, "writers to go on "+when, func() error {
-				if rounds[w].Load() < before+2 {
+				if rounds[w].Load() < before[w]+2 {
 					return fmt.Errorf("writer %d has not", w)
 				}
 				return nil

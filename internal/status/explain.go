@@ -118,7 +118,7 @@ func (s *survey) explainLostSite(r *Report, lost int) {
 		r.todo("Bring %s back. Only if it is gone for good, give those changes up: `twinfs promote %s --lose %s`.", away, here, away)
 	case len(r.names("witness", "", Down)) > 0:
 		r.why("%s and the witness are both down or out of reach, so %s cannot tell that it is the only writer.", away, here)
-		r.todo("Bring back %s or the witness. Nothing saved is lost.", away)
+		r.todo("Bring back %s. The witness is enough only if it has not restarted. Nothing saved is lost.", away)
 	case len(r.names("meta", here, Down)) > 0:
 		r.why("%s is down or out of reach, and %s has one metadata server left. A change must be put on two machines.", away, here)
 		r.todo("Bring back %s, or %s's other metadata server; `twinfs node replace` puts that on another machine. Nothing saved is lost.", away, here)

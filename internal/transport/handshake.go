@@ -80,6 +80,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		}
 		return nil, nil, err
 	}
+	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
 	return c, info, nil
@@ -93,7 +94,6 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		return nil, nil, err
 	}
 	socket := newSocket(raw)
-	socket.meter = h.meter
 	secure := tls.Client(socket, settings)
 	if err := secure.HandshakeContext(ctx); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)

@@ -38,8 +38,9 @@ function describeLink(report, sites) {
   const far = report.nodes.filter((n) => n.in_sync && n.site !== report.lease_site);
   const lag = Math.max(0, ...far.map((n) => n.lag_ms ?? 0)) / 1000;
   if (report.mode === "two-site") return ["good", "saves reach both sites", lag ? `far journal ${duration(lag)} behind` : "the journals are level"];
-  if (!sites.every((site) => standing(report, site).reached)) return ["bad", "nothing is crossing", ""];
-  return report.lease_site ? ["warn", "catching up", ""] : ["idle", "no primary", ""];
+  const away = sites.map((site) => standing(report, site)).find((s) => !s.reached);
+  if (away) return away.words === "cut off" ? ["bad", "the link is cut", ""] : ["idle", "nothing is crossing", ""];
+  return report.mode === "single-site" ? ["warn", "catching up", ""] : ["idle", "no saves", ""];
 }
 
 export function drawMap({ report, sites }) {

@@ -71,6 +71,10 @@ func TestEveryMetricThatAnAlertOrTheManualNamesIsServed(t *testing.T) {
 	}
 	scrape(g.Status().Console)
 
+	if !regexp.MustCompile(`twinfs_link_bytes_total{class="journal",direction="sent"} [1-9]`).MatchString(served.String()) {
+		t.Error("the journal crossed the link, and was not counted")
+	}
+
 	alerts := fileText(t, "../deploy/alerts.yml")
 	for _, name := range regexp.MustCompile(`twinfs_\w+`).FindAllString(alerts+fileText(t, "../docs/monitoring.md"), -1) {
 		if !strings.Contains(served.String(), "\n"+name) {

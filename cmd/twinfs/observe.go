@@ -14,7 +14,7 @@ func observe(credential, address string, log *slog.Logger) (stop func()) {
 	if cred, err := auth.Load(credential); err == nil { // the node itself reports a bad one
 		monitor.New.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "twinfs_credential_expiry_timestamp_seconds", Help: "When this node's credential ends.",
-		}, func() float64 { return float64(cred.Identity().Expires.Unix()) })
+		}, func() float64 { return float64(cred.Certificate().Leaf.NotAfter.Unix()) }) // a renewed one's, too
 	}
 	return monitor.Serve(address, log)
 }

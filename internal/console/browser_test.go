@@ -53,6 +53,7 @@ var scenes = []struct {
 		setState(r, status.Down, "southmere")
 	}, []string{"single-site · twinfs", "nothing is crossing", "0 of 3 stores up", "<code>twinfs status</code>", "&lt;img src=x&gt;"}},
 	{"catching-up", 3, func(r *status.Report) {
+		r.SingleSiteFiles = 40_000_000
 		r.CatchUp = status.CatchUp{Files: 40_000_000, Bytes: 3 << 40, BytesPerSecond: 1 << 30, SecondsLeft: 3072}
 	}, []string{"40,000,000 files (3 TiB) to go", "about 51 min left", `id="catch-up" class="card">`}},
 	{"read-only", 3, func(r *status.Report) {

@@ -16,10 +16,10 @@ const (
 
 // A sample is one moment of the plots.
 type sample struct {
-	Time      int64       `json:"t"` // Unix milliseconds
-	Mode      status.Mode `json:"mode"`
-	DebtFiles uint64      `json:"debt_files"`
-	Rates     *rates      `json:"rates,omitempty"` // nil if no primary gave two readings
+	Time   int64       `json:"t"` // Unix milliseconds
+	Mode   status.Mode `json:"mode"`
+	AtRisk uint64      `json:"at_risk"`         // files
+	Rates  *rates      `json:"rates,omitempty"` // nil if no primary gave two readings
 }
 
 type rates struct {
@@ -42,7 +42,7 @@ type history struct {
 }
 
 func (h *history) add(now time.Time, r *status.Report) {
-	s := sample{Time: now.UnixMilli(), Mode: r.Mode, DebtFiles: r.CatchUp.Files}
+	s := sample{Time: now.UnixMilli(), Mode: r.Mode, AtRisk: r.SingleSiteFiles}
 	if len(h.readings) > 0 && h.readings[0].Boot != r.Traffic.GetBoot() {
 		h.readings = nil
 	}

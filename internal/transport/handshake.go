@@ -80,7 +80,6 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		}
 		return nil, nil, err
 	}
-	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
 	return c, info, nil
@@ -100,6 +99,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
 	}
+	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
 	c.watch(h.probe)

@@ -25,15 +25,16 @@ function drawVerdict({ report }) {
 }
 
 // The bar runs from the most that has been owed since the debt was last paid off.
-function drawCatchUp({ report: { catch_up: debt, mode }, samples }) {
-  byId("catch-up").hidden = debt.files === 0 || mode !== "two-site";
-  const since = samples.findLastIndex((s) => s.debt_files === 0) + 1;
-  const most = Math.max(1, debt.files, ...samples.slice(since).map((s) => s.debt_files));
-  byId("catch-up-bar").value = 1 - debt.files / most;
+function drawCatchUp({ report: { catch_up: debt, mode, single_site_files: atRisk }, samples }) {
+  // Small files owe their copies for a moment after every save, but are not at risk.
+  byId("catch-up").hidden = atRisk === 0 || mode !== "two-site";
+  const since = samples.findLastIndex((s) => s.at_risk === 0) + 1;
+  const most = Math.max(1, ...samples.slice(since).map((s) => s.at_risk));
+  byId("catch-up-bar").value = 1 - atRisk / most;
   const pace = debt.seconds_left
     ? `${bytes(debt.bytes_per_s)} a second · about ${duration(Math.max(1, debt.seconds_left))} left`
     : "none is moving just now";
-  show("catch-up-words", `${count(debt.files, "file")} (${bytes(debt.bytes)}) to go · ${pace}`);
+  show("catch-up-words", `${count(atRisk, "file")} (${bytes(debt.bytes)}) to go · ${pace}`);
 }
 
 function detailOf(node, report) {

@@ -2,7 +2,7 @@
 
 import { bitRate, dot, duration, html, modeTones, number, show, soft, svg } from "./parts.js";
 
-const width = 330, top = 16, bottom = 96, height = 112;
+const width = 330, top = 16, bottom = 96, height = 114;
 const leastSpan = 60_000;
 const tones = ["first", "second"];
 
@@ -41,6 +41,7 @@ function plot(id, samples, { title, format, least, lines }) {
   const x = (t) => width * (1 - (end - t) / span);
   const y = (value) => bottom - (bottom - top) * value / most;
   const latest = series.map((values) => (Number.isNaN(values.at(-1)) ? "–" : format(values.at(-1))));
+  const shaded = ["single-site", "read-only"].filter((mode) => samples.some((s) => s.mode === mode));
   show(id,
     html("h2", {}, title),
     html("figcaption", {}, lines.map(([name], i) => html("span", {}, html("b", {}, latest[i]), soft(dot(tones[i]), name)))),
@@ -49,8 +50,9 @@ function plot(id, samples, { title, format, least, lines }) {
       [top, (top + bottom) / 2, bottom].map((at) => svg("line", { x1: 0, x2: width, y1: at, y2: at })),
       series.map((values, i) => svg("path", { class: tones[i], d: trace(values.map((v, j) => [x(samples[j].t), y(v)])) })),
       svg("text", { x: 0, y: top - 5 }, format(most)),
-      svg("text", { x: 0, y: height - 2 }, `${duration(span / 1000)} ago`),
-      svg("text", { class: "end", x: width, y: height - 2 }, "now")));
+      svg("text", { x: 0, y: height - 4 }, `${duration(span / 1000)} ago`),
+      svg("text", { class: "end", x: width, y: top - 5 }, shaded.length ? `shaded: ${shaded.join(", ")}` : ""),
+      svg("text", { class: "end", x: width, y: height - 4 }, "now")));
 }
 
 export function drawPlots({ samples, sites }) {

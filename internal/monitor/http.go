@@ -31,12 +31,14 @@ func Serve(address string, log *slog.Logger) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
 	server.Go(func() {
-		for complained := false; ctx.Err() == nil; complained = true {
+		for complained := false; ctx.Err() == nil; {
 			listener, err := net.Listen("tcp", address)
 			if err == nil {
 				err = ServeHTTP(ctx, listener, handler())
 			}
-			if err != nil && !complained {
+			// A node that cannot start, as when it is running already, says why by itself.
+			if err != nil && !complained && running() {
+				complained = true
 				log.Warn("not serving metrics for now", "address", address, "error", err)
 			}
 			select {

@@ -67,6 +67,12 @@ func Watch(s Subject) (stop func()) {
 	}
 }
 
+func running() bool {
+	watching.RLock()
+	defer watching.RUnlock()
+	return subject != nil
+}
+
 func ready() error {
 	watching.RLock()
 	defer watching.RUnlock()

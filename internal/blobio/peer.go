@@ -93,7 +93,7 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		if client == &p.bulk {
 			class = transport.BulkContents
 		}
-		conn, err := c.opts.Dialer.For(class).Dial(node)
+		conn, err := c.opts.Dialer.For(class).Resting(p.atRest).Dial(node)
 		if err != nil {
 			p.close()
 			return nil, err
@@ -101,6 +101,12 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
 	}
 	return p, nil
+}
+
+func (p *peer) atRest() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.load.Load() == 0 && !p.failing
 }
 
 func (p *peer) close() {

@@ -13,6 +13,19 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
+// fewHolds is how many held files a KeepAlive can list and still be quick.
+const fewHolds = 64
+
+// startAttending gives a request a goroutine, unless it is a quick KeepAlive. Those
+// come by the thousand, and growing a new stack costs more than the answer.
+func (s *server) startAttending(c call) {
+	if keep := c.GetKeepAlive(); keep != nil && len(keep.Holds) <= fewHolds {
+		s.attend(c)
+		return
+	}
+	s.tasks.Go(func() { s.attend(c) })
+}
+
 // attend answers a request that is neither a read nor a change.
 func (s *server) attend(c call) {
 	reply, err := s.carryOut(c)

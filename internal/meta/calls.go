@@ -55,6 +55,7 @@ type caller struct {
 	peer    auth.Identity
 	budget  *semaphore.Weighted
 	waiting atomic.Int64 // requests without a reply
+	quiet   *time.Timer  // runs only while some are waiting
 	// office is the only one in which this stream's changes are numbered. After
 	// one has been turned away, none that was sent later may overtake it.
 	office     *office
@@ -84,11 +85,23 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 	}
 }
 
+// answered stops the timer of a caller that has gone idle, as nearly all are.
+func (c *caller) answered(replies int) {
+	if c.waiting.Add(-int64(replies)) > 0 {
+		return
+	}
+	if c.quiet.Stop(); c.waiting.Load() > 0 {
+		c.quiet.Reset(reassurance) // a request came in between
+	}
+}
+
 // Calls implements wire.MetaServer.
 func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
 	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: make(chan struct{}, 1), pinged: true}
+	c.quiet = time.NewTimer(reassurance)
+	defer c.quiet.Stop()
 	if err := s.streams.open(c.peer); err != nil {
 		audit.Refusal(c.peer.Holder(), func() string { return "connect" }, err)
 		return transport.Error(err)
@@ -124,14 +137,16 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 			if err := c.budget.Acquire(c.ctx, next.cost); err != nil {
 				return err
 			}
-			c.waiting.Add(1)
+			if c.waiting.Add(1) == 1 {
+				c.quiet.Reset(reassurance)
+			}
 			switch class {
 			case wire.Read:
 				s.read(next, len(batch.Requests) == 1)
 			case wire.Change:
 				s.change(next)
 			case wire.ForPrimary, wire.ForServer:
-				s.tasks.Go(func() { s.attend(next) })
+				s.startAttending(next)
 			default:
 				next.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
 			}
@@ -154,8 +169,6 @@ func (s *server) change(c call) {
 // send writes replies as they become ready, and the standing when it changes.
 func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 	told, toldLimit := s.standing.Load(), uint32(0)
-	quiet := time.NewTimer(reassurance)
-	defer quiet.Stop()
 	for {
 		c.mu.Lock()
 		replies, cost, tell := c.replies, c.cost, c.pinged
@@ -171,17 +184,15 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 			return err
 		}
 		c.budget.Release(cost)
-		c.waiting.Add(-int64(len(replies)))
+		c.answered(len(replies))
 
 		select {
 		case <-c.wake:
 		case <-told.changed:
-		case <-quiet.C:
+		case <-c.quiet.C:
 			if c.waiting.Load() > 0 {
 				c.queue(nil, 0)
-				quiet.Reset(reassurance)
-			} else {
-				quiet.Reset(3 * reassurance)
+				c.quiet.Reset(reassurance)
 			}
 		case <-c.ctx.Done():
 			return context.Cause(c.ctx)

@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,13 +25,26 @@ type keeper struct {
 const (
 	sweepPage   = 1024
 	deleteBatch = 1024
+
+	// In a large grid each keeper's pauses grow, so that all together make at most
+	// 500 rounds and 100 sweeps a second.
+	roundPerStore = 2 * time.Millisecond
+	sweepPerStore = 10 * time.Millisecond
 )
 
 func (r *Repairer) keep(ctx context.Context, id uint32) {
 	k := &keeper{Repairer: r, id: id, dead: walk{longestPause: min(r.tuning.Grace, 10*time.Second)}}
-	for sleep(ctx, 2*watchEvery) {
+	// A new primary must not shake hands with a thousand stores at once.
+	sleep(ctx, 2*watchEvery)
+	k.sweepAt = r.clock.now() + rand.N(r.spread(sweepPerStore)+1)
+	for pause := rand.N(r.spread(roundPerStore) + 1); sleep(ctx, pause); pause = max(2*watchEvery, r.spread(roundPerStore)) {
 		r.note(ctx, "looking after a store", k.round(ctx))
 	}
+}
+
+// spread returns the time in which every store gets a turn of the given length.
+func (r *Repairer) spread(perStore time.Duration) time.Duration {
+	return time.Duration(len(r.scene.Load().stores)) * perStore
 }
 
 func (k *keeper) round(ctx context.Context) (err error) {
@@ -48,7 +62,7 @@ func (k *keeper) round(ctx context.Context) (err error) {
 		return nil
 	}
 	if now := k.clock.now(); now >= k.sweepAt && !s.Removed {
-		k.sweepAt = now + k.tuning.Grace/8
+		k.sweepAt = now + max(k.tuning.Grace/8, k.spread(sweepPerStore))
 		err = k.sweep(ctx)
 	}
 	return cmp.Or(err, k.deleteDead(ctx, s))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
@@ -17,12 +18,14 @@ const (
 	maxBackoff = 500 * time.Millisecond
 )
 
-// link is what a Router knows of one metadata server. All but the first three
+// link is what a Router knows of one metadata server. All but the first four
 // fields are guarded by Router.mu.
 type link struct {
 	name   string
 	near   bool
 	server server
+	// answered tells the transport that no ping or new stream is waiting for the server.
+	answered atomic.Bool
 
 	out      *outbox        // of the present stream; nil between streams
 	standing *wire.Standing // nil until the present stream has brought one
@@ -88,6 +91,7 @@ func (l *link) release(c *Call) {
 func (l *link) probe(now time.Time) {
 	if l.standing != nil && l.asked.IsZero() {
 		l.asked, l.out.ping = now, true
+		l.answered.Store(false)
 		signal(l.out.ready)
 	}
 }
@@ -214,6 +218,7 @@ func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
 	was := l.role()
 	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0
 	l.heard, l.asked, l.suspect, l.err = now, time.Time{}, false, nil
+	l.answered.Store(true)
 	if batch.Standing != nil {
 		l.standing = batch.Standing
 	}
@@ -248,6 +253,7 @@ func (r *Router) hangUp(l *link, cause error) {
 		r.takeBack(c)
 	}
 	l.out, l.standing, l.refused, l.err = nil, nil, time.Time{}, cause
+	l.answered.Store(false)
 	if cause != nil {
 		l.asked = time.Time{}
 	} else if l.asked.IsZero() {

@@ -32,17 +32,22 @@ import (
 )
 
 const (
-	tick         = 50 * time.Millisecond  // how often waiting calls are looked at
-	pingAfter    = 200 * time.Millisecond // of silence, while calls wait for a server
-	idlePing     = 2 * time.Second        // of silence from the primary, while none do
-	suspectAfter = time.Second            // with a ping unanswered
-	recently     = 250 * time.Millisecond // a primary quiet for longer is pinged before a change
+	tick         = 50 * time.Millisecond   // how often waiting calls are looked at
+	pingAfter    = 200 * time.Millisecond  // of silence, while calls wait for a server
+	idlePing     = 3750 * time.Millisecond // of silence from the primary, while none do
+	suspectAfter = time.Second             // with a ping unanswered
+	recently     = 250 * time.Millisecond  // a primary quiet for longer is pinged before a change
 
 	staleAfter    = 4 * time.Second // with no current server; a site failover takes less
 	silentAfter   = 2 * time.Second // with no server at all; one that restarts is back sooner
 	readOnlyAfter = 8 * time.Second // with no writable primary
-	queryLimit    = time.Minute     // for a server that answers pings but not the query
-	changeLimit   = 10 * time.Minute
+	// hindsight is how long before it was noticed a primary may count as lost. What
+	// is left of readOnlyAfter covers a failover, and with idlePing and suspectAfter
+	// it has even an idle client refuse changes within 10 s of a fault.
+	hindsight = 3 * time.Second
+
+	queryLimit  = time.Minute // for a server that answers pings but not the query
+	changeLimit = 10 * time.Minute
 
 	maxChanges = 8192 // in flight
 )
@@ -52,6 +57,8 @@ type Options struct {
 	Dialer      *transport.Dialer // its Site is the site that reads prefer
 	RefuseStale bool              // fail reads that cannot be shown to be current
 	Log         *slog.Logger
+
+	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
 }
 
 // Router routes requests. It is safe for concurrent use.
@@ -84,8 +91,11 @@ type Router struct {
 func New(o Options) *Router {
 	var links []*link
 	for _, node := range o.Dialer.Grid.Metas() {
-		links = append(links, newLink(node.Name, node.Site == o.Dialer.Site, &grpcServer{dialer: o.Dialer, node: node}))
+		l := newLink(node.Name, node.Site == o.Dialer.Site, nil)
+		l.server = &grpcServer{dialer: o.Dialer.Resting(l.answered.Load), node: node}
+		links = append(links, l)
 	}
+	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)
 	return start(o, links)
 }
 
@@ -99,10 +109,10 @@ func start(o Options, links []*link) *Router {
 		window:      make(chan struct{}, maxChanges),
 		wake:        make(chan struct{}, 1),
 		stop:        stop,
-		current:     outage{limit: staleAfter, since: now},
-		readable:    outage{limit: silentAfter, since: now},
+		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
+		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
-		writable: outage{limit: readOnlyAfter, since: now.Add(5*time.Second - readOnlyAfter)},
+		writable: outage{limit: readOnlyAfter, hindsight: hindsight, since: now.Add(-hindsight)},
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},
 	}
 	r.sites.Store(uint32(wire.BothSites))
@@ -113,7 +123,7 @@ func start(o Options, links []*link) *Router {
 		r.workers.Go(func() { r.maintain(ctx, l) })
 	}
 	r.workers.Go(func() { r.watch(ctx) })
-	r.workers.Go(func() { r.keepAlive(ctx) })
+	r.workers.Go(func() { r.keepAlive(ctx, o.idleRenewal) })
 	return r
 }
 

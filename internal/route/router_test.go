@@ -291,3 +291,17 @@ func TestOnlyACurrentServerCanSayThatAFileIsGone(t *testing.T) {
 		wantKind(t, err, wire.Unreachable)
 	})
 }
+
+func TestAnIdleSessionReportsAHoldAndItsEndAtOnce(t *testing.T) {
+	scripted(t, Options{idleRenewal: time.Hour}, func(t *testing.T, g *grid, r *Router) {
+		for _, holds := range [][]*wire.Hold{{{Ino: 7}}, nil, nil, {{Ino: 8}}, nil} {
+			r.SetHolds(func() []*wire.Hold { return holds })
+			time.Sleep(keepAliveEvery)
+			g.set(func() {
+				if len(g.holds) != len(holds) {
+					t.Errorf("the primary knows of holds %v, not %v", g.holds, holds)
+				}
+			})
+		}
+	})
+}

@@ -126,10 +126,14 @@ func (r *Router) held() []*wire.Hold {
 	return list()
 }
 
-func (r *Router) keepAlive(ctx context.Context) {
+func (r *Router) keepAlive(ctx context.Context, idleRenewal time.Duration) {
+	var renewed time.Time
+	holding := false // as the primary last heard
 	// A little under the period, so that an idle primary needs no ping as well.
 	for sleep(ctx, keepAliveEvery-2*tick-rand.N(4*tick)) {
-		if r.liveSession() == nil && len(r.held()) == 0 {
+		// A session that holds nothing has little to say, and nothing to lose by expiring.
+		holds := len(r.held()) > 0
+		if !holds && (r.liveSession() == nil || !holding && time.Since(renewed) < idleRenewal) {
 			continue
 		}
 		s, err := r.Session(ctx)
@@ -138,12 +142,14 @@ func (r *Router) keepAlive(ctx context.Context) {
 		}
 		if err != nil {
 			r.log.Debug("no keep-alive this round", "error", err)
+			continue
 		}
+		renewed, holding = time.Now(), holds || len(r.held()) > 0
 	}
 }
 
 // Renew sends a KeepAlive, which refreshes the session's grant or finds that it
-// has ended. The Router does so by itself every two seconds.
+// has ended. The Router does so by itself, every two seconds while files are held.
 func (r *Router) Renew(ctx context.Context, s *Session) error {
 	keep := &wire.KeepAlive{Holds: r.held()}
 	reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})

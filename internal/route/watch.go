@@ -11,9 +11,10 @@ import (
 
 // outage tracks how long no server has offered some service.
 type outage struct {
-	limit time.Duration // for how long callers wait for a failover
-	last  *link         // the server that offered it most recently
-	since time.Time     // zero while one does
+	limit     time.Duration // for how long callers wait for a failover
+	hindsight time.Duration // the most of it that can pass unnoticed
+	last      *link         // the server that offered it most recently
+	since     time.Time     // zero while one does
 }
 
 // note records which server offers the service now, if any.
@@ -24,7 +25,7 @@ func (o *outage) note(l *link, now time.Time) {
 	case o.since.IsZero():
 		// An idle client, or one that was itself suspended, may have heard from the
 		// server long before the fault. It still gives the failover most of the limit.
-		o.since = later(o.last.heard, now.Add(-o.limit/4))
+		o.since = later(o.last.heard, now.Add(-o.hindsight))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ const (
 	watchTick   = 500 * time.Millisecond
 	probeTicks  = 2
 	giveUpTicks = 10
+	// restTicks is about how long a connection that nobody waits on may be silent.
+	restTicks = 40
 )
 
 // socket lies under TLS, and counts signs of life.
@@ -38,6 +41,7 @@ type socket struct {
 	reads  atomic.Uint64 // that returned data
 	writes atomic.Uint64 // begun plus finished, so odd during one
 	meter  *meter        // nil unless its bytes are counted
+	leave  func()        // ends a handshake's turn; nil unless it has one
 }
 
 func newSocket(c net.Conn) *socket {
@@ -50,7 +54,16 @@ func newSocket(c net.Conn) *socket {
 	return &socket{Conn: c, reader: bufio.NewReaderSize(c, readBuffer)}
 }
 
+// endTurn comes before anything that might wait for the peer.
+func (s *socket) endTurn() {
+	if s.leave != nil {
+		s.leave()
+		s.leave = nil
+	}
+}
+
 func (s *socket) Read(p []byte) (int, error) {
+	s.endTurn()
 	n, err := s.reader.Read(p)
 	if n > 0 {
 		s.reads.Add(1)
@@ -62,6 +75,7 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	s.endTurn()
 	s.writes.Add(1)
 	defer s.writes.Add(1)
 	n, err := s.Conn.Write(p)
@@ -119,11 +133,12 @@ func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
 //
 // Silence is counted in ticks and not by the clock: time in which this process
 // was paused or starved is not held against the peer.
-func (c *conn) watch(probe func(context.Context)) {
+func (c *conn) watch(probe func(context.Context), idle func() bool) {
 	c.watchers.Go(func() {
 		ticker := time.NewTicker(watchTick)
 		defer ticker.Stop()
 		var lastReads, lastWrites uint64
+		rested, rest := 0, restTicks/2+rand.N(restTicks)
 		for silent := 0; silent < giveUpTicks; {
 			select {
 			case <-c.open.Done():
@@ -134,8 +149,13 @@ func (c *conn) watch(probe func(context.Context)) {
 			// On a full link a probe waits behind our own data. But a write that
 			// was blocked and has moved on shows that the peer is taking it.
 			drained := lastWrites%2 == 1 && writes != lastWrites
-			if silent++; reads != lastReads || drained {
-				silent = 0
+			switch {
+			case reads != lastReads || drained:
+				silent, rested = 0, 0
+			case silent == 0 && rested < rest && idle != nil && idle():
+				rested++
+			default:
+				silent++
 			}
 			lastReads, lastWrites = reads, writes
 			if silent >= probeTicks {

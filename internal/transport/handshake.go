@@ -23,9 +23,12 @@ import (
 type handshaker struct {
 	cred *auth.Credential
 
+	turnstile *turnstile // for a server only
+
 	// For a dialer only:
 	to    config.Node
 	probe func(context.Context) // makes a live peer send something
+	idle  func() bool           // may be nil
 	meter *meter                // nil within a site
 }
 
@@ -71,6 +74,11 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 	var info peerInfo
 	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, func(auth.Identity) error { return nil })
 	socket := newSocket(raw)
+	defer socket.endTurn()
+	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		socket.leave, err = h.turnstile.enter(hello.ServerName)
+		return nil, err
+	}
 	secure := tls.Server(socket, settings)
 	if err := secure.Handshake(); err != nil {
 		// A connection that merely broke was not refused.
@@ -88,6 +96,9 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	var info peerInfo
 	settings := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
+	if h.cred.Identity().Role.Server() {
+		settings.ServerName = serverHint
+	}
 	// The server would refuse it too, but TLS could not tell us why.
 	if err := h.cred.Identity().CheckExpiry(); err != nil {
 		return nil, nil, err
@@ -102,7 +113,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
-	c.watch(h.probe)
+	c.watch(h.probe, h.idle)
 	return c, info, nil
 }
 

@@ -55,7 +55,7 @@ var reconnect = grpc.ConnectParams{
 // Options given here override the defaults.
 func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred}),
+		grpc.Creds(&handshaker{cred: cred, turnstile: newTurnstile()}),
 		grpc.ConnectionTimeout(2 * handshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(&buffers),
@@ -69,6 +69,12 @@ func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *grpc.Server {
 		// This only frees what a vanished client held, so it can be patient.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 5 * time.Second, Timeout: 15 * time.Second}),
 	}, opts...)...)
+}
+
+// Crowded is the option for a server that every client stays connected to. It
+// checks on quiet ones less often than resting connections check on it.
+func Crowded() grpc.ServerOption {
+	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * restTicks * watchTick, Timeout: 15 * time.Second})
 }
 
 // Listen opens a node's port.
@@ -108,6 +114,16 @@ type Dialer struct {
 	Site string // where this process is
 
 	class Class
+	idle  func() bool
+}
+
+// Resting returns a dialer whose connections are seldom probed while idle reports
+// that nothing is expected of the peer. That is for connections whose number grows
+// with the grid: a probe costs the server as much as a request.
+func (d *Dialer) Resting(idle func() bool) *Dialer {
+	resting := *d
+	resting.idle = idle
+	return &resting
 }
 
 // NewDialer loads a credential and checks that it is the grid's. An empty site
@@ -183,7 +199,7 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return d.connect(ctx, to) }),
-		grpc.WithTransportCredentials(&handshaker{cred: d.Cred, to: to, probe: probe, meter: d.meterTo(to)}),
+		grpc.WithTransportCredentials(&handshaker{cred: d.Cred, to: to, probe: probe, idle: d.idle, meter: d.meterTo(to)}),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDisableServiceConfig(),

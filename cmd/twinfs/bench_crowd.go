@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/crowd"
+	"github.com/twinfs/twinfs/internal/route"
+)
+
+func benchCrowdCommand(a *app) *cobra.Command {
+	c := new(crowd.Crowd)
+	cmd := &cobra.Command{
+		Use:   "crowd",
+		Short: "Connect thousands of idle clients and stores to a grid that is for testing",
+		Long: `Connect thousands of idle clients and stores to a grid, to see what they cost its servers.
+
+It needs the grid's authority.pem, and its users and stores stay in the grid's tables.
+A client takes four descriptors and a store six, so run several for a large crowd.`,
+		Example: "  twinfs bench crowd --clients 2500 --stores 250 --name a --for 5m",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&c.Clients, "clients", 1000, "clients, each with a session")
+	flags.IntVar(&c.Holding, "holding", 0, "how many of them have a file open")
+	flags.IntVar(&c.Users, "users", 40000, "users to make known")
+	flags.IntVar(&c.Stores, "stores", 0, "stores, which are full and so take no copies")
+	flags.StringVar(&c.Name, "name", "crowd", "what the stores' names start with")
+	duration := flags.Duration("for", time.Minute, "how long to stay")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if c.Users < 1 {
+			return errors.New("give --users 1 or more")
+		}
+		dialer, err := a.dialer()
+		if err != nil {
+			return err
+		}
+		c.Grid = dialer.Grid
+		c.Grid.Link = "" // the emulator would need two descriptors for each connection
+		if c.Authority, err = auth.LoadAuthority(c.Grid.AuthorityPath()); err != nil {
+			return err
+		}
+		admin := route.New(route.Options{Dialer: dialer})
+		if err := errors.Join(c.Enrol(cmd.Context(), admin), admin.Close()); err != nil {
+			return err
+		}
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
+		ctx, cancel := context.WithTimeout(cmd.Context(), *duration)
+		defer cancel()
+		reporter.Go(func() {
+			began := time.Now()
+			for ctx.Err() == nil && c.Connected() < c.Clients {
+				time.Sleep(50 * time.Millisecond)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%d of %d clients had sessions after %.1f s\n", c.Connected(), c.Clients, time.Since(began).Seconds())
+		})
+		return c.Run(ctx)
+	}
+	return cmd
+}

@@ -1,0 +1,71 @@
+package transport_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/link"
+	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// stalled sends a hello, and goes silent once the answer begins.
+type stalled struct {
+	net.Conn
+	silent bool
+}
+
+func (s *stalled) Read(p []byte) (int, error) {
+	s.silent = true
+	s.Conn.Read(p[:1])
+	return 0, errors.New("stalled")
+}
+
+func (s *stalled) Write(p []byte) (int, error) {
+	if s.silent {
+		return len(p), nil
+	}
+	return s.Conn.Write(p)
+}
+
+func TestHandshakesThatStallKeepNobodyOut(t *testing.T) {
+	t.Parallel()
+	g := testgrid.New(t)
+	node := g.Metas()[0]
+	serve(t, node, g.Dialer(node.Name).Cred)
+	for range runtime.GOMAXPROCS(0) + 1 {
+		raw := must(net.Dial("tcp", node.Address))
+		defer raw.Close()
+		tls.Client(&stalled{Conn: raw}, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	}
+	must(call(open(t, dial(t, g.Dialer(config.Admin), node)), nil))
+}
+
+func TestRestingConnectionIsGivenUpOnceItIsWaitedOn(t *testing.T) {
+	t.Parallel()
+	g := testgrid.New(t)
+	network := link.New([]string{g.Sites[0], g.Sites[1]}, link.Conditions{})
+	relay := must(net.Listen("tcp", "127.0.0.1:0"))
+	g.Link = relay.Addr().String()
+	var serving sync.WaitGroup
+	serving.Go(func() { network.Serve(t.Context(), relay) })
+	t.Cleanup(serving.Wait)
+
+	far := g.Metas()[2]
+	serve(t, far, g.Dialer(far.Name).Cred)
+	var waiting atomic.Bool
+	stream := open(t, dial(t, g.Dialer(config.Admin).Resting(func() bool { return !waiting.Load() }), far))
+	must(call(stream, nil))
+
+	network.Cut(g.Sites[1], g.Sites[0])
+	waiting.Store(true)
+	if _, err := call(stream, nil); !errors.Is(err, wire.Unreachable) {
+		t.Errorf("the cut connection ended with %v", err)
+	}
+}

@@ -57,6 +57,8 @@ func TestAnyMetadataServerDiesOrHangs(t *testing.T) {
 	row(t, "meta-dies", "meta-hangs", "meta-dies", "meta-hangs", "meta-stutters")
 }
 
+func TestAMountHangs(t *testing.T) { row(t, "mount-hangs", "mount-hangs", "mount-hangs") }
+
 func TestAVoterOrASiteComesBackOnAnOldOrEmptyDisk(t *testing.T) {
 	row(t, "voter-loses-disk", "voter-loses-disk", "site-loses-disks", "old-witness")
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 
@@ -87,15 +88,45 @@ func (k caller) mark(save *Call) {
 func (k caller) moveIn(from *Call, to string) {
 	moved := *k.do(Save, to, func(c *Call) error {
 		c.Value = from.Value
-		stale, err := k.flagged(func() error { return k.rename(from.Path, to) })
-		if stale && isAbsent(err) { // the look-up before it was answered by a stale site
-			c.Negative, c.Stale = true, true
-			return nil
-		}
-		return err
+		return k.unlessUnseen(c, func() error { return k.rename(from.Path, to) })
 	})
 	moved.Op, moved.Path, moved.Value, moved.End = Remove, from.Path, 0, k.recorder.now()
 	k.recorder.add(entry{Call: &moved})
+}
+
+// swapIn saves a file in a new directory, and exchanges that for the directory
+// of another name. No mount may go on following the path to the old one.
+func (k caller) swapIn(dir, name string, value uint64, size int) {
+	m := k.door.(*mountDoor)
+	swap := func(flag uint) error {
+		return unix.Renameat2(unix.AT_FDCWD, m.path(dir), unix.AT_FDCWD, m.path(path.Dir(name)), flag)
+	}
+	k.do(Save, name, func(c *Call) error {
+		c.Value = value
+		return k.unlessUnseen(c, func() error {
+			if err := k.mkdir(dir); err != nil {
+				return err
+			}
+			if err := k.write(path.Join(dir, path.Base(name)), value, size, atOnce); err != nil {
+				return err
+			}
+			if err := swap(unix.RENAME_NOREPLACE); err != unix.EEXIST {
+				return err
+			}
+			return swap(unix.RENAME_EXCHANGE)
+		})
+	})
+}
+
+// unlessUnseen runs a change to something new, of which a stale site may not
+// have heard. The look-up then fails, and the change is never asked for.
+func (k caller) unlessUnseen(c *Call, change func() error) error {
+	stale, err := k.flagged(change)
+	if stale && isAbsent(err) {
+		c.Negative, c.Stale = true, true
+		return nil
+	}
+	return err
 }
 
 // byName records a call that may be declined with the given error.
@@ -225,7 +256,7 @@ func (k caller) appendTo(f *file, name string, value uint64) {
 	})
 }
 
-func (k caller) hasLocks() bool {
+func (k caller) isMount() bool {
 	_, ok := k.door.(*mountDoor)
 	return ok
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -41,6 +42,7 @@ var Faults = []Fault{
 	{"meta-dies", aPause, func(n *nemesis) { n.do(lab.Kill, n.anyMeta()); n.goesOn(status.TwoSite) }},
 	{"meta-hangs", aPause, func(n *nemesis) { n.do(lab.Pause, n.anyMeta()); n.goesOn(status.TwoSite) }},
 	{"meta-stutters", aPause, metaStutters},
+	{"mount-hangs", aPause, mountHangs},
 	{"voter-loses-disk", Allowance{OldDisks: true}, func(n *nemesis) { n.loseDisk(n.pick(n.anyMeta(), n.anyMeta(), witness)); n.linger() }},
 	{"witness-then-meta", aPause, witnessThenMeta},
 	{"witness-path-cut", aPause, func(n *nemesis) { n.cut(n.anySite(), witness); n.outlastLeases(); n.noFailover() }},
@@ -134,6 +136,19 @@ func metaStutters(n *nemesis) {
 		n.do(lab.Resume, meta)
 		n.wait(0, time.Second)
 	}
+}
+
+// mountHangs outlasts a mount's leases, at times with a failover that it misses.
+func mountHangs(n *nemesis) {
+	mount := n.anySite() + "-mount"
+	if n.err != nil || n.lab.Do(n.ctx, lab.Pause, mount) != nil {
+		return // the grid has no mounts
+	}
+	defer n.lab.Do(context.WithoutCancel(n.ctx), lab.Resume, mount) // or its workers would never end
+	if n.chance(0.5) {
+		n.do(lab.Kill, n.primary)
+	}
+	n.wait(time.Second, 5*time.Second)
 }
 
 func witnessThenMeta(n *nemesis) {

@@ -29,7 +29,7 @@ const (
 	patience = 60 * time.Second
 )
 
-var sharedDirs = []string{".", "new", "over", "moved", "slots", "names", "logs", "locks"}
+var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks"}
 
 // Load is the work of some clients.
 type Load struct {
@@ -106,6 +106,8 @@ func (w *worker) step(linger func()) {
 		w.saveNew(&w.large, keptLarge, 1<<20+w.random.IntN(5<<20), atOnce)
 	case dice < 180:
 		w.saveNew(&w.small, keptFiles, w.size(), atOnce)
+	case dice < 220:
+		w.read(w.contended("swapped", 2, true)+"/file", atOnce)
 	case dice < 300:
 		w.read(w.load.pickRecent(w.random), atOnce)
 	case dice < 370:
@@ -134,8 +136,10 @@ func (w *worker) step(linger func()) {
 		w.append()
 	case dice < 960:
 		w.readLog(w.contended("logs", 4, true))
-	case w.hasLocks():
+	case dice < 980 && w.isMount():
 		w.count("locks/counter")
+	case w.isMount():
+		w.swapIn(w.newName(), w.contended("swapped", 2, false)+"/file", w.value(), w.size())
 	}
 }
 
@@ -260,7 +264,7 @@ func (k caller) readBack(ctx context.Context, name string, changedBy Op) {
 	case Append:
 		k.readLog(name)
 	case Count:
-		for began := time.Now(); k.hasLocks() && ctx.Err() == nil && k.count(name).Negative; sleep(ctx, 100*time.Millisecond) {
+		for began := time.Now(); k.isMount() && ctx.Err() == nil && k.count(name).Negative; sleep(ctx, 100*time.Millisecond) {
 			if time.Since(began) > patience {
 				k.recorder.failf("%s is still locked, and nobody has it open", name)
 				return

@@ -89,7 +89,7 @@ func (l *Ledger) install(s *staging, p position, history epochs) error {
 	}
 	l.index, l.marked = indexSpan{}, p.seq
 
-	next := l.newBase(p)
+	next := l.newBase(p, newRows(l.options.CacheBytes))
 	l.mu.Lock()
 	previous := l.setBase(next)
 	l.overlay, l.epochs, l.tail = nil, history, tail{before: p.seq}

@@ -134,7 +134,7 @@ func (l *Ledger) load() (err error) {
 
 // replay brings back the records after the position that Pebble had flushed.
 func (l *Ledger) replay(p position) error {
-	l.base, l.tail, l.retained = l.newBase(p), tail{before: p.seq}, p.retained
+	l.base, l.tail, l.retained = l.newBase(p, newRows(l.options.CacheBytes)), tail{before: p.seq}, p.retained
 	l.committed, l.durable, l.synced = p.seq, p.seq, p.seq
 	e := l.journal.Extent()
 	switch {

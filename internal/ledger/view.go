@@ -13,14 +13,15 @@ import (
 // applied batch and the next.
 type base struct {
 	snapshot *pebble.Snapshot
+	rows     rows // shared with the bases before it, back to the last import
 	position
 	holders atomic.Int64
 }
 
 // newBase must be called while nothing else writes the state's keys.
-func (l *Ledger) newBase(p position) *base {
+func (l *Ledger) newBase(p position, r rows) *base {
 	l.users.Add(1)
-	b := &base{snapshot: l.db.NewSnapshot(), position: p}
+	b := &base{snapshot: l.db.NewSnapshot(), rows: r, position: p}
 	b.holders.Store(1)
 	return b
 }
@@ -104,14 +105,18 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	if v.base == nil || !isStateKey(key) {
 		return nil, false
 	}
+	slot := v.base.rows.slot(key)
+	if found := slot.find(key, v.base.seq); found != nil {
+		return found.value, found.value != nil
+	}
 	value, closer, err := v.base.snapshot.Get(key)
-	if err != nil {
-		if !errors.Is(err, pebble.ErrNotFound) {
-			v.fail(err)
-		}
+	if errors.Is(err, pebble.ErrNotFound) {
+		return slot.keep(key, nil, v.base.seq), false
+	} else if err != nil {
+		v.fail(err)
 		return nil, false
 	}
-	value = append([]byte{}, value...)
+	value = slot.keep(key, notNil(value), v.base.seq)
 	v.fail(closer.Close())
 	return value, true
 }

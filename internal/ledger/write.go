@@ -120,7 +120,7 @@ func (l *Ledger) applyBatch() (more bool, err error) {
 // apply puts the records that follow the base in Pebble, with their position.
 func (l *Ledger) apply(records []*wire.Record) error {
 	l.mu.Lock()
-	old := l.base.position
+	old, rows := l.base.position, l.base.rows
 	p := position{era: old.era, seq: records[len(records)-1].Seq, retained: l.retained}
 	begun := l.epochs.through(p.seq)
 	l.mu.Unlock()
@@ -130,6 +130,7 @@ func (l *Ledger) apply(records []*wire.Record) error {
 	defer batch.Close()
 	for _, r := range records {
 		err := kv.Changes(r.Changes).Each(func(key, value []byte) {
+			rows.apply(key, value, r.Seq)
 			if value == nil {
 				_ = batch.Delete(key, nil)
 			} else {
@@ -148,7 +149,7 @@ func (l *Ledger) apply(records []*wire.Record) error {
 		return err
 	}
 
-	next := l.newBase(p)
+	next := l.newBase(p, rows)
 	l.mu.Lock()
 	previous := l.setBase(next)
 	l.overlay = l.overlay.without(p.seq)

@@ -88,7 +88,7 @@ func (e *Engine) createEarly(ctx context.Context, n NewFile, f Flags) (*Handle, 
 	b := &birth{NewFile: n, early: &early{began: time.Now(), turn: make(chan struct{}, 1), done: make(chan struct{})}}
 	attr := n.foresee(v.ino, b.began)
 	b.handle = &Handle{view: v, permit: newPermit(e.router, n.Vacancy.Caller, f.Read), flags: f, created: true, birth: b}
-	v.birth, v.writers = b, []*Handle{b.handle}
+	v.birth, v.writers, v.latest = b, []*Handle{b.handle}, b.handle
 	v.adopt(sighting{attr: attr, layout: &wire.Layout{Sites: uint32(e.router.Sites())}})
 	e.retain(v) // until the birth is over, even if the handle goes first
 	e.nursery.add(b)

@@ -149,16 +149,24 @@ func (c *client) saveSideFile(next func(*wire.Reply)) {
 	c.made++
 	c.blobs++
 	c.making = c.ino() + c.made
-	c.change(create(sideName(c.making), c.making), func(reply *wire.Reply) {
-		if reply.Failure != nil {
-			next(reply)
-			return
-		}
-		c.change(func() *wire.Request { return c.replace(c.making, 1) }, func(reply *wire.Reply) {
+	c.change(c.createAndSave, func(reply *wire.Reply) {
+		if reply.Failure == nil {
 			c.kept, c.making = append(c.kept, c.making), 0
-			next(reply)
-		})
+		}
+		next(reply)
 	})
+}
+
+// createAndSave makes a side file in one change, as a mount does. Every other one
+// carries its contents.
+func (c *client) createAndSave() *wire.Request {
+	req := create(sideName(c.making), c.making)()
+	if c.made%2 == 0 {
+		req.GetCreate().Save = c.appendInline(c.making).GetSave()
+	} else {
+		req.GetCreate().Save = c.replace(c.making, 1).GetSave()
+	}
+	return req
 }
 
 func (c *client) removeSideFile(next func(*wire.Reply)) {
@@ -178,9 +186,13 @@ func (c *client) save() *wire.Request {
 	if !c.appends || c.sent%12 == 0 {
 		return c.replace(c.ino(), c.sent)
 	}
+	return c.appendInline(c.ino())
+}
+
+func (c *client) appendInline(ino uint64) *wire.Request {
 	upload := &wire.Upload{Id: &wire.BlobID{Session: c.session, Number: c.blobs}, Size: 1, Inline: []byte{byte(c.sent)}}
 	upload.Checksum = wire.Checksum(0, upload.Inline)
-	return saveRequest(c.ino(), upload, &wire.Edit{Kind: wire.Edit_APPEND, Length: 1})
+	return saveRequest(ino, upload, &wire.Edit{Kind: wire.Edit_APPEND, Length: 1})
 }
 
 // replace uploads once, so the receipts grow old while the save is tried again.

@@ -135,7 +135,13 @@ func (s *survey) report() *Report {
 
 // catchUpOf estimates the time left from whichever is slower, files or bytes.
 func catchUpOf(d *wire.Debts) CatchUp {
-	c := CatchUp{Files: d.GetFiles(), Bytes: d.GetBytes(), FilesPerSecond: d.GetFilesPerSecond(), BytesPerSecond: d.GetBytesPerSecond()}
+	// Contents that are on their way from the journal to the stores are safe, and a
+	// busy grid always has some.
+	c := CatchUp{Files: d.GetFiles() - d.GetUnsettledFiles(), Bytes: d.GetBytes() - d.GetUnsettledBytes()}
+	if c.Files == 0 && c.Bytes == 0 {
+		return c
+	}
+	c.FilesPerSecond, c.BytesPerSecond = d.GetFilesPerSecond(), d.GetBytesPerSecond()
 	if c.FilesPerSecond > 0 {
 		c.SecondsLeft = float64(c.Files) / c.FilesPerSecond
 	}

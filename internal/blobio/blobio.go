@@ -58,6 +58,8 @@ type Options struct {
 	Report func(context.Context, *wire.ReportCopy)
 	// Pacer, if set, paces what a store forwards across the link.
 	Pacer Pacer
+	// Warm connects to the other site's stores before they are needed.
+	Warm bool
 	// Patience is how long an upload goes on trying while it gets nowhere.
 	Patience time.Duration
 	Log      *slog.Logger
@@ -122,6 +124,9 @@ func New(o Options) *Client {
 	c.ctx, c.stop = open, func() { open.end(errClosed) }
 	c.tasks.Go(c.watch)
 	c.tasks.Go(func() { c.directory.run(c.ctx) })
+	if o.Warm {
+		c.tasks.Go(c.keepWarm)
+	}
 	if o.Report != nil {
 		c.tasks.Go(func() { c.reports.run(c.ctx, o.Report) })
 	}

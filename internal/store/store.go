@@ -142,7 +142,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		return err
 	}
 	s.loadCapacity()
-	s.others = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
+	s.others = blobio.New(blobio.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
 	return errors.Join(s.serve(ctx, l), s.others.Close(), s.depot.Close())
 }
 

@@ -108,6 +108,7 @@ func TestBusyProcessorsCauseNoFailover(t *testing.T) {
 				select {
 				case <-done:
 					return
+				//lint:ignore SA5004 spinning is the point
 				default:
 				}
 			}

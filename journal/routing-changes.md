@@ -30,6 +30,8 @@ that; an idle one pays one round trip on its first change. A window of 2 s, the
 keep-alive period, would spare that round trip but give `EIO` to any change made
 just after a cut.
 
-The 8 s before `EROFS` count from when the primary was last heard, but from no
+The 7 s before `EROFS` count from when the primary was last heard, but from no
 more than 2 s before its loss was noticed. Otherwise a client that had itself been
 suspended would wake and refuse writes at once, with nothing wrong in the grid.
+It was 8 s at first. But a primary that is cut off with its clients goes on saying that it
+is writable until its lease ends, so they waited 9.6 s, too near the promised 10.

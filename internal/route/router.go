@@ -40,11 +40,11 @@ const (
 
 	staleAfter    = 4 * time.Second // with no current server; a site failover takes less
 	silentAfter   = 2 * time.Second // with no server at all; one that restarts is back sooner
-	readOnlyAfter = 8 * time.Second // with no writable primary
+	readOnlyAfter = 7 * time.Second // with no writable primary
 	// hindsight is how long before it was noticed a primary may count as lost. What
 	// is left of readOnlyAfter covers a failover, and with idlePing and suspectAfter
 	// it has even an idle client refuse changes within 10 s of a fault.
-	hindsight = 3 * time.Second
+	hindsight = 2 * time.Second
 
 	queryLimit  = time.Minute // for a server that answers pings but not the query
 	changeLimit = 10 * time.Minute

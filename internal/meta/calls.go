@@ -159,6 +159,7 @@ func (s *server) change(c call) {
 		c.from.office = s.office.Load()
 	}
 	if o := c.from.office; o != nil {
+		o.rehearse(c)
 		o.change(c, maxRepairs)
 	} else {
 		c.from.turnedAway.Store(true)

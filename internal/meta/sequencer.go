@@ -60,6 +60,18 @@ func (o *office) submit(j *job) {
 	j.turnAway(wire.WrongServer)
 }
 
+// rehearse runs a change and throws the result away, if the sequencer is behind.
+// Most of a change's time goes in looking up keys. Streams can do that side by side,
+// which leaves the sequencer to find them in the ledger's cache.
+func (o *office) rehearse(c call) {
+	if len(o.jobs) < batchJobs/2 || c.cost > batchBytes {
+		return
+	}
+	view := o.ledger.View(ledger.Latest)
+	defer view.Close()
+	namespace.Change(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
+}
+
 // sequence runs the jobs, one after another, until the office ends. It never
 // waits for the link, unless the window is full.
 func (o *office) sequence() {

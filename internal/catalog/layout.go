@@ -69,6 +69,11 @@ func Sites(r kv.Reader, env Env, ino uint64, c Contents) (wire.Sites, error) {
 func (f *file) sites(env Env) wire.Sites {
 	// A site that is in sync has every record, and so every inline blob.
 	sites := f.savedAt | env.Sites
+	if f.short.unsettled > 0 && env.Sites != 0 {
+		// One that has been dropped may not: a record that was numbered for both
+		// sites can be committed after the drop.
+		sites = env.Sites
+	}
 	if f.blobs == 0 || f.short.single == 0 && !f.troubled() {
 		return sites
 	}

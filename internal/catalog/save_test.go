@@ -249,3 +249,12 @@ func FuzzValues(f *testing.F) {
 		_, _ = Drop(tx, w.env, ino, &c)
 	})
 }
+
+func TestInlineBytesAreNotSaidToBeAtASiteThatHasBeenDropped(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.append(w.upload(ino, []byte("numbered for both sites"))))
+	w.env.Sites = wire.SiteSet(0)
+	if sites := wire.Sites(w.layout(ino, 0).Sites); sites != wire.SiteSet(0) {
+		t.Errorf("they are said to be at sites %02b", sites)
+	}
+}

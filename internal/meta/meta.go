@@ -194,7 +194,8 @@ func (s *server) deliver(m *wire.PeerMessage) {
 // lease must then run out, which it does as well without this server as with it.
 const handoverPatience = 4 * roster.Beat
 
-// retireOn ends the server when stop ends, after a handover if it is primary.
+// retireOn ends the server when stop ends, once it has handed over and been
+// dropped, or it is clear that it will not be.
 func (s *server) retireOn(stop context.Context) {
 	select {
 	case <-s.ctx.Done():
@@ -202,13 +203,11 @@ func (s *server) retireOn(stop context.Context) {
 	case <-stop.Done():
 	}
 	defer s.fail(nil)
-	elected := false
-	s.step(func(r *replica.Replica, now time.Duration) {
-		elected = r.Elected()
-		r.Retire(now)
-	})
-	// One more beat after it has stepped down gets the word out.
-	for deadline := time.Now().Add(handoverPatience); elected && time.Now().Before(deadline); time.Sleep(roster.Beat) {
-		s.step(func(r *replica.Replica, _ time.Duration) { elected = r.Elected() })
+	// Once it is dropped, nobody waits for it, nor for the leases that it has granted.
+	time.Sleep(s.leases.Close(s.holder.Now()))
+	s.step((*replica.Replica).Retire)
+	for awaited, deadline := true, time.Now().Add(handoverPatience); awaited && time.Now().Before(deadline); {
+		time.Sleep(roster.Tick)
+		s.step(func(r *replica.Replica, now time.Duration) { awaited = !r.Standing(now).LeftOut })
 	}
 }

@@ -75,6 +75,8 @@ type Table struct {
 	holds     []hold
 	penalties map[string]time.Duration
 	nextSweep time.Duration
+	lastEnd   time.Duration
+	closed    bool
 }
 
 // New returns the table of a server that starts now.
@@ -92,11 +94,12 @@ func (t *Table) Grant(now, limit time.Duration, h *Holder, committed, from, to u
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	end := min(now+Term, limit)
-	if end <= now || now < t.penalties[h.Account] || t.granted >= maxLeases ||
+	if t.closed || end <= now || now < t.penalties[h.Account] || t.granted >= maxLeases ||
 		max(t.forgotten, t.changedBy[Everything], t.changedBy[from], t.changedBy[to]) > committed {
 		return 0
 	}
 	t.granted++
+	t.lastEnd = max(t.lastEnd, end)
 	for _, dir := range [...]uint64{Everything, from, to} {
 		holders := t.leases[dir]
 		if holders == nil {
@@ -163,6 +166,14 @@ func (t *Table) Acknowledgeable(now time.Duration, synced uint64) uint64 {
 		return !live
 	})
 	return synced
+}
+
+// Close stops the granting, and returns how long it is until the last lease ends.
+func (t *Table) Close(now time.Duration) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.closed = true
+	return max(t.lastEnd-now, 0)
 }
 
 // Sweep forgets what is over. It may be called as often as is convenient.

@@ -199,8 +199,8 @@ func (r *Replica) endForce() {
 	r.voter.Force(false)
 }
 
-// Retire prepares for a shutdown: the server hands over if it is primary, and
-// does not stand again.
+// Retire prepares for a shutdown: the server hands over if it is primary, does not
+// stand again, and gives up its read lease so that it can be dropped at once.
 func (r *Replica) Retire(now time.Duration) {
 	r.candidacy.retired, r.candidacy.willing = true, false
 	if p := r.primary; p != nil {

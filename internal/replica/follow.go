@@ -45,7 +45,7 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 		f.reunionEnd = now + reunion
 	}
 	f.round, f.heard = m.Round, now
-	if m.Revoke {
+	if m.Revoke || r.candidacy.retired {
 		f.revoked, f.leaseEnd = true, 0
 	}
 

@@ -26,6 +26,8 @@ func (p *primary) fault(now time.Duration, f *follower) string {
 	switch {
 	case !p.voter.Heard(now, f.seat):
 		return "fell silent"
+	case f.revoked && p.phase != resigning && p.staysAt(f.seat^1):
+		return "is shutting down"
 	case f.lacks:
 		return "came back with an old or empty disk"
 	case !f.matched && now-f.since > roster.Lease:
@@ -34,6 +36,12 @@ func (p *primary) fault(now time.Duration, f *follower) string {
 		return "is too slow"
 	}
 	return ""
+}
+
+// staysAt reports whether a server is in sync and means to remain. A site's last
+// server is not dropped on its word alone, since the whole grid may be stopping.
+func (p *primary) staysAt(seat roster.Seat) bool {
+	return roster.InSync(p.Roster()).Has(seat) && (seat == p.Seat || !p.peers[seat].revoked)
 }
 
 // faulty returns the awaited followers that have a fault.
@@ -108,7 +116,7 @@ func (p *primary) mayJoin(now time.Duration, f *follower) bool {
 	// A site without a store could not take its copy of any save. But if nothing
 	// can be committed, no store can register either.
 	usable := p.waitFor.Sites().Has(site) || p.host.HasStore(site) || !p.writable(now)
-	return p.phase != resigning && usable && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
+	return p.phase != resigning && usable && !f.revoked && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
 		f.matched && f.synced >= p.first && f.next > p.lastSeq() && f.inFlight < flightBytes/2
 }
 

@@ -38,6 +38,7 @@ type follower struct {
 	restore  bool
 	diverged bool
 
+	revoked  bool  // it will answer no more reads in this epoch
 	granted  int64 // the last ask that a read lease was based on
 	leaseEnd time.Duration
 	membership
@@ -64,7 +65,7 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	}
 	f.last, f.whole, f.full, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Sent
 	if ack.Revoked {
-		f.leaseEnd = 0
+		f.revoked, f.leaseEnd = true, 0
 	}
 	if p.phase == comparing {
 		p.review(now)
@@ -189,7 +190,7 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 	if beat && p.phase == serving && p.waitFor.Has(f.seat) && f.synced >= m.Commit {
 		m.Level = true
 		// One lease for each ask, or a silent follower's would never be known to end.
-		if end := p.voter.LeaseEnd(); now < end && f.asked > f.granted && !f.leaving && roster.InSync(p.Roster()).Has(f.seat) {
+		if end := p.voter.LeaseEnd(); now < end && f.asked > f.granted && !f.leaving && !f.revoked && roster.InSync(p.Roster()).Has(f.seat) {
 			m.LeaseFrom, m.LeaseNanos = f.asked, int64(end-now)
 			f.granted, f.leaseEnd = f.asked, max(f.leaseEnd, end)
 		}

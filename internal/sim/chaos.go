@@ -78,6 +78,8 @@ func (c *chaos) fault() {
 	}
 	site := roster.AtSite(c.random.IntN(2))
 	switch dice := c.random.IntN(100); {
+	case dice < 3:
+		c.Stop(c.some(one, site)...)
 	case dice < 12:
 		c.Kill(c.some(one, site)...)
 	case dice < 22:

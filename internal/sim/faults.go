@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"fmt"
 
 	"github.com/twinfs/twinfs/internal/roster"
@@ -102,6 +104,17 @@ func (w *World) Cut(a, b roster.Seats) {
 func (w *World) Heal() {
 	w.notef("heal")
 	w.cut = [roster.Voters][roster.Voters]bool{}
+}
+
+// Stop shuts the servers down in good order.
+func (w *World) Stop(seats ...roster.Seat) {
+	w.each("stop", seats, func(n *node) {
+		if p := n.process; p != nil && p.replica != nil {
+			p.run(func() { p.replica.Retire(p.clock()) })
+		}
+	})
+	w.Run(300 * time.Millisecond)
+	w.Kill(seats...)
 }
 
 // Switchover asks the primary, if there is one, to hand the lease to a site.

@@ -401,3 +401,15 @@ func TestAServerGivesNoFlaggedAnswersAsItStartsToCatchUp(t *testing.T) {
 		s.recovers()
 	})
 }
+
+func TestAServerThatIsStoppedIsDroppedAtOnce(t *testing.T) {
+	tell(t, func(s story) {
+		for seat := range roster.Servers.All() {
+			s.Stop(seat)
+			s.expect(roster.InSync(s.Roster()) == roster.Servers.Without(seat), "it to have been dropped")
+			s.saves(1-seat.Site(), time.Second, wire.BothSites)
+			s.Start(seat)
+			s.recovers()
+		}
+	})
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/bulk"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/human"
+)
+
+func (v *labVerbs) load() *cobra.Command {
+	return &cobra.Command{
+		Use:   "load COUNT",
+		Short: "Put a large made-up namespace in a stopped grid, for benchmarks",
+		Long: `Put a large made-up namespace under /` + bulk.Root + ` in a stopped grid, for benchmarks.
+
+The files have real metadata and no contents: they can be listed, overwritten and
+removed, but not read. First run the grid and save enough for every store to have
+held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.`,
+		Example: "  twinfs lab load 10000000 --dir twinfs-grid",
+		Args:    argCount(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			files, err := strconv.Atoi(args[0])
+			if err != nil || files < 1 {
+				return fmt.Errorf("%q is not a number of files", args[0])
+			}
+			if v.dir != "" {
+				v.app.configPath = filepath.Join(v.dir, config.FileName)
+			}
+			grid, err := v.app.grid()
+			if err != nil {
+				return err
+			}
+			began := time.Now()
+			if _, err := bulk.Load(cmd.Context(), grid, bulk.Plan{Files: files}); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "loaded %s in %s\n", human.Count(files, "file"), human.Duration(time.Since(began)))
+			return err
+		},
+	}
+}

@@ -12,7 +12,12 @@ three times what the journal moved during the last attempt. A server whose recor
 newest, so a load that ends costs 3 s and no more.
 
 The checks run on a follower and not in the command, which would need its own copy of the namespace. Every rule is
-checked by look-ups from both ends, so nothing is collected but the bad copies, and those are capped at a million.
+checked by look-ups from both ends, so nothing is collected but the bad copies. Those were first kept in a map,
+capped at a million. A grid with two million missing copies showed what was wrong with that: the rest were reported as
+sound. Now they are kept as runs of serials, and a store that is not examined to the end vouches for nothing.
+
+A million files first cost the follower about 85 s of processor time, mostly in point look-ups. Answering those from one
+open iterator for each table brought it to about 33 s (single runs on a loaded machine).
 
 The stores cannot be fixed in time. A copy that the view has and its store lacks may have been deleted since, rightly.
 So each such copy is looked up again in the newest state before it is reported.

@@ -200,7 +200,7 @@ func (g *copyGrid) steadyDiskUse() (used map[string]int64) {
 
 // The disk that a node may use whatever it holds, as docs/repair.md states.
 const (
-	storeOverhead = 32 << 20
+	storeOverhead = 16 << 20
 	metaOverhead  = 128 << 20
 )
 

@@ -24,29 +24,31 @@ type checker struct {
 
 	totals  *wire.Examination
 	sendErr error
-	names   map[uint32]string  // of the stores
-	silent  map[uint32]bool    // stores that did not answer
-	bad     map[copyKey]string // what is wrong with a copy that the catalog trusts
+	seen    map[uint32]*seenStore
+	runs    int // in all their faults
 }
 
-type copyKey struct {
-	store  uint32
-	serial uint64
+// A seenStore is what has been learned of a store.
+type seenStore struct {
+	*catalog.Store
+	silent           bool // it could not be examined to the end
+	listing, reading faults
 }
 
 func (c *checker) run(ctx context.Context) (*wire.Examination, error) {
 	c.totals = &wire.Examination{Counts: map[string]uint64{}}
-	c.names, c.silent, c.bad = map[uint32]string{}, map[uint32]bool{}, map[copyKey]string{}
+	c.seen = map[uint32]*seenStore{}
 	table, err := catalog.Table(c.state)
 	c.inconsistent(0, err)
 	// The stores come first, while they are most like the state.
-	for _, store := range table {
-		c.names[store.ID] = store.Name
+	for _, row := range table {
+		store := &seenStore{Store: row}
+		c.seen[store.ID] = store
 		if store.Gone {
 			continue // its copies are given up
 		}
 		if err := c.compareStore(ctx, store); err != nil {
-			c.silent[store.ID] = true
+			store.silent = true
 			c.totals.Skipped = append(c.totals.Skipped, fmt.Sprintf("%s: %v", store.Name, err))
 		}
 	}
@@ -101,6 +103,13 @@ func (c *checker) judgeFile(ino uint64) {
 	}
 }
 
+func (c *checker) store(id uint32) *seenStore {
+	if store := c.seen[id]; store != nil {
+		return store
+	}
+	return &seenStore{Store: &catalog.Store{Name: "an unknown store"}, silent: true}
+}
+
 // judgeBlob returns no kind for a blob that is sound at both sites.
 func (c *checker) judgeBlob(b *catalog.Blob) (Kind, string) {
 	var sound, reachable wire.Sites
@@ -110,11 +119,12 @@ func (c *checker) judgeBlob(b *catalog.Blob) (Kind, string) {
 	}
 	states, spoilt := make([]string, len(b.Copies)), false
 	for i, held := range b.Copies {
-		fault := c.bad[copyKey{held.Store, held.Serial}]
+		store := c.store(held.Store)
+		fault := cmp.Or(store.listing.of(held.Serial), store.reading.of(held.Serial))
 		switch site := wire.SiteSet(held.Site); {
 		case fault != "" || held.Damaged:
 			states[i], spoilt = cmp.Or(fault, "damaged"), true
-		case c.silent[held.Store]:
+		case store.silent:
 			states[i], sound = "out of reach", sound|site
 		default:
 			states[i], sound, reachable = "sound", sound|site, reachable|site
@@ -136,7 +146,7 @@ func (c *checker) judgeBlob(b *catalog.Blob) (Kind, string) {
 		return "", ""
 	}
 	for i, held := range b.Copies {
-		states[i] += " on " + c.names[held.Store]
+		states[i] += " on " + c.store(held.Store).Name
 	}
 	if b.Inline != 0 {
 		states = append(states, "kept with the metadata")

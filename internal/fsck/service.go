@@ -68,6 +68,7 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 		case wire.ExamineStep_DIGEST:
 			answer.Tables = digest(kv.Until(ctx, view))
 		case wire.ExamineStep_CHECK:
+			view.ExpectWalk()
 			answer, err = s.check(ctx, kv.Until(ctx, view), step, stream.Send)
 		}
 		if unreadable := view.Err(); unreadable != nil && !errors.Is(unreadable, ledger.ErrClosed) {

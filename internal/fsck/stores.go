@@ -11,8 +11,8 @@ import (
 const (
 	// pageCopies is how many of a store's copies are compared at a time.
 	pageCopies = 2048
-	// maxBadCopies bounds the memory for copies that are not as the catalog says.
-	maxBadCopies = 1 << 20
+	// maxRuns bounds the memory for copies that are not as the catalog says.
+	maxRuns = 1 << 20
 	// A store verifies this much at a time, so that it has room for other work.
 	verifyBytes  = 64 << 20
 	verifyCopies = 256
@@ -29,8 +29,8 @@ func hasCopy(b *catalog.Blob, held *wire.Copy) bool {
 // compareStore walks the catalog's index of a store beside the store's own. Both
 // are in order of serial. A copy that only the store has is an upload in progress,
 // or is the sweep's business.
-func (c *checker) compareStore(ctx context.Context, store *catalog.Store) error {
-	for after := uint64(0); ; {
+func (c *checker) compareStore(ctx context.Context, store *seenStore) error {
+	for after := uint64(0); c.runs < maxRuns; {
 		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{List: &wire.ListCopies{After: after, Limit: pageCopies}})
 		if err != nil {
 			return err
@@ -53,10 +53,11 @@ func (c *checker) compareStore(ctx context.Context, store *catalog.Store) error 
 			switch {
 			case e.Dead:
 			case len(listed) == 0 || listed[0].GetName().GetSerial() != e.Serial:
-				c.noteBad(store.ID, e, "missing")
+				c.runs += store.listing.note(e.Serial, c.unlessLetGo(store, e, "missing"))
 			case !c.matches(e, listed[0]):
-				c.noteBad(store.ID, e, "of other bytes")
+				c.runs += store.listing.note(e.Serial, c.unlessLetGo(store, e, "of other bytes"))
 			default:
+				store.listing.note(e.Serial, "")
 				present = append(present, listed[0])
 				c.totals.Copies, c.totals.Bytes = c.totals.Copies+1, c.totals.Bytes+listed[0].Size
 			}
@@ -67,6 +68,7 @@ func (c *checker) compareStore(ctx context.Context, store *catalog.Store) error 
 		}
 		after = through
 	}
+	return wire.Errorf(wire.OverLimit, "too many copies are bad to keep track of more")
 }
 
 func (c *checker) matches(e catalog.Entry, listed *wire.ListedCopy) bool {
@@ -81,7 +83,7 @@ func nameOf(listed *wire.ListedCopy) catalog.BlobName {
 	return catalog.BlobName{Ino: listed.GetName().GetIno(), ID: catalog.IDOf(listed.GetName().GetBlob())}
 }
 
-func (c *checker) verify(ctx context.Context, store *catalog.Store, copies []*wire.ListedCopy) error {
+func (c *checker) verify(ctx context.Context, store *seenStore, copies []*wire.ListedCopy) error {
 	for c.step.Verify && len(copies) > 0 {
 		var names []*wire.CopyName
 		for size := uint64(0); len(names) < min(len(copies), verifyCopies) && size < verifyBytes; {
@@ -97,33 +99,27 @@ func (c *checker) verify(ctx context.Context, store *catalog.Store, copies []*wi
 		}
 		for i, result := range reply.Results {
 			e := catalog.Entry{BlobName: nameOf(copies[i]), Serial: names[i].Serial}
+			var fault string
 			switch err := result.GetFailure().Err(); {
 			case err == nil:
 			case wire.KindOf(err) == wire.NotFound:
-				c.noteBad(store.ID, e, "missing")
+				fault = c.unlessLetGo(store, e, "missing")
 			case wire.KindOf(err) == wire.Damaged:
-				c.remember(copyKey{store.ID, e.Serial}, "damaged")
+				fault = "damaged"
 			default:
 				return err
 			}
+			c.runs += store.reading.note(e.Serial, fault)
 		}
 		copies = copies[len(names):]
 	}
 	return nil
 }
 
-// noteBad records a copy that the store lacks, unless the grid has since let it go.
-func (c *checker) noteBad(store uint32, e catalog.Entry, fault string) {
-	if c.stillWanted(e.BlobName, &wire.Copy{Store: store, Serial: e.Serial}) {
-		c.remember(copyKey{store, e.Serial}, fault)
+// unlessLetGo excuses a store for lacking a copy that the grid has since let go.
+func (c *checker) unlessLetGo(store *seenStore, e catalog.Entry, fault string) string {
+	if !c.stillWanted(e.BlobName, &wire.Copy{Store: store.ID, Serial: e.Serial}) {
+		return ""
 	}
-}
-
-func (c *checker) remember(key copyKey, fault string) {
-	if len(c.bad) == maxBadCopies {
-		return
-	}
-	if c.bad[key] = fault; len(c.bad) == maxBadCopies {
-		c.totals.Skipped = append(c.totals.Skipped, "bad copies beyond the first million")
-	}
+	return fault
 }

@@ -53,6 +53,7 @@ type View struct {
 	seq       uint64
 	committed uint64
 	needs     uint64
+	cursors   *cursors // nil unless ExpectWalk was called
 	keysRead  uint64
 	err       error
 }
@@ -104,6 +105,9 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	}
 	if v.base == nil || !isStateKey(key) {
 		return nil, false
+	}
+	if v.cursors != nil {
+		return v.seek(key)
 	}
 	slot := v.base.rows.slot(key)
 	if found := slot.find(key, v.base.seq); found != nil {
@@ -178,6 +182,7 @@ func (v *View) Err() error { return v.err }
 // Close ends the view. If it returns an error, nothing read may be believed.
 func (v *View) Close() error {
 	if v.base != nil {
+		v.closeCursors()
 		v.ledger.counters.viewKeys.Add(v.keysRead)
 		v.ledger.release(v.base)
 		v.base, v.overlay = nil, nil

@@ -134,9 +134,7 @@ func TestWhatAForcedPromotionGaveUpIsSalvaged(t *testing.T) {
 func TestABackupRestoresAGridThatHasLostAllItsMetadata(t *testing.T) {
 	for name, witnessLost := range map[string]bool{"the witness survives": false, "the witness is lost too": true} {
 		t.Run(name, func(t *testing.T) {
-			if !witnessLost {
-				gridtest.Long(t)
-			}
+			gridtest.Long(t)
 			g := startCopyGrid(t)
 			g.fill("old", 40)
 			g.waitForOneCopyAtEachSite()

@@ -126,7 +126,7 @@ func pinTogether(all []*subject) (level []*subject) {
 			return cmp.Or(prefer(a.pin.Current, b.pin.Current), a.pin.Position.Compare(b.pin.Position))
 		}).pin.Position
 		apart := func(s *subject) bool { return s.pin.Position.Compare(best) != 0 }
-		missed := slices.ContainsFunc(level, func(s *subject) bool { return s.pin.Current && apart(s) })
+		missed := slices.ContainsFunc(level, func(s *subject) bool { return s.pin.Following && apart(s) })
 		if level = slices.DeleteFunc(level, apart); !missed {
 			break
 		}

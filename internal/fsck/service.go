@@ -65,6 +65,7 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 			view = s.pin(ctx, step.Seq)
 			role := s.Standing().Role
 			answer.Position, answer.Current, answer.Primary = view.Position(), role >= wire.Standing_FOLLOWER, role == wire.Standing_PRIMARY
+			answer.Following = role != wire.Standing_STALE
 		case wire.ExamineStep_DIGEST:
 			answer.Tables = digest(kv.Until(ctx, view))
 		case wire.ExamineStep_CHECK:
@@ -85,7 +86,7 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 }
 
 func (s *Service) pin(ctx context.Context, seq uint64) *ledger.View {
-	if seq != 0 && s.Standing().Role >= wire.Standing_FOLLOWER {
+	if seq != 0 && s.Standing().Role != wire.Standing_STALE {
 		ctx, cancel := context.WithTimeout(ctx, pinPatience)
 		defer cancel()
 		if view, err := s.Ledger.ViewAt(ctx, seq); err == nil {

@@ -33,7 +33,7 @@ func (s *server) admitTool(ctx context.Context) error {
 	switch {
 	case peer.Role != auth.RoleAdmin:
 		err = wire.Errorf(wire.Unauthorized, "only an administrator may read the whole namespace")
-	case s.standing.Load().Role == wire.Standing_NONE:
+	case !s.ledger.Whole() || view.Seq() == 0:
 		err = wire.Errorf(wire.WrongServer, "%s has no whole namespace yet", s.holder.Node.Name)
 	}
 	method, _ := grpc.Method(ctx)

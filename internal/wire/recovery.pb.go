@@ -194,9 +194,10 @@ type Examination struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  bool                   `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	// After PIN.
-	Position *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
-	Current  bool      `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"` // the server holds a lease
-	Primary  bool      `protobuf:"varint,4,opt,name=primary,proto3" json:"primary,omitempty"`
+	Position  *Position `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	Current   bool      `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"` // the server holds a lease
+	Primary   bool      `protobuf:"varint,4,opt,name=primary,proto3" json:"primary,omitempty"`
+	Following bool      `protobuf:"varint,12,opt,name=following,proto3" json:"following,omitempty"` // it has a lease, or hears a primary and expects one
 	// After DIGEST, for each first byte that some key has.
 	Tables []*TableDigest `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	// After CHECK. The totals come last.
@@ -264,6 +265,13 @@ func (x *Examination) GetCurrent() bool {
 func (x *Examination) GetPrimary() bool {
 	if x != nil {
 		return x.Primary
+	}
+	return false
+}
+
+func (x *Examination) GetFollowing() bool {
+	if x != nil {
+		return x.Following
 	}
 	return false
 }
@@ -903,12 +911,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\x03PIN\x10\x00\x12\n" +
 	"\n" +
 	"\x06DIGEST\x10\x01\x12\t\n" +
-	"\x05CHECK\x10\x02\"\xbd\x03\n" +
+	"\x05CHECK\x10\x02\"\xdb\x03\n" +
 	"\vExamination\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\bR\x04last\x12/\n" +
 	"\bposition\x18\x02 \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12\x18\n" +
-	"\aprimary\x18\x04 \x01(\bR\aprimary\x12.\n" +
+	"\aprimary\x18\x04 \x01(\bR\aprimary\x12\x1c\n" +
+	"\tfollowing\x18\f \x01(\bR\tfollowing\x12.\n" +
 	"\x06tables\x18\x05 \x03(\v2\x16.twinfs.v1.TableDigestR\x06tables\x12.\n" +
 	"\bfindings\x18\x06 \x03(\v2\x12.twinfs.v1.FindingR\bfindings\x12:\n" +
 	"\x06counts\x18\a \x03(\v2\".twinfs.v1.Examination.CountsEntryR\x06counts\x12\x16\n" +

@@ -48,6 +48,7 @@ func (m *Examination) CloneVT() *Examination {
 	r.Position = m.Position.CloneVT()
 	r.Current = m.Current
 	r.Primary = m.Primary
+	r.Following = m.Following
 	r.Inodes = m.Inodes
 	r.Copies = m.Copies
 	r.Bytes = m.Bytes
@@ -410,6 +411,9 @@ func (this *Examination) EqualVT(that *Examination) bool {
 			return false
 		}
 	}
+	if this.Following != that.Following {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -759,6 +763,16 @@ func (m *Examination) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Following {
+		i--
+		if m.Following {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.Skipped) > 0 {
 		for iNdEx := len(m.Skipped) - 1; iNdEx >= 0; iNdEx-- {
@@ -1470,6 +1484,9 @@ func (m *Examination) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Following {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2195,6 +2212,26 @@ func (m *Examination) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Skipped = append(m.Skipped, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Following", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Following = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

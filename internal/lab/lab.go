@@ -43,7 +43,7 @@ import (
 const (
 	// DefaultStores is how many stores each site of a new grid has.
 	DefaultStores = 3
-	maxPerSite    = 64
+	maxPerSite    = 256
 
 	// stopPatience is how long a process has to end in good order.
 	stopPatience = 8 * time.Second

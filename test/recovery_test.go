@@ -64,14 +64,22 @@ func (g *copyGrid) outlastTheSweep(site string) {
 }
 
 func TestWhatAForcedPromotionGaveUpIsSalvaged(t *testing.T) {
-	g := startCopyGrid(t)
+	t.Run("from the journal", func(t *testing.T) { promoteAndSalvage(startCopyGrid(t), 30) })
+	t.Run("from the index of changed keys", func(t *testing.T) {
+		gridtest.Long(t)
+		promoteAndSalvage(startCopyGrid(t, "--set=journal_bytes=64KiB"), 1000)
+	})
+}
+
+func promoteAndSalvage(g *copyGrid, newFiles int) {
+	t := g.t.(*testing.T)
 	g.fill("shared", 8)
 	shared := maps.Clone(g.files)
 
 	g.Kill(gridtest.North)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))
 	g.must(g.north.MkdirAll(g.ctx, "run/deep", 0o755))
-	g.fill("run/deep/new", 30)
+	g.fill("run/deep/new", newFiles)
 	g.save("run/empty", nil)
 	g.must(g.appendTo("shared0", []byte("a line")))
 	g.save("shared2", []byte("south"))

@@ -38,6 +38,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
+	"github.com/twinfs/twinfs/internal/login"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/transport"
@@ -66,14 +67,21 @@ var (
 
 // Options are the settings of a Client. The zero value is usable.
 type Options struct {
-	// Credential is the path of a credential file. The default is the
-	// administrator's, which is kept beside the configuration.
+	// Credential is the path of a credential file. The default is the user's token,
+	// from BEARER_TOKEN, BEARER_TOKEN_FILE, `twinfs login` or the file bt_u<uid>. With
+	// no token it is the administrator's credential, kept beside the configuration.
 	Credential string
+	// Token, if set, is used in place of all those. It is called again whenever the
+	// last token is about to expire, and must keep to the same user and scopes.
+	Token func(context.Context) (string, error)
 	// Site is the site to read from when it is up. The default is the
 	// credential's site, or else the grid's first.
 	Site string
 	// RefuseStale makes reads fail with ErrStale where they would be flagged.
 	RefuseStale bool
+	// MemoryBytes bounds the unsaved data that is kept in memory; more goes to
+	// temporary files. The default is 128 MiB.
+	MemoryBytes int64
 	// Log hears of failovers and retries. The default is silence.
 	Log *slog.Logger
 }
@@ -92,11 +100,7 @@ type Client struct {
 // the grid to be serving; calls do, for as long as a failover may take. The
 // context covers only the dialling.
 func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
-	grid, err := config.Load(configPath)
-	if err != nil {
-		return nil, err
-	}
-	dialer, err := transport.NewDialer(grid, cmp.Or(o.Credential, grid.Credential(config.Admin)), o.Site)
+	dialer, err := o.dialer(ctx, configPath)
 	if err != nil {
 		return nil, err
 	}
@@ -107,12 +111,26 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		return nil, errors.Join(err, router.Close())
 	}
 	c := &Client{
-		grid: grid, router: router,
-		engine: fileio.New(fileio.Options{Router: router, Dialer: dialer, Log: log}),
+		grid: dialer.Grid, router: router,
+		engine: fileio.New(fileio.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Log: log}),
 		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 	}
 	c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
 	return c, nil
+}
+
+func (o Options) dialer(ctx context.Context, configPath string) (*transport.Dialer, error) {
+	if d := transport.DialerFrom(ctx); d != nil {
+		return d, nil
+	}
+	grid, err := config.Load(configPath)
+	switch {
+	case err != nil:
+		return nil, err
+	case o.Token != nil:
+		return login.TokenDialer(ctx, grid, o.Site, o.Token)
+	}
+	return login.Dialer(ctx, grid, o.Credential, o.Site)
 }
 
 func processGroups() (gids []uint32) {

@@ -91,7 +91,21 @@ func (d *Dir) Link(ctx context.Context, oldName, newName string) (err error) {
 }
 
 // Rename moves a file or directory in one step, replacing what newName had.
-func (d *Dir) Rename(ctx context.Context, oldName, newName string) (err error) {
+func (d *Dir) Rename(ctx context.Context, oldName, newName string) error {
+	return d.RenameWith(ctx, oldName, newName, RenameOptions{})
+}
+
+// RenameOptions are the conditions of a rename.
+type RenameOptions struct {
+	// NoReplace makes it fail if the new name exists.
+	NoReplace bool
+	// IfVersion, unless zero, makes it fail with ErrChanged if the old name does not
+	// have that version.
+	IfVersion Version
+}
+
+// RenameWith is Rename, on conditions that are checked in the same step.
+func (d *Dir) RenameWith(ctx context.Context, oldName, newName string, o RenameOptions) (err error) {
 	defer d.describe(ctx, &err, "rename "+oldName+" to", newName)
 	from, fromName, err := d.entry(ctx, oldName)
 	if err != nil {
@@ -101,8 +115,8 @@ func (d *Dir) Rename(ctx context.Context, oldName, newName string) (err error) {
 	if err != nil {
 		return err
 	}
-	rename := &wire.Rename{FromDir: from.ref, FromName: fromName, ToDir: to.ref, ToName: toName}
-	_, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Rename{Rename: rename}})
+	rename := &wire.Rename{FromDir: from.ref, FromName: fromName, ToDir: to.ref, ToName: toName, NoReplace: o.NoReplace}
+	_, err = d.client.do(ctx, &wire.Request{Expect: o.IfVersion.expectedAt(from, fromName), Op: &wire.Request_Rename{Rename: rename}})
 	return err
 }
 

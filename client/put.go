@@ -24,6 +24,9 @@ type PutOptions struct {
 	ModTime time.Time
 	// Exclusive makes Put fail if the name exists.
 	Exclusive bool
+	// IfVersion, unless zero, makes Put fail with ErrChanged if, at the moment of
+	// saving, the name does not have that version.
+	IfVersion Version
 }
 
 // Put saves all that r yields as the file at name, in one step: until it is whole
@@ -33,6 +36,12 @@ type PutOptions struct {
 // It is also the fastest way to save a file, taking one commit where Create and
 // Close take two.
 func (d *Dir) Put(ctx context.Context, name string, r io.Reader, o PutOptions) error {
+	_, err := d.PutStat(ctx, name, r, o)
+	return err
+}
+
+// PutStat is Put, and describes the very generation that it saved.
+func (d *Dir) PutStat(ctx context.Context, name string, r io.Reader, o PutOptions) (*Info, error) {
 	var change *wire.AttrChange
 	if o.Mode != 0 || !o.ModTime.IsZero() {
 		change = &wire.AttrChange{Mtime: nanoseconds(o.ModTime)}
@@ -40,35 +49,41 @@ func (d *Dir) Put(ctx context.Context, name string, r io.Reader, o PutOptions) e
 	if o.Mode != 0 {
 		change.Mode = new(permissionBits(o.Mode))
 	}
-	return d.put(ctx, name, r, cmp.Or(o.Mode, defaultMode), o.Exclusive, change)
+	o.Mode = cmp.Or(o.Mode, defaultMode)
+	return d.put(ctx, name, r, o, change)
 }
 
 // WriteFile saves data as Put does. A new file gets perm.
 func (d *Dir) WriteFile(ctx context.Context, name string, data []byte, perm fs.FileMode) error {
-	return d.put(ctx, name, bytes.NewReader(data), perm, false, nil)
+	_, err := d.put(ctx, name, bytes.NewReader(data), PutOptions{Mode: perm}, nil)
+	return err
 }
 
 type copyBuffer [128 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 
-func (d *Dir) put(ctx context.Context, name string, r io.Reader, perm fs.FileMode, exclusive bool, change *wire.AttrChange) (err error) {
+func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, change *wire.AttrChange) (_ *Info, err error) {
 	defer d.describe(ctx, &err, "save", name)
-	dir, last, err := d.fileEntry(ctx, name, !exclusive)
+	dir, last, err := d.fileEntry(ctx, name, !o.Exclusive)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := d.client
-	put, err := c.engine.Put(ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm)}, exclusive)
+	put, err := c.engine.Put(ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(o.Mode)}, o.Exclusive)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer put.Abort()
 	if err := fill(ctx, put, r); err != nil {
-		return err
+		return nil, err
 	}
-	_, err = put.Commit(ctx, change)
-	return saveOutcome(err)
+	put.Expect = o.IfVersion.expectedAt(dir, last)
+	attr, err := put.Commit(ctx, change)
+	if err != nil {
+		return nil, saveOutcome(err)
+	}
+	return &Info{name: string(last), attr: attr, sites: c.siteNames(put.Sites())}, nil
 }
 
 func fill(ctx context.Context, put *fileio.Put, r io.Reader) error {

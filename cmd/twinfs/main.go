@@ -20,6 +20,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/login"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 
@@ -92,7 +93,7 @@ func rootCommand() *cobra.Command {
 	flags.StringVar(&a.configPath, "config", os.Getenv("TWINFS_CONFIG"), "the grid's cluster.toml (or set TWINFS_CONFIG)")
 	flags.StringVar(&a.site, "site", os.Getenv("TWINFS_SITE"), "the site that this client is at or prefers (or set TWINFS_SITE)")
 	flags.StringVar(&a.credential, "credential", os.Getenv("TWINFS_CREDENTIAL"),
-		"a client's credential, by name or path (or set TWINFS_CREDENTIAL; otherwise admin)")
+		"a client's credential, by name or path (or set TWINFS_CREDENTIAL; otherwise your token or login, or admin)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	flags.StringVar(&format, "log-format", cmp.Or(os.Getenv("TWINFS_LOG_FORMAT"), "text"), "text or json (or set TWINFS_LOG_FORMAT)")
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
@@ -143,13 +144,13 @@ func (a *app) dialer() (*transport.Dialer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewDialer(grid, a.credentialPath(grid), a.site)
+	return login.Dialer(context.Background(), grid, a.credentialPath(grid), a.site)
 }
 
-// credentialPath resolves --credential, which is a name or a path.
+// credentialPath resolves --credential, which is a name, a path or empty.
 func (a *app) credentialPath(grid *config.Grid) string {
-	path := cmp.Or(a.credential, config.Admin)
-	if !strings.Contains(path, "/") && filepath.Ext(path) != ".pem" {
+	path := a.credential
+	if path != "" && !strings.Contains(path, "/") && filepath.Ext(path) != ".pem" {
 		return grid.Credential(path)
 	}
 	return path

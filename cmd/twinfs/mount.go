@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
 	"github.com/twinfs/twinfs/internal/mount"
@@ -52,7 +53,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if err != nil {
 		return err
 	}
-	defer observe(a.credentialPath(dialer.Grid), f.metrics, a.log)()
+	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
 	o := f.options
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
 	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})

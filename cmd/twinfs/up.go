@@ -28,8 +28,8 @@ func upCommand(*app) *cobra.Command {
 		Short: "Run a whole grid on this machine",
 		Long: `Run a whole grid on this machine, until Ctrl-C.
 
-Each of two sites gets two metadata servers, some stores and a mount; a witness
-stands apart. Each is its own process, and traffic between sites passes an
+Each of two sites gets two metadata servers, some stores, a mount and a gateway; a
+witness stands apart. Each is its own process, and traffic between sites passes an
 emulated link. Run again on the same folder, the grid resumes with its data.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -104,6 +104,10 @@ func printReady(w io.Writer, grid *config.Grid, mounts []string) {
 	} else {
 		steps = append(steps, program+" mkdir /results", program+" ls /")
 	}
+	gateway := grid.Gateways[0]
+	certificate, _ := grid.WebCertificate(gateway.Name)
+	steps = append(steps, fmt.Sprintf("curl --cacert %s --cert %s %s/",
+		shellPath(certificate), shellPath(grid.Credential(config.Admin)), gateway.URL()))
 	steps = append(steps, program+" lab kill "+grid.Sites[0], program+" status", program+" lab start "+grid.Sites[0])
 	fmt.Fprintf(w, "ready: %s and %s are in sync; the console is at http://%s\n\nIn another terminal, try:\n  %s\n\nCtrl-C stops the grid.\n",
 		grid.Sites[0], grid.Sites[1], grid.Console, strings.Join(steps, "\n  "))

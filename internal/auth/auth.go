@@ -27,15 +27,20 @@ const (
 	RoleAdmin   Role = "admin"  // acts for any user, and administers the grid
 	RoleCentre  Role = "centre" // a shared mount, which acts for one centre's users
 	RoleUser    Role = "user"
+	RoleGuest   Role = "guest"   // redeems tokens for passes
+	RoleGateway Role = "gateway" // redeems tokens, and its clients' certificates
 )
 
 // Server reports whether the role is that of one of the grid's own nodes.
 func (r Role) Server() bool { return r.seals() || r == RoleWitness }
 
+// OnlyRedeems reports whether all that the role may do is ask for passes.
+func (r Role) OnlyRedeems() bool { return r == RoleGuest || r == RoleGateway }
+
 func (r Role) seals() bool { return r == RoleMeta || r == RoleStore }
 
 func (r Role) valid() bool {
-	return r.Server() || slices.Contains([]Role{RoleAdmin, RoleCentre, RoleUser}, r)
+	return r.Server() || r.OnlyRedeems() || slices.Contains([]Role{RoleAdmin, RoleCentre, RoleUser}, r)
 }
 
 // Identity is what a certificate says of its holder.
@@ -46,11 +51,24 @@ type Identity struct {
 	Serial  string    // unique to one certificate; what a revocation names
 	Issued  time.Time // to the second, by the authority's clock
 	Expires time.Time
+
+	Pass        bool    // signed by a metadata server, not by the authority
+	Scopes      *Scopes // nil unless it is confined
+	TokenIssued int64   // for a pass from a token: when that was issued, in nanoseconds
 }
 
 // Holder returns what grants, tickets and sessions are bound to. It stays the
 // same when a credential is renewed.
-func (i Identity) Holder() string { return string(i.Role) + "/" + i.Name }
+// It differs with the scopes, so a narrow token cannot use a wide one's session.
+func (i Identity) Holder() string {
+	if i.Scopes != nil {
+		return i.Account() + "+" + i.Scopes.digest
+	}
+	return i.Account()
+}
+
+// Account returns the role and name, which is what a revocation applies to.
+func (i Identity) Account() string { return string(i.Role) + "/" + i.Name }
 
 func (i Identity) subject(gridID string) pkix.Name {
 	name := pkix.Name{
@@ -76,7 +94,8 @@ func identityOf(cert *x509.Certificate) (Identity, error) {
 	if !id.Role.valid() || id.Name == "" {
 		return Identity{}, errors.New("the certificate names no twinfs role")
 	}
-	return id, nil
+	err := id.readTerms(cert)
+	return id, err
 }
 
 func gridOf(cert *x509.Certificate) string { return first(cert.Subject.Organization) }

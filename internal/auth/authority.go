@@ -94,7 +94,7 @@ func (a *Authority) Save(path string) error { return a.bundle.save(path) }
 // Issue makes a credential, which exists only in memory until it is saved.
 func (a *Authority) Issue(role Role, name, site string, lifetime time.Duration) (*Credential, error) {
 	if !role.valid() || name == "" {
-		return nil, errors.New("a credential needs a name and one of the roles admin, centre, user, meta, store or witness")
+		return nil, errors.New("a credential needs a name and one of the roles admin, centre, user, guest, gateway, meta, store or witness")
 	}
 	template := &x509.Certificate{
 		Subject:     Identity{Role: role, Name: name, Site: site}.subject(a.Grid()),

@@ -23,6 +23,8 @@ type Credential struct {
 	held   atomic.Pointer[held]
 	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
+	renewal *renewal // nil unless it is a pass
+
 	path string     // "" if it was never on disk
 	mu   sync.Mutex // orders reloads, and guards text
 	text []byte     // what the file held when it was last read
@@ -90,6 +92,10 @@ func decodeCredential(text []byte) (*Credential, error) {
 
 // CheckExpiry fails if the certificate has expired.
 func (i Identity) CheckExpiry() error {
+	if i.TokenIssued != 0 && time.Now().After(i.Expires) {
+		return wire.Errorf(wire.Unauthorized, "the token of %s expired at %s; get a new one with the same scopes, as with `twinfs login`",
+			i.Account(), i.Expires.Format(time.RFC3339))
+	}
 	if time.Now().After(i.Expires) {
 		return wire.Errorf(wire.Unauthorized, "the credential of %s expired at %s; have it renewed",
 			i.Holder(), i.Expires.Format(time.RFC3339))
@@ -107,12 +113,18 @@ func (c *Credential) Identity() Identity { return c.held.Load().identity }
 // Grid returns the ID of the grid that issued the credential.
 func (c *Credential) Grid() string { return gridOf(c.held.Load().root) }
 
+// Roots returns a pool with the grid's authority in it.
+func (c *Credential) Roots() *x509.CertPool { return c.roots.Clone() }
+
 // Seal returns the servers' seal, or nil unless the role is meta or store.
 func (c *Credential) Seal() *Seal { return c.seal }
 
 // Certificate returns what to present on a new connection.
 func (c *Credential) Certificate() tls.Certificate {
 	c.reload()
+	if c.renewal != nil {
+		c.renew()
+	}
 	h := c.held.Load()
 	return tls.Certificate{Certificate: [][]byte{h.cert.Raw}, PrivateKey: h.key, Leaf: h.cert}
 }
@@ -150,7 +162,13 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	if err := id.CheckExpiry(); err != nil {
 		return Identity{}, err
 	}
-	_, err = cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{use}})
+	if id.Pass && use != x509.ExtKeyUsageClientAuth {
+		return Identity{}, wire.Errorf(wire.Unauthorized, "a pass is only for a client")
+	}
+	anchor, err := anchorOf(cert)
+	if err == nil {
+		_, err = anchor.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{use}})
+	}
 	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
 		return Identity{}, wire.Errorf(wire.Unauthorized,
 			"%s has a certificate from another grid (%s, not %s); check the address and the credential",

@@ -34,13 +34,15 @@ const (
 
 // Grid is a grid's configuration.
 type Grid struct {
-	ID      string    // random; stamped on every credential and data folder
-	Sites   [2]string // a site's number is its index
-	Nodes   []Node
-	Link    string // address of the emulated link, or "" on a real network
-	Console string // address of the web console, or ""
-	Tuning  Tuning
-	Dir     string // the folder of the file
+	ID       string    // random; stamped on every credential and data folder
+	Sites    [2]string // a site's number is its index
+	Nodes    []Node
+	Link     string // address of the emulated link, or "" on a real network
+	Console  string // address of the web console, or ""
+	Tuning   Tuning
+	Gateways []Gateway
+	Issuers  []Issuer
+	Dir      string // the folder of the file
 
 	file     string    // its name there, if not FileName
 	follower *follower // nil unless it was loaded
@@ -155,6 +157,9 @@ func (g *Grid) Validate() error {
 			return err
 		}
 	}
+	if err := g.checkAccess(); err != nil {
+		return err
+	}
 	if err := g.checkDistinct(); err != nil {
 		return err
 	}
@@ -168,7 +173,7 @@ func (g *Grid) checkNode(n Node) error {
 	_, atStorageSite := g.SiteIndex(n.Site)
 	_, namedAsSite := g.SiteIndex(n.Name)
 	switch {
-	case n.Name == Admin || namedAsSite:
+	case n.Name == Admin || n.Name == Guest || namedAsSite:
 		return errors.New("that name belongs to a site or to the administrator; choose another")
 	case n.Role != RoleMeta && n.Role != RoleStore && n.Role != RoleWitness:
 		return fmt.Errorf("role %q is not meta, store or witness", n.Role)

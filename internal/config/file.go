@@ -26,13 +26,15 @@ const fileHeading = `# A twinfs grid. Every machine gets the same copy of this f
 
 // document is the file's form of a Grid.
 type document struct {
-	Version int            `toml:"version"`
-	ID      string         `toml:"id"`
-	Sites   []string       `toml:"sites"`
-	Link    string         `toml:"link,omitempty"`
-	Console string         `toml:"console,omitempty"`
-	Tuning  map[string]any `toml:"tuning,omitempty"`
-	Nodes   []Node         `toml:"node"`
+	Version  int            `toml:"version"`
+	ID       string         `toml:"id"`
+	Sites    []string       `toml:"sites"`
+	Link     string         `toml:"link,omitempty"`
+	Console  string         `toml:"console,omitempty"`
+	Tuning   map[string]any `toml:"tuning,omitempty"`
+	Nodes    []Node         `toml:"node"`
+	Gateways []Gateway      `toml:"gateway,omitempty"`
+	Issuers  []Issuer       `toml:"issuer,omitempty"`
 }
 
 // Load reads and checks a configuration file.
@@ -69,7 +71,7 @@ func parse(text []byte, dir string) (*Grid, error) {
 		return nil, fmt.Errorf("a grid needs exactly 2 sites, and this has %d", len(doc.Sites))
 	}
 	g := &Grid{
-		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: doc.Nodes,
+		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: doc.Nodes, Gateways: doc.Gateways, Issuers: doc.Issuers,
 		Link: doc.Link, Console: doc.Console, Tuning: DefaultTuning(), Dir: dir,
 	}
 	for _, key := range slices.Sorted(maps.Keys(doc.Tuning)) {
@@ -105,7 +107,7 @@ func (g *Grid) Save() error {
 		return err
 	}
 	doc := document{
-		Version: fileVersion, ID: g.ID, Sites: g.Sites[:], Nodes: slices.Clone(g.Nodes),
+		Version: fileVersion, ID: g.ID, Sites: g.Sites[:], Nodes: slices.Clone(g.Nodes), Gateways: g.Gateways, Issuers: g.Issuers,
 		Link: g.Link, Console: g.Console, Tuning: g.Tuning.overrides(),
 	}
 	for i, n := range doc.Nodes {

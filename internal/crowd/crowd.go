@@ -32,7 +32,7 @@ const (
 	// startEvery keeps this process, which has all their handshakes to do, from
 	// being the slowest part.
 	startEvery = 5 * time.Millisecond
-	retryPause     = time.Second
+	retryPause = time.Second
 )
 
 // A Crowd is clients and stores, dealt out between the two sites.

@@ -18,6 +18,7 @@ type draft struct {
 	change    *wire.AttrChange // deferred until the save
 	changedBy *wire.Caller
 	changed   time.Time
+	expect    *wire.Expect // the save's condition
 
 	wanted  bool          // someone waits for it to be saved
 	amended bool          // a truncation was put under it after it was frozen

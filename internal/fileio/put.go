@@ -13,6 +13,9 @@ import (
 type Put struct {
 	handle *Handle
 	size   int64
+
+	// Expect, if set before Commit, is the condition on which the contents are saved.
+	Expect *wire.Expect
 }
 
 // Put begins new contents for a name. Unless exclusive is set, a regular file
@@ -121,7 +124,8 @@ func (p *Put) Commit(ctx context.Context, change *wire.AttrChange) (*wire.Attr, 
 	v.mu.Lock()
 	err := h.refusal()
 	if err == nil {
-		v.draftFor(h).change = change
+		d := v.draftFor(h)
+		d.change, d.expect = change, p.Expect
 	}
 	v.mu.Unlock()
 	if err != nil {
@@ -132,6 +136,9 @@ func (p *Put) Commit(ctx context.Context, change *wire.AttrChange) (*wire.Attr, 
 	}
 	return h.Attr(), nil
 }
+
+// Sites returns where the contents are, after a Commit that succeeded.
+func (p *Put) Sites() wire.Sites { return p.handle.Sites() }
 
 // Abort drops the contents. After Commit it does nothing.
 func (p *Put) Abort() { p.handle.Discard() }

@@ -280,7 +280,7 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}
-	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.permit.caller)}
+	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.permit.caller), Expect: d.expect}
 	if s.creates = v.birth != nil; s.creates {
 		req.Caller = s.author.permit.caller
 		req.Op = &wire.Request_Create{Create: v.birth.request(v.ino, body)}

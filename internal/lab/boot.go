@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ func (l *lab) boot(ctx context.Context) error {
 	for _, stage := range []struct {
 		processes []*process
 		serving   func(context.Context) error
-	}{{l.servers, l.serversReady}, {l.mounts, l.mountsReady}} {
+	}{{l.servers, l.serversReady}, {l.clients(), l.clientsReady}} {
 		l.faults.Lock()
 		_, err := startAll(stage.processes)
 		l.faults.Unlock()
@@ -90,20 +91,27 @@ func (l *lab) serversReady(ctx context.Context) error {
 	return nil
 }
 
-func (l *lab) mountsReady(ctx context.Context) error {
-	for _, p := range l.mounts {
+func (l *lab) clientsReady(ctx context.Context) error {
+	for _, p := range l.clients() {
 		if err := l.answers(ctx, p); err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)
 		}
-		if _, err := os.Stat(p.mountPoint); err != nil {
+		if _, err := os.Stat(p.mountPoint); p.mountPoint != "" && err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// answers checks that a server accepts calls, or that a mount is in place.
+// answers checks that a server or gateway accepts calls, or that a mount is in place.
 func (l *lab) answers(ctx context.Context, p *process) error {
+	if p.web != "" {
+		conn, err := net.DialTimeout("tcp", p.web, time.Second)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	}
 	if p.mountPoint != "" {
 		if !mounted(p.mountPoint) {
 			return errors.New("it has not mounted yet")

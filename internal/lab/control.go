@@ -74,7 +74,7 @@ type ProcessState struct {
 
 func (l *lab) state() *State {
 	s := &State{Ready: l.ready.Load(), Link: l.link.Conditions(), Paths: l.link.Paths()}
-	for _, p := range slices.Concat(l.servers, l.mounts) {
+	for _, p := range slices.Concat(l.servers, l.clients()) {
 		s.Processes = append(s.Processes, p.state())
 	}
 	return s

@@ -19,12 +19,12 @@ const startPatience = 10 * time.Second
 
 // resolve turns names into processes. A site's name means its servers.
 func (l *lab) resolve(targets []string) ([]*process, error) {
-	all := slices.Concat(l.servers, l.mounts)
+	all := slices.Concat(l.servers, l.clients())
 	var chosen []*process
 	for _, target := range targets {
 		found := false
 		for _, p := range all {
-			if p.name == target || p.site == target && p.mountPoint == "" {
+			if p.name == target || p.site == target && p.isServer() {
 				found = true
 				if !slices.Contains(chosen, p) {
 					chosen = append(chosen, p)
@@ -32,7 +32,7 @@ func (l *lab) resolve(targets []string) ([]*process, error) {
 			}
 		}
 		if !found {
-			return nil, fmt.Errorf("there is no site, node or mount called %q; `twinfs lab ps` lists them", target)
+			return nil, fmt.Errorf("there is no site, node, mount or gateway called %q; `twinfs lab ps` lists them", target)
 		}
 	}
 	return chosen, nil
@@ -129,7 +129,7 @@ func (l *lab) cut(from, to string, oneWay bool) error {
 }
 
 func withDisks(processes []*process) []*process {
-	return slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.mountPoint != "" })
+	return slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return !p.isServer() })
 }
 
 func wipe(targets []*process) error {

@@ -59,6 +59,10 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 	}
 	for _, site := range grid.Sites {
 		provision.Grow(grid, site, config.RoleStore, o.Stores)
+		if _, ok := grid.Gateway(site + "-gateway"); !ok {
+			// It lets the administrator in, so that the grid's owner needs no setting up.
+			grid.Gateways = append(grid.Gateways, config.Gateway{Name: site + "-gateway", Site: site, Admins: true})
+		}
 	}
 	if have := len(grid.Stores()); o.Stores != 0 && have > 2*o.Stores {
 		return nil, fmt.Errorf("the grid in %s has %d stores at each site, which hold its data; leave out --stores, or choose another --dir",
@@ -107,6 +111,9 @@ func assignPorts(grid *config.Grid, reserved *ports.Set) (err error) {
 	addresses := []*string{&grid.Link, &grid.Console}
 	for i := range grid.Nodes {
 		addresses = append(addresses, &grid.Nodes[i].Address, &grid.Nodes[i].Metrics)
+	}
+	for i := range grid.Gateways {
+		addresses = append(addresses, &grid.Gateways[i].Address, &grid.Gateways[i].Metrics)
 	}
 	var lost []*string
 	for _, address := range addresses {

@@ -27,6 +27,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -70,12 +71,13 @@ func (o Options) validate() error {
 }
 
 type lab struct {
-	grid    *config.Grid
-	link    *link.Link
-	direct  *transport.Dialer // goes round the link, so that no cut hides anything
-	router  *route.Router     // on direct
-	servers []*process
-	mounts  []*process
+	grid     *config.Grid
+	link     *link.Link
+	direct   *transport.Dialer // goes round the link, so that no cut hides anything
+	router   *route.Router     // on direct
+	servers  []*process
+	mounts   []*process
+	gateways []*process
 
 	ready   atomic.Bool
 	crashes chan error // holds the first exit before ready that nobody asked for
@@ -145,6 +147,11 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 		p.node, p.metrics = n, n.Metrics
 		l.servers = append(l.servers, p)
 	}
+	for _, w := range grid.Gateways {
+		p := l.newProcess(w.Name, w.Site, "gateway", w.Name)
+		p.web, p.metrics = w.Address, w.Metrics
+		l.gateways = append(l.gateways, p)
+	}
 	if o.Mounts > 0 {
 		if err := CheckFUSE(filepath.Join(grid.Dir, mountsDir)); err != nil {
 			l.printf("running without mounts, since FUSE does not work here: %v", err)
@@ -170,6 +177,9 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 	l.router = route.New(route.Options{Dialer: direct})
 	return l, nil
 }
+
+// clients returns the processes that keep no data, and outlive their site's servers.
+func (l *lab) clients() []*process { return slices.Concat(l.mounts, l.gateways) }
 
 // serve starts the link, the console and the control socket.
 func (l *lab) serve() (stop func(), err error) {
@@ -220,7 +230,7 @@ func (l *lab) stop() {
 	l.stopped = true
 	l.link.Heal()
 	signalAll(l.servers, syscall.SIGCONT)
-	err := errors.Join(terminate(l.mounts), Unmount(l.grid.Dir))
+	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir))
 	// No site is a majority, so with every path cut the last servers to stop
 	// cannot take the others' going for a failure and change the roster.
 	for _, p := range l.link.Paths() {

@@ -26,11 +26,12 @@ const (
 	pollInterval  = 20 * time.Millisecond
 )
 
-// process is a server or a mount, through all its starts.
+// process is a server, a mount or a gateway, through all its starts.
 type process struct {
 	name, site string
 	node       config.Node // of a server
 	mountPoint string      // of a mount
+	web        string      // of a gateway: its address
 	metrics    string      // its HTTP address
 	args       []string
 	logPath    string
@@ -56,6 +57,8 @@ func (l *lab) newProcess(name, site string, args ...string) *process {
 		logPath: LogPath(l.grid.Dir, name),
 	}
 }
+
+func (p *process) isServer() bool { return p.node.Name != "" }
 
 // LogPath returns where the grid in dir keeps a process's output.
 func LogPath(dir, name string) string { return filepath.Join(dir, logsDir, name+".log") }

@@ -236,6 +236,9 @@ type streamCounts struct {
 }
 
 func (n *streamCounts) open(peer auth.Identity) error {
+	if peer.Role.OnlyRedeems() {
+		return wire.Errorf(wire.Unauthorized, "%s may only ask for passes", peer.Holder())
+	}
 	limit := maxStreams
 	if peer.Role == auth.RoleUser {
 		limit = userStreams

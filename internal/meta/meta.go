@@ -31,6 +31,7 @@ import (
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
+	"github.com/twinfs/twinfs/internal/pass"
 	"github.com/twinfs/twinfs/internal/pathlease"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -141,6 +142,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 
 	wire.RegisterMetaServer(holder.Server, s)
 	wire.RegisterStateServer(holder.Server, s)
+	wire.RegisterPassesServer(holder.Server, pass.NewDesk(grid, holder.Dialer.Cred, s.admitToPass, s.log))
 	s.registerTools()
 	s.startReaders()
 	s.tasks.Go(func() { s.retireOn(stop) })

@@ -110,7 +110,7 @@ func (c *call) lookup(op *wire.Lookup) error {
 		}
 	}
 	c.reply.Attr, err = c.attr(n, c.r.Peek)
-	if err == nil && op.Open && n.kind() == typeFile {
+	if err == nil && op.Open && n.kind() == typeFile && c.scopeRights(n.ino)&mayRead != 0 {
 		c.openToo()
 	}
 	return err

@@ -49,7 +49,7 @@ func (c *call) open(op *wire.Open) error {
 // does not want them.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
 	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
-	if err == nil && (c.brief || allowed&mayRead == 0 && !c.surelyPermits(n, mayRead)) {
+	if err == nil && (c.brief || allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
 		for _, blob := range layout.Blobs {
 			blob.Inline, blob.Withheld = nil, len(blob.Inline) > 0
 		}

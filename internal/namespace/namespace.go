@@ -125,6 +125,9 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 }
 
 func (c *call) read(req *wire.Request) (err error) {
+	if err := c.checkScope(req); err != nil {
+		return err
+	}
 	switch op := req.GetOp().(type) {
 	case *wire.Request_Lookup:
 		return c.lookup(op.Lookup)
@@ -156,6 +159,12 @@ func (c *call) read(req *wire.Request) (err error) {
 
 // change runs the rules for one change, and says what its reply is to show.
 func (c *call) change(req *wire.Request) (result, error) {
+	if err := c.checkScope(req); err != nil {
+		return result{}, err
+	}
+	if err := c.checkExpected(req.Expect); err != nil {
+		return result{}, err
+	}
 	switch op := req.GetOp().(type) {
 	case *wire.Request_Create:
 		return c.create(op.Create)

@@ -106,6 +106,9 @@ func (c *call) load(ref *wire.Ref) (*inode, error) {
 // grant seals rights to an inode's contents, or with ino zero, to uploads for
 // the inodes that the session numbers.
 func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
+	if ino != 0 {
+		allowed &= c.scopeRights(ino)
+	}
 	g := &wire.Grant{
 		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
 		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLife),

@@ -71,11 +71,14 @@ func Create(g *config.Grid, lifetime time.Duration) (*auth.Authority, error) {
 	return authority, g.Save()
 }
 
-// IssueMissing issues a credential to each node, and to the administrator,
-// that has no file yet.
+// IssueMissing issues a credential to each node and gateway, the administrator
+// and the guest, if it has no file yet.
 func IssueMissing(g *config.Grid, authority *auth.Authority, lifetime time.Duration) error {
-	admin := config.Node{Name: config.Admin, Role: string(auth.RoleAdmin)}
-	for _, n := range append([]config.Node{admin}, g.Nodes...) {
+	clients := []config.Node{{Name: config.Admin, Role: string(auth.RoleAdmin)}, {Name: config.Guest, Role: string(auth.RoleGuest)}}
+	for _, w := range g.Gateways {
+		clients = append(clients, config.Node{Name: w.Name, Role: string(auth.RoleGateway), Site: w.Site})
+	}
+	for _, n := range append(clients, g.Nodes...) {
 		if _, err := os.Lstat(g.Credential(n.Name)); !errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

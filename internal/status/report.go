@@ -40,6 +40,8 @@ type Report struct {
 	LeaseSite       string `json:"lease_site"`
 	SingleSiteFiles uint64 `json:"single_site_files"`
 	Console         string `json:"console"`
+	// Gateways has the URL of each, by name.
+	Gateways map[string]string `json:"gateways,omitempty"`
 
 	Summary string   `json:"summary"`
 	Why     []string `json:"why"`
@@ -106,6 +108,10 @@ func (s *survey) report() *Report {
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
 	r.Link = s.link()
+	r.Gateways = map[string]string{}
+	for _, w := range s.grid.Gateways {
+		r.Gateways[w.Name] = w.URL()
+	}
 	switch {
 	case monitor.Loopback(r.Console):
 		r.Console = "http://" + r.Console

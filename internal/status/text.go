@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -44,6 +45,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	if r.Console != "" {
 		section("Console", r.Console)
 	}
+	section("Gateways", slices.Sorted(maps.Values(r.Gateways))...)
 	fmt.Fprintln(w)
 	r.writeNodes(w)
 	return w.Flush()

@@ -72,7 +72,7 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 
 func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	var info peerInfo
-	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, func(auth.Identity) error { return nil })
+	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, h.admit)
 	socket := newSocket(raw)
 	defer socket.endTurn()
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
@@ -115,6 +115,14 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	c.screen(h.cred, info.identity)
 	c.watch(h.probe, h.idle)
 	return c, info, nil
+}
+
+// admit keeps guests and gateways from all but the servers that give out passes.
+func (h *handshaker) admit(id auth.Identity) error {
+	if id.Role.OnlyRedeems() && h.cred.Identity().Role != auth.RoleMeta {
+		return wire.Errorf(wire.Unauthorized, "%s may only ask a metadata server for passes", id.Holder())
+	}
+	return nil
 }
 
 func (h *handshaker) expect(id auth.Identity) error {

@@ -397,6 +397,7 @@ type Holder struct {
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // "role/name"
 	Certificates    []*Certificate         `protobuf:"bytes,2,rep,name=certificates,proto3" json:"certificates,omitempty"`
 	UnlistedRevoked bool                   `protobuf:"varint,3,opt,name=unlisted_revoked,json=unlistedRevoked,proto3" json:"unlisted_revoked,omitempty"` // a certificate that is not listed here is refused
+	TokensRevoked   int64                  `protobuf:"varint,4,opt,name=tokens_revoked,json=tokensRevoked,proto3" json:"tokens_revoked,omitempty"`       // tokens issued up to this time are refused
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -450,6 +451,13 @@ func (x *Holder) GetUnlistedRevoked() bool {
 		return x.UnlistedRevoked
 	}
 	return false
+}
+
+func (x *Holder) GetTokensRevoked() int64 {
+	if x != nil {
+		return x.TokensRevoked
+	}
+	return 0
 }
 
 type Certificate struct {
@@ -1275,11 +1283,12 @@ const file_accounts_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\bR\x05group\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\rR\x05local\x12\x12\n" +
 	"\x04grid\x18\x03 \x01(\rR\x04grid\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x83\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xaa\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x16.twinfs.v1.CertificateR\fcertificates\x12)\n" +
-	"\x10unlisted_revoked\x18\x03 \x01(\bR\x0funlistedRevoked\"Y\n" +
+	"\x10unlisted_revoked\x18\x03 \x01(\bR\x0funlistedRevoked\x12%\n" +
+	"\x0etokens_revoked\x18\x04 \x01(\x03R\rtokensRevoked\"Y\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x18\n" +

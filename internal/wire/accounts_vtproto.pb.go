@@ -138,6 +138,7 @@ func (m *Holder) CloneVT() *Holder {
 	r := new(Holder)
 	r.Name = m.Name
 	r.UnlistedRevoked = m.UnlistedRevoked
+	r.TokensRevoked = m.TokensRevoked
 	if rhs := m.Certificates; rhs != nil {
 		tmpContainer := make([]*Certificate, len(rhs))
 		for k, v := range rhs {
@@ -675,6 +676,9 @@ func (this *Holder) EqualVT(that *Holder) bool {
 		}
 	}
 	if this.UnlistedRevoked != that.UnlistedRevoked {
+		return false
+	}
+	if this.TokensRevoked != that.TokensRevoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1591,6 +1595,11 @@ func (m *Holder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TokensRevoked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokensRevoked))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.UnlistedRevoked {
 		i--
@@ -2555,6 +2564,9 @@ func (m *Holder) SizeVT() (n int) {
 	}
 	if m.UnlistedRevoked {
 		n += 2
+	}
+	if m.TokensRevoked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokensRevoked))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3753,6 +3765,25 @@ func (m *Holder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnlistedRevoked = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokensRevoked", wireType)
+			}
+			m.TokensRevoked = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokensRevoked |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,6 +48,7 @@ const (
 	NeedsCopy      // an upload's receipts do not cover what the mode requires
 	NeedsRepair    // the generation that a save builds on is short of a copy
 	OldEpoch       // the sender is no longer the primary
+	Changed        // the file is not the one that the change expects
 )
 
 var kinds = [...]struct {
@@ -87,6 +88,7 @@ var kinds = [...]struct {
 	NeedsCopy:      {"too few copies", syscall.EIO},
 	NeedsRepair:    {"the file awaits repair", syscall.EIO},
 	OldEpoch:       {"old epoch", syscall.EIO},
+	Changed:        {"the file has changed", syscall.ESTALE},
 }
 
 func (k Kind) Error() string {

@@ -130,7 +130,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 0}
+	return file_meta_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Lock_Kind int32
@@ -179,7 +179,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
@@ -413,6 +413,7 @@ type Request struct {
 	Retry      bool    `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"` // an earlier attempt may have reached a primary
 	AllowStale bool    `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	Caller     *Caller `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
+	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -515,6 +516,13 @@ func (x *Request) GetAllowStale() bool {
 func (x *Request) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *Request) GetExpect() *Expect {
+	if x != nil {
+		return x.Expect
 	}
 	return nil
 }
@@ -939,6 +947,76 @@ func (*Request_GetStatus) isRequest_Op() {}
 
 func (*Request_Promote) isRequest_Op() {}
 
+// Expect makes a change fail with Changed unless, as it is made, a name has this
+// generation of this file.
+type Expect struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
+	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expect) Reset() {
+	*x = Expect{}
+	mi := &file_meta_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expect) ProtoMessage() {}
+
+func (x *Expect) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expect.ProtoReflect.Descriptor instead.
+func (*Expect) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Expect) GetDir() *Ref {
+	if x != nil {
+		return x.Dir
+	}
+	return nil
+}
+
+func (x *Expect) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Expect) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Expect) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Reply has the fields that its request's comment names.
 type Reply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -968,7 +1046,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1058,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1071,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1155,7 +1233,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1245,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1258,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lookup) GetDir() *Ref {
@@ -1226,7 +1304,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1316,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1329,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vacancy) GetUid() uint32 {
@@ -1300,7 +1378,7 @@ type GetAttr struct {
 
 func (x *GetAttr) Reset() {
 	*x = GetAttr{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1390,7 @@ func (x *GetAttr) String() string {
 func (*GetAttr) ProtoMessage() {}
 
 func (x *GetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1403,7 @@ func (x *GetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttr.ProtoReflect.Descriptor instead.
 func (*GetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAttr) GetFile() *Ref {
@@ -1353,7 +1431,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1443,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1456,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Access) GetFile() *Ref {
@@ -1409,7 +1487,7 @@ type ReadDir struct {
 
 func (x *ReadDir) Reset() {
 	*x = ReadDir{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1499,7 @@ func (x *ReadDir) String() string {
 func (*ReadDir) ProtoMessage() {}
 
 func (x *ReadDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1512,7 @@ func (x *ReadDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDir.ProtoReflect.Descriptor instead.
 func (*ReadDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadDir) GetDir() *Ref {
@@ -1482,7 +1560,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1572,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1585,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1534,7 +1612,7 @@ type ReadLink struct {
 
 func (x *ReadLink) Reset() {
 	*x = ReadLink{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1624,7 @@ func (x *ReadLink) String() string {
 func (*ReadLink) ProtoMessage() {}
 
 func (x *ReadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1637,7 @@ func (x *ReadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLink.ProtoReflect.Descriptor instead.
 func (*ReadLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadLink) GetFile() *Ref {
@@ -1586,7 +1664,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1676,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1689,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Open) GetFile() *Ref {
@@ -1668,7 +1746,7 @@ type GetXattr struct {
 
 func (x *GetXattr) Reset() {
 	*x = GetXattr{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1758,7 @@ func (x *GetXattr) String() string {
 func (*GetXattr) ProtoMessage() {}
 
 func (x *GetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1771,7 @@ func (x *GetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattr.ProtoReflect.Descriptor instead.
 func (*GetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetXattr) GetFile() *Ref {
@@ -1720,7 +1798,7 @@ type ListXattr struct {
 
 func (x *ListXattr) Reset() {
 	*x = ListXattr{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1810,7 @@ func (x *ListXattr) String() string {
 func (*ListXattr) ProtoMessage() {}
 
 func (x *ListXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1823,7 @@ func (x *ListXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattr.ProtoReflect.Descriptor instead.
 func (*ListXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListXattr) GetFile() *Ref {
@@ -1764,7 +1842,7 @@ type ListStores struct {
 
 func (x *ListStores) Reset() {
 	*x = ListStores{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1854,7 @@ func (x *ListStores) String() string {
 func (*ListStores) ProtoMessage() {}
 
 func (x *ListStores) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1867,7 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 // OpenSession's reply: session, which is below 1<<31, and a grant for uploads to
@@ -1802,7 +1880,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1892,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1905,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 // CloseSession releases the session's locks. No change of it happens afterwards.
@@ -1839,7 +1917,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1929,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1942,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -1878,7 +1956,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1968,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1981,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -1924,7 +2002,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2014,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2027,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -1990,7 +2068,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2080,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2093,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -2107,7 +2185,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2197,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2210,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2169,7 +2247,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2259,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2272,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2232,7 +2310,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2322,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2335,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2318,7 +2396,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2408,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2421,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2406,7 +2484,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2496,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2509,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -2462,7 +2540,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2552,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2565,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -2548,7 +2626,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2638,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2651,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -2633,7 +2711,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2723,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2736,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -2709,7 +2787,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2799,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2812,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -2789,7 +2867,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2879,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2892,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2877,7 +2955,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +2967,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +2980,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -2932,7 +3010,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3022,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3035,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -2991,7 +3069,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3081,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3094,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3035,7 +3113,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3125,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3138,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3074,7 +3152,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3164,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3177,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3136,7 +3214,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\x90\f\n" +
+	"\aPRIMARY\x10\x03\"\xbb\f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -3144,7 +3222,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12)\n" +
-	"\x06caller\x18\x06 \x01(\v2\x11.twinfs.v1.CallerR\x06caller\x12+\n" +
+	"\x06caller\x18\x06 \x01(\v2\x11.twinfs.v1.CallerR\x06caller\x12)\n" +
+	"\x06expect\x18\t \x01(\v2\x11.twinfs.v1.ExpectR\x06expect\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +
@@ -3179,7 +3258,14 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromoteB\x04\n" +
-	"\x02op\"\xbd\x05\n" +
+	"\x02op\"p\n" +
+	"\x06Expect\x12 \n" +
+	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
+	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"\xbd\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3380,7 +3466,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Edit_Kind)(0),        // 1: twinfs.v1.Edit.Kind
@@ -3389,144 +3475,147 @@ var file_meta_proto_goTypes = []any{
 	(*Replies)(nil),       // 4: twinfs.v1.Replies
 	(*Standing)(nil),      // 5: twinfs.v1.Standing
 	(*Request)(nil),       // 6: twinfs.v1.Request
-	(*Reply)(nil),         // 7: twinfs.v1.Reply
-	(*Lookup)(nil),        // 8: twinfs.v1.Lookup
-	(*Vacancy)(nil),       // 9: twinfs.v1.Vacancy
-	(*GetAttr)(nil),       // 10: twinfs.v1.GetAttr
-	(*Access)(nil),        // 11: twinfs.v1.Access
-	(*ReadDir)(nil),       // 12: twinfs.v1.ReadDir
-	(*Entry)(nil),         // 13: twinfs.v1.Entry
-	(*ReadLink)(nil),      // 14: twinfs.v1.ReadLink
-	(*Open)(nil),          // 15: twinfs.v1.Open
-	(*GetXattr)(nil),      // 16: twinfs.v1.GetXattr
-	(*ListXattr)(nil),     // 17: twinfs.v1.ListXattr
-	(*ListStores)(nil),    // 18: twinfs.v1.ListStores
-	(*OpenSession)(nil),   // 19: twinfs.v1.OpenSession
-	(*CloseSession)(nil),  // 20: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 21: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 22: twinfs.v1.Hold
-	(*Create)(nil),        // 23: twinfs.v1.Create
-	(*Link)(nil),          // 24: twinfs.v1.Link
-	(*Remove)(nil),        // 25: twinfs.v1.Remove
-	(*Rename)(nil),        // 26: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 27: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 28: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 29: twinfs.v1.SetXattr
-	(*Save)(nil),          // 30: twinfs.v1.Save
-	(*Upload)(nil),        // 31: twinfs.v1.Upload
-	(*Edit)(nil),          // 32: twinfs.v1.Edit
-	(*Lock)(nil),          // 33: twinfs.v1.Lock
-	(*TestLock)(nil),      // 34: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 35: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 36: twinfs.v1.Switchover
-	(*GetStatus)(nil),     // 37: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 38: twinfs.v1.Promote
-	(*Position)(nil),      // 39: twinfs.v1.Position
-	(*Caller)(nil),        // 40: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 41: twinfs.v1.AccountQuery
-	(*AccountChange)(nil), // 42: twinfs.v1.AccountChange
-	(*Upkeep)(nil),        // 43: twinfs.v1.Upkeep
-	(*Failure)(nil),       // 44: twinfs.v1.Failure
-	(*Attr)(nil),          // 45: twinfs.v1.Attr
-	(*Layout)(nil),        // 46: twinfs.v1.Layout
-	(*Grant)(nil),         // 47: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 48: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 49: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 50: twinfs.v1.UpkeepReply
-	(*Status)(nil),        // 51: twinfs.v1.Status
-	(*Ref)(nil),           // 52: twinfs.v1.Ref
-	(*BlobID)(nil),        // 53: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 54: twinfs.v1.Receipt
+	(*Expect)(nil),        // 7: twinfs.v1.Expect
+	(*Reply)(nil),         // 8: twinfs.v1.Reply
+	(*Lookup)(nil),        // 9: twinfs.v1.Lookup
+	(*Vacancy)(nil),       // 10: twinfs.v1.Vacancy
+	(*GetAttr)(nil),       // 11: twinfs.v1.GetAttr
+	(*Access)(nil),        // 12: twinfs.v1.Access
+	(*ReadDir)(nil),       // 13: twinfs.v1.ReadDir
+	(*Entry)(nil),         // 14: twinfs.v1.Entry
+	(*ReadLink)(nil),      // 15: twinfs.v1.ReadLink
+	(*Open)(nil),          // 16: twinfs.v1.Open
+	(*GetXattr)(nil),      // 17: twinfs.v1.GetXattr
+	(*ListXattr)(nil),     // 18: twinfs.v1.ListXattr
+	(*ListStores)(nil),    // 19: twinfs.v1.ListStores
+	(*OpenSession)(nil),   // 20: twinfs.v1.OpenSession
+	(*CloseSession)(nil),  // 21: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),     // 22: twinfs.v1.KeepAlive
+	(*Hold)(nil),          // 23: twinfs.v1.Hold
+	(*Create)(nil),        // 24: twinfs.v1.Create
+	(*Link)(nil),          // 25: twinfs.v1.Link
+	(*Remove)(nil),        // 26: twinfs.v1.Remove
+	(*Rename)(nil),        // 27: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 28: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 29: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 30: twinfs.v1.SetXattr
+	(*Save)(nil),          // 31: twinfs.v1.Save
+	(*Upload)(nil),        // 32: twinfs.v1.Upload
+	(*Edit)(nil),          // 33: twinfs.v1.Edit
+	(*Lock)(nil),          // 34: twinfs.v1.Lock
+	(*TestLock)(nil),      // 35: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 36: twinfs.v1.SetLock
+	(*Switchover)(nil),    // 37: twinfs.v1.Switchover
+	(*GetStatus)(nil),     // 38: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 39: twinfs.v1.Promote
+	(*Position)(nil),      // 40: twinfs.v1.Position
+	(*Caller)(nil),        // 41: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 42: twinfs.v1.AccountQuery
+	(*AccountChange)(nil), // 43: twinfs.v1.AccountChange
+	(*Upkeep)(nil),        // 44: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 45: twinfs.v1.Ref
+	(*Failure)(nil),       // 46: twinfs.v1.Failure
+	(*Attr)(nil),          // 47: twinfs.v1.Attr
+	(*Layout)(nil),        // 48: twinfs.v1.Layout
+	(*Grant)(nil),         // 49: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 50: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 51: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 52: twinfs.v1.UpkeepReply
+	(*Status)(nil),        // 53: twinfs.v1.Status
+	(*BlobID)(nil),        // 54: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 55: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	7,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	8,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	5,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	39, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	40, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	8,  // 6: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	10, // 7: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	11, // 8: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	12, // 9: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	14, // 10: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	15, // 11: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	16, // 12: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	17, // 13: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	34, // 14: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	18, // 15: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	41, // 16: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	19, // 17: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	20, // 18: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	23, // 19: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	24, // 20: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	25, // 21: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	26, // 22: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	28, // 23: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	29, // 24: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	30, // 25: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	35, // 26: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	42, // 27: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	21, // 28: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	43, // 29: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	36, // 30: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	37, // 31: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	38, // 32: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	44, // 33: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	45, // 34: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	46, // 35: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	47, // 36: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	13, // 37: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	33, // 38: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	48, // 39: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	49, // 40: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	50, // 41: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	51, // 42: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	9,  // 43: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	52, // 44: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	40, // 45: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	52, // 46: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	52, // 47: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	52, // 48: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	47, // 49: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	45, // 50: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	52, // 51: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	52, // 52: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	47, // 53: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	52, // 54: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	52, // 55: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	22, // 56: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	52, // 57: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	30, // 58: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	52, // 59: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	52, // 60: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	52, // 61: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	52, // 62: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	52, // 63: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	52, // 64: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	27, // 65: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	52, // 66: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	52, // 67: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	47, // 68: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	31, // 69: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	32, // 70: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	27, // 71: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	53, // 72: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	54, // 73: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 74: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 75: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	52, // 76: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	33, // 77: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	52, // 78: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	33, // 79: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	47, // 80: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 81: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 82: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	82, // [82:83] is the sub-list for method output_type
-	81, // [81:82] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	40, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	41, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	7,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	9,  // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	11, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	12, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	13, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	15, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	16, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	17, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	18, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	35, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	19, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	42, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	20, // 18: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	21, // 19: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	24, // 20: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	25, // 21: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	26, // 22: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	27, // 23: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	29, // 24: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	30, // 25: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	31, // 26: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	36, // 27: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	43, // 28: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	22, // 29: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	44, // 30: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	37, // 31: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	38, // 32: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	39, // 33: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	45, // 34: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	46, // 35: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	47, // 36: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	48, // 37: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	49, // 38: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	14, // 39: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	34, // 40: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	50, // 41: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	51, // 42: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	52, // 43: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	53, // 44: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	10, // 45: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	45, // 46: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	41, // 47: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	45, // 48: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	45, // 49: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	45, // 50: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	49, // 51: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	47, // 52: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	45, // 53: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	45, // 54: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	49, // 55: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	45, // 56: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	45, // 57: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	23, // 58: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	45, // 59: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	31, // 60: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	45, // 61: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	45, // 62: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	45, // 63: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	45, // 64: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	45, // 65: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	45, // 66: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	28, // 67: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	45, // 68: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	45, // 69: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	49, // 70: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	32, // 71: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	33, // 72: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	28, // 73: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	54, // 74: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	55, // 75: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 76: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 77: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	45, // 78: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	34, // 79: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	45, // 80: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	34, // 81: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	49, // 82: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 83: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 84: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	84, // [84:85] is the sub-list for method output_type
+	83, // [83:84] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3567,15 +3656,15 @@ func file_meta_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
 	}
-	file_meta_proto_msgTypes[6].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[24].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[7].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,7 +37,13 @@ func revoked(holder *wire.Holder, serial string) bool {
 }
 
 func checkRevoked(r kv.Reader, peer auth.Identity) error {
-	holder, err := loadHolder(r, peer.Holder())
+	holder, err := loadHolder(r, peer.Account())
+	if peer.TokenIssued != 0 {
+		if err == nil && peer.TokenIssued <= holder.TokensRevoked {
+			return wire.Errorf(wire.Unauthorized, "the tokens of %s were revoked; log in again", holder.Name)
+		}
+		return err
+	}
 	if err == nil && revoked(holder, peer.Serial) {
 		return wire.Errorf(wire.Unauthorized, "credential %s of %s is revoked; ask for a new one", peer.Serial, holder.Name)
 	}
@@ -47,7 +53,10 @@ func checkRevoked(r kv.Reader, peer auth.Identity) error {
 // editHolder changes a holder's certificates, and forgets the long expired.
 func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 	role, rest, _ := strings.Cut(name, "/")
-	roles := []auth.Role{auth.RoleUser, auth.RoleCentre, auth.RoleAdmin, auth.RoleStore, auth.RoleMeta, auth.RoleWitness}
+	roles := []auth.Role{
+		auth.RoleUser, auth.RoleCentre, auth.RoleAdmin, auth.RoleGuest, auth.RoleGateway,
+		auth.RoleStore, auth.RoleMeta, auth.RoleWitness,
+	}
 	if !slices.Contains(roles, auth.Role(role)) || checkName(rest) != nil {
 		return wire.Errorf(wire.Invalid, "%.80q is not a role and a name, such as user/ada", name)
 	}
@@ -97,7 +106,7 @@ func (e editor) issue(op *wire.AccountChange_Issue) error {
 func (e editor) revoke(name, serial string) error {
 	return e.editHolder(name, func(holder *wire.Holder) error {
 		if serial == "" {
-			holder.Certificates, holder.UnlistedRevoked = nil, true
+			holder.Certificates, holder.UnlistedRevoked, holder.TokensRevoked = nil, true, e.now
 		} else if c := certificateOf(holder, serial); c != nil {
 			c.Revoked = true
 		} else {

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/login"
+)
+
+func init() {
+	for _, build := range []func(*app) *cobra.Command{loginCommand, logoutCommand, tokenCommand, whoamiCommand} {
+		register(groupFiles, build)
+	}
+}
+
+func loginCommand(a *app) *cobra.Command {
+	var url string
+	var scopes []string
+	cmd := &cobra.Command{
+		Use:   "login",
+		Short: "Log in through your institution, with a browser on any device",
+		Long: `Log in through your institution, with a browser on any device.
+
+Later commands and mounts use the login, and renew it by themselves.`,
+		Example: "  twinfs login\n  twinfs login --scope storage.read:/ --scope storage.modify:/ada",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			grid, err := a.grid()
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(grid.Issuers, func(i config.Issuer) bool { return i.ClientID != "" && (url == "" || url == i.URL) })
+			if i < 0 {
+				return fmt.Errorf("%s lists no such issuer with a client_id; ask the grid's operator", grid.Path())
+			}
+			if len(scopes) == 0 {
+				scopes = grid.Issuers[i].Scopes
+			}
+			return a.logIn(cmd, grid, grid.Issuers[i], scopes)
+		},
+	}
+	cmd.Flags().StringVar(&url, "issuer", "", "the issuer's `URL` (otherwise the first in the configuration)")
+	cmd.Flags().StringArrayVar(&scopes, "scope", nil, "ask for this `scope`, in place of the usual ones")
+	return cmd
+}
+
+func (a *app) logIn(cmd *cobra.Command, grid *config.Grid, issuer config.Issuer, scopes []string) error {
+	out := cmd.OutOrStdout()
+	l, err := login.Device(cmd.Context(), issuer, scopes, func(address, code string) {
+		fmt.Fprintf(out, "Open %s\nand confirm the code %s\n", address, code)
+	})
+	if err != nil {
+		return err
+	}
+	// A login that the grid refuses must not replace one that works.
+	dialer, err := login.TokenDialer(cmd.Context(), grid, a.site, func(context.Context) (string, error) { return l.Token, nil })
+	if err != nil {
+		return err
+	}
+	if err := l.Save(grid); err != nil {
+		return err
+	}
+	if os.Getenv("BEARER_TOKEN")+os.Getenv("BEARER_TOKEN_FILE")+a.credential != "" {
+		cmd.PrintErrln("warning: unset BEARER_TOKEN, BEARER_TOKEN_FILE and TWINFS_CREDENTIAL, which come before a login")
+	}
+	return printIdentity(out, dialer.Cred.Identity(), false)
+}
+
+func logoutCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "logout",
+		Short:   "Forget your login on this machine",
+		Example: "  twinfs logout",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			grid, err := a.grid()
+			if err != nil {
+				return err
+			}
+			return login.Forget(grid)
+		},
+	}
+}
+
+func tokenCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:     "token",
+		Short:   "Print your bearer token, renewed if need be, for other programs",
+		Example: `  curl --oauth2-bearer "$(twinfs token)" https://gateway.example.org/results/run1.dat`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			grid, err := a.grid()
+			if err != nil {
+				return err
+			}
+			raw, err := login.Token(cmd.Context(), grid)
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), raw)
+			}
+			return err
+		},
+	}
+}
+
+func whoamiCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "whoami",
+		Short:   "Show whom commands act as, at which paths, and until when",
+		Example: "  twinfs whoami\n  twinfs whoami --json",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		dialer, err := a.dialer()
+		if err != nil {
+			return err
+		}
+		return printIdentity(cmd.OutOrStdout(), dialer.Cred.Identity(), *asJSON)
+	}
+	return cmd
+}
+
+func printIdentity(w io.Writer, id auth.Identity, asJSON bool) error {
+	if asJSON {
+		return writeJSON(w, struct {
+			Role    auth.Role `json:"role"`
+			Name    string    `json:"name"`
+			Expires time.Time `json:"expires"`
+			Scopes  []string  `json:"scopes,omitempty"`
+		}{id.Role, id.Name, id.Expires, id.Scopes.List()})
+	}
+	confined := ""
+	if id.Scopes != nil {
+		confined = ", confined to " + strings.Join(id.Scopes.List(), " ")
+	}
+	_, err := fmt.Fprintf(w, "%s until %s%s\n", id.Account(), id.Expires.Local().Format(time.DateTime), confined)
+	return err
+}

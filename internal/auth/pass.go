@@ -1,0 +1,171 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A pass is a short-lived certificate that a metadata server signs with its own
+// key, for a user who has shown a token or come through a gateway. Those servers
+// decide everything already, so passes need no new secret and no new trust.
+
+// termsOID is from the arc that X.660 keeps for private examples: a pass means
+// nothing outside its grid.
+var termsOID = asn1.ObjectIdentifier{2, 999, 7946, 1}
+
+const termsVersion = 1
+
+// terms are what a pass says beyond a certificate's usual fields.
+type terms struct {
+	Version     int               `json:"version"`
+	Signer      []byte            `json:"signer"` // the server's certificate
+	Scopes      map[string]Access `json:"scopes"` // nil confines nothing
+	TokenIssued int64             `json:"token_issued"`
+}
+
+// termsOf returns nil for a certificate that is not a pass.
+func termsOf(cert *x509.Certificate) (*terms, error) {
+	for _, e := range cert.Extensions {
+		if !e.Id.Equal(termsOID) {
+			continue
+		}
+		t := new(terms)
+		if json.Unmarshal(e.Value, t) != nil || t.Version != termsVersion {
+			return nil, errors.New("the pass is not in a form that this twinfs reads")
+		}
+		return t, nil
+	}
+	return nil, nil
+}
+
+func (i *Identity) readTerms(cert *x509.Certificate) error {
+	t, err := termsOf(cert)
+	if t == nil {
+		return err
+	}
+	i.Pass, i.TokenIssued = true, t.TokenIssued
+	if t.Scopes != nil {
+		i.Scopes, err = NewScopes(t.Scopes)
+	}
+	return err
+}
+
+// anchorOf returns the certificate that the authority must have signed for cert
+// to be good: for a pass its signer's, and otherwise cert itself.
+func anchorOf(cert *x509.Certificate) (*x509.Certificate, error) {
+	t, err := termsOf(cert)
+	if t == nil {
+		return cert, err
+	}
+	signer, err := x509.ParseCertificate(t.Signer)
+	if err != nil {
+		return nil, err
+	}
+	by, err := identityOf(signer)
+	role := Role(first(cert.Subject.OrganizationalUnit))
+	if err != nil || by.Role != RoleMeta || by.Pass || role != RoleUser && role != RoleAdmin {
+		return nil, errors.New("only a metadata server may sign a pass, and only for a user or an administrator")
+	}
+	return signer, signer.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature)
+}
+
+// SignPass makes a pass for whoever holds the private half of key. An identity
+// with a serial keeps it, so that one revocation covers both.
+func (c *Credential) SignPass(id Identity, key []byte) ([]byte, error) {
+	if len(key) != ed25519.PublicKeySize {
+		return nil, wire.Errorf(wire.Invalid, "a pass needs an Ed25519 key")
+	}
+	c.reload()
+	h := c.held.Load()
+	t := terms{Version: termsVersion, Signer: h.cert.Raw, TokenIssued: id.TokenIssued}
+	if id.Scopes != nil {
+		t.Scopes = id.Scopes.paths
+	}
+	value, err := json.Marshal(t)
+	if err != nil {
+		return nil, err
+	}
+	serial, _ := new(big.Int).SetString(id.Serial, 16) // nil asks for a random one
+	template := &x509.Certificate{
+		SerialNumber:    serial,
+		Subject:         id.subject(c.Grid()),
+		NotBefore:       time.Now().Add(-backdating),
+		NotAfter:        id.Expires,
+		KeyUsage:        x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		ExtraExtensions: []pkix.Extension{{Id: termsOID, Value: value}},
+	}
+	return x509.CreateCertificate(rand.Reader, template, h.cert, ed25519.PublicKey(key), h.key)
+}
+
+// A Redeemer gets a pass that is made out to a key.
+type Redeemer func(key ed25519.PublicKey) (certificate []byte, err error)
+
+const (
+	// renewAhead allows for a server whose clock is ahead of ours.
+	renewAhead = time.Minute
+	renewPause = 250 * time.Millisecond
+)
+
+// renewal is how a pass gets its successor.
+type renewal struct {
+	redeem Redeemer
+
+	mu    sync.Mutex
+	tried time.Time
+}
+
+// WithPass returns a credential of c's grid that holds a pass, in memory only. It
+// redeems again whenever a connection is made near the pass's end, or after it.
+func (c *Credential) WithPass(redeem Redeemer) (*Credential, error) {
+	pass, err := c.redeemed(redeem)
+	if err != nil {
+		return nil, err
+	}
+	pass.renewal = &renewal{redeem: redeem}
+	return pass, nil
+}
+
+func (c *Credential) redeemed(redeem Redeemer) (*Credential, error) {
+	public, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	der, err := redeem(public)
+	if err != nil {
+		return nil, err
+	}
+	cert, err := x509.ParseCertificate(der)
+	if err != nil {
+		return nil, fmt.Errorf("the server's pass: %w", err)
+	}
+	return newCredential(&bundle{cert: cert, key: key, root: c.held.Load().root})
+}
+
+// renew leaves the old pass in place if it gets no better one. One for another
+// user or other scopes will not do, since the session and tickets are the holder's.
+func (c *Credential) renew() {
+	r := c.renewal
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	old := c.Identity()
+	if time.Until(old.Expires) > renewAhead || time.Since(r.tried) < renewPause {
+		return
+	}
+	next, err := c.redeemed(r.redeem)
+	r.tried = time.Now()
+	if err == nil && next.Identity().Holder() == old.Holder() && next.Identity().Expires.After(old.Expires) {
+		c.held.Store(next.held.Load())
+	}
+}

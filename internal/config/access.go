@@ -1,0 +1,114 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"path"
+	"path/filepath"
+	"slices"
+)
+
+// Guest names the credential with which a user redeems a token. It can do nothing
+// else, so it is handed out with the configuration.
+const Guest = "guest"
+
+// Gateway is an HTTPS and WebDAV front end. It keeps no data.
+type Gateway struct {
+	Name    string `toml:"name"`
+	Site    string `toml:"site"`
+	Address string `toml:"address"`
+	Listen  string `toml:"listen,omitempty"`
+	Metrics string `toml:"metrics,omitempty"`
+	// Admins lets administrators' certificates in. Whoever steals the gateway after
+	// one has been shown to it is an administrator.
+	Admins bool `toml:"admins,omitempty"`
+}
+
+// URL returns where the gateway serves the grid's root.
+func (w Gateway) URL() string { return "https://" + w.Address }
+
+// Issuer is an OpenID provider whose tokens the grid accepts.
+type Issuer struct {
+	URL       string   `toml:"url"`
+	Audiences []string `toml:"audiences"` // a token must name one
+	BasePath  string   `toml:"base_path"` // what "/" means in its scopes
+	// Unscoped lets a token with no storage scopes do all that its user may under
+	// BasePath. Otherwise such a token is refused.
+	Unscoped bool `toml:"unscoped,omitempty"`
+
+	// A token's user is the first of these that gives one.
+	Users       map[string]string `toml:"users,omitempty"`      // by subject
+	UserClaim   string            `toml:"user_claim,omitempty"` // a claim that holds the name
+	DefaultUser string            `toml:"default_user,omitempty"`
+
+	// For `twinfs login`: a public client with the device flow, and what it asks for.
+	ClientID string   `toml:"client_id,omitempty"`
+	Scopes   []string `toml:"scopes,omitempty"`
+}
+
+// Gateway finds a gateway by name.
+func (g *Grid) Gateway(name string) (Gateway, bool) {
+	i := slices.IndexFunc(g.Gateways, func(w Gateway) bool { return w.Name == name })
+	if i < 0 {
+		return Gateway{}, false
+	}
+	return g.Gateways[i], true
+}
+
+// Issuer finds a trusted issuer by its URL.
+func (g *Grid) Issuer(url string) (Issuer, bool) {
+	i := slices.IndexFunc(g.Issuers, func(i Issuer) bool { return i.URL == url })
+	if i < 0 {
+		return Issuer{}, false
+	}
+	return g.Issuers[i], true
+}
+
+// WebCertificate returns the paths of the certificate and key that a gateway shows
+// to its clients.
+func (g *Grid) WebCertificate(name string) (certificate, key string) {
+	base := filepath.Join(g.Dir, "credentials", name)
+	return base + ".crt", base + ".key"
+}
+
+func (g *Grid) checkAccess() error {
+	names := map[string]bool{Admin: true, Guest: true, g.Sites[0]: true, g.Sites[1]: true}
+	for _, w := range g.Gateways {
+		_, isNode := g.Node(w.Name)
+		if _, ok := g.SiteIndex(w.Site); !ok || isNode || names[w.Name] {
+			return fmt.Errorf("gateway %q needs a name of its own, and a site that is %s or %s", w.Name, g.Sites[0], g.Sites[1])
+		}
+		names[w.Name] = true
+		if err := errors.Join(checkName("the name", w.Name), checkAddress(w.Address)); err != nil {
+			return fmt.Errorf("gateway %q: %w", w.Name, err)
+		}
+	}
+	seen := map[string]bool{}
+	for _, i := range g.Issuers {
+		if err := i.check(); err != nil {
+			return fmt.Errorf("issuer %q: %w", i.URL, err)
+		}
+		if seen[i.URL] {
+			return fmt.Errorf("issuer %q is listed twice", i.URL)
+		}
+		seen[i.URL] = true
+	}
+	return nil
+}
+
+func (i Issuer) check() error {
+	u, err := url.Parse(i.URL)
+	switch {
+	case err != nil || u.Scheme != "https" && (u.Scheme != "http" || !net.ParseIP(u.Hostname()).IsLoopback()):
+		return errors.New("its url must start with https://")
+	case len(i.Audiences) == 0 || slices.Contains(i.Audiences, ""):
+		return errors.New("set audiences to the names by which its tokens mean this grid")
+	case !path.IsAbs(i.BasePath) || path.Clean(i.BasePath) != i.BasePath:
+		return errors.New(`set base_path to the directory that its tokens may reach, such as "/" or "/cms"`)
+	case len(i.Users) == 0 && i.UserClaim == "" && i.DefaultUser == "":
+		return errors.New("say who its subjects are, with users, user_claim or default_user")
+	}
+	return nil
+}

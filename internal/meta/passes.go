@@ -1,0 +1,21 @@
+package meta
+
+import (
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// admitToPass needs no lease: a pass is admitted again at each request it makes.
+func (s *server) admitToPass(id auth.Identity) error {
+	if s.standing.Load().Role == wire.Standing_NONE {
+		return wire.Errorf(wire.Unreachable, "%s is catching up", s.holder.Node.Name)
+	}
+	view := s.ledger.View(ledger.Latest)
+	refusal := namespace.Admit(view, id)
+	if err := view.Close(); err != nil {
+		return err
+	}
+	return refusal
+}

@@ -148,6 +148,10 @@ func (o *office) change(c call, repairs int) {
 				if c.GetOpenSession() != nil && reply.Failure == nil {
 					o.Keep(reply.Session, nil)
 				}
+				if reply.Layout != nil && (c.GetSave() != nil || c.GetCreate().GetSave() != nil) {
+					// A site that was dropped while the record was on its way may not have it.
+					reply.Layout.Sites &= uint32(o.Sites())
+				}
 				c.answer(reply)
 			}
 		},

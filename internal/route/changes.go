@@ -67,7 +67,7 @@ func (r *Router) prepare(ctx context.Context, c *Call) error {
 	if unnumbered {
 		create = create.CloneVT()
 		create.Ino = s.NewIno()
-		c.req = &wire.Request{Caller: c.req.Caller, Op: &wire.Request_Create{Create: create}}
+		c.req = &wire.Request{Caller: c.req.Caller, Expect: c.req.Expect, Op: &wire.Request_Create{Create: create}}
 	}
 	return nil
 }

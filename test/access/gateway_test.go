@@ -1,0 +1,232 @@
+package access
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func TestGateway(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	for name, test := range map[string]func(*testing.T, *world){
+		"shows one generation, in ranges and with checksums": testReading,
+		"lets only one of two conditional writers win":       testConditions,
+		"keeps the old file when a PUT breaks off":           testInterruptedPut,
+		"applies the grid's permissions":                     testPermissions,
+		"never loses a source to its own destination":        testCopyAndMove,
+		"never shows a stored file as a page":                testBrowsers,
+		"limits one user and not the others":                 testLimits,
+		"works with curl":                                    testCurl,
+		"works with rclone":                                  testRclone,
+		"passes litmus":                                      testLitmus,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, w) })
+	}
+}
+
+func testReading(t *testing.T, w *world) {
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	put := north.want(201, "PUT /wiki", "Wikipedia", "Digest: adler32=11E60398")
+	get := south.want(200, "GET /wiki", "", "Want-Digest: md5;q=0.3, adler32", "Want-Repr-Digest: sha-256=1")
+	for name, want := range map[string]string{"ETag": put.Header.Get("ETag"), "Twinfs-Generation": "1", "Twinfs-Sites": "northgate,southmere"} {
+		equal(t, name, get.Header.Get(name), want)
+		equal(t, name, put.Header.Get(name), want)
+	}
+	equal(t, "the flag", get.Header.Get("Twinfs-Stale"), "0")
+	equal(t, "the digest", get.Header.Get("Digest"), "adler32=11e60398")
+	equal(t, "a range", south.want(206, "GET /wiki", "", "Range: bytes=4-6").body, "ped")
+	south.want(416, "GET /wiki", "", "Range: bytes=100-")
+	south.want(304, "GET /wiki", "", "If-None-Match: "+put.Header.Get("ETag"))
+
+	north.want(400, "PUT /wiki", "Wikipedib", "Repr-Digest: "+get.Header.Get("Repr-Digest"))
+	north.want(400, "PUT /wiki", "x", "Content-Range: bytes 0-0/9")
+	south.holds("/wiki", "Wikipedia")
+
+	// Within the same second, so that only the ETag can tell the two apart.
+	north.want(204, "PUT /wiki", "Wiktionary")
+	south.want(200, "GET /wiki", "", "If-Modified-Since: "+get.Header.Get("Last-Modified"))
+	south.want(200, "GET /wiki", "", "Range: bytes=4-", "If-Range: "+put.Header.Get("ETag"))
+	north.want(204, "DELETE /wiki", "")
+	north.want(201, "PUT /wiki", "again, at generation 1")
+	south.want(200, "GET /wiki", "", "If-None-Match: "+put.Header.Get("ETag"))
+	south.want(409, "PUT /no/such/place", "x")
+}
+
+func testConditions(t *testing.T, w *world) {
+	const writers, each = 6, 4
+	ada := w.visit(t, gridtest.North, "ada")
+	first := "If-Match: " + ada.want(201, "PUT /counter", "0", "If-None-Match: *").Header.Get("ETag")
+	ada.want(412, "PUT /counter", "0", "If-None-Match: *")
+	ada.want(412, "PUT /absent", "0", "If-Match: *")
+	var running sync.WaitGroup
+	for i := range writers {
+		v := w.visit(t, []string{gridtest.North, gridtest.South}[i%2], "ada")
+		running.Go(func() {
+			for done := 0; done < each; {
+				r, err := v.try("GET /counter", nil)
+				if err == nil {
+					n, _ := strconv.Atoi(r.body)
+					r, err = v.try("PUT /counter", strings.NewReader(strconv.Itoa(n+1)), "If-Match: "+r.Header.Get("ETag"))
+				}
+				if err != nil || r.StatusCode != 204 && r.StatusCode != 412 {
+					t.Errorf("%v %s", err, r.body)
+					return
+				} else if r.StatusCode == 204 {
+					done++
+				}
+			}
+		})
+	}
+	running.Wait()
+	ada.holds("/counter", strconv.Itoa(writers*each))
+	ada.want(412, "DELETE /counter", "", first)
+	ada.want(412, "MOVE /counter", "", first, "Destination: /elsewhere")
+	ada.want(204, "DELETE /counter", "", "If-Match: "+ada.want(200, "HEAD /counter", "").Header.Get("ETag"))
+}
+
+func testInterruptedPut(t *testing.T, w *world) {
+	ada := w.visit(t, gridtest.North, "ada")
+	ada.want(201, "PUT /kept", "old")
+	for _, path := range []string{"/kept", "/never"} {
+		for _, framing := range []string{"Content-Length: 9000000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\n800000\r\n"} {
+			conn, err := tls.Dial("tcp", strings.TrimPrefix(ada.url, "https://"), ada.tls)
+			succeed(t, err)
+			fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: x\r\n%s%s", path, framing, make([]byte, 3<<20))
+			conn.CloseWrite()
+			answer, _ := io.ReadAll(conn)
+			conn.Close()
+			if strings.HasPrefix(string(answer), "HTTP/1.1 2") {
+				t.Errorf("half a PUT got %s", answer)
+			}
+		}
+	}
+	ada.holds("/kept", "old")
+	ada.want(404, "GET /never", "")
+}
+
+func testPermissions(t *testing.T, w *world) {
+	ada, bob := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.North, "bob")
+	ada.want(201, "MKCOL /ada", "")
+	ada.want(201, "PUT /ada/diary", "secret")
+	bob.holds("/ada/diary", "secret")
+	succeed(t, w.Client(gridtest.North).Chmod(t.Context(), "/ada/diary", 0o600))
+	ada.want(201, "COPY /ada/diary", "", "Destination: /ada/copy")
+	for _, request := range []string{"GET /ada/diary", "GET /ada/copy", "PUT /ada/diary", "PUT /ada/new", "DELETE /ada", "MKCOL /ada/d"} {
+		bob.want(403, request, "")
+	}
+	bob.want(403, "HEAD /ada/diary", "", "Want-Digest: md5")
+	bob.want(403, "COPY /ada/diary", "", "Destination: /stolen")
+	bob.want(403, "MOVE /ada/diary", "", "Destination: /stolen")
+	for _, credential := range []string{"", "guest", "northgate-gateway", "northgate-store1", "northgate-meta1"} {
+		w.visit(t, gridtest.North, credential).want(401, "GET /", "")
+	}
+
+	w.Run("user", "add", "eve")
+	w.Run("credential", "issue", "user/eve")
+	eve := w.visit(t, gridtest.North, "eve")
+	eve.want(200, "GET /", "")
+	w.Run("credential", "revoke", "user/eve")
+	eve.want(401, "GET /", "")
+}
+
+func testCopyAndMove(t *testing.T, w *world) {
+	ada := w.visit(t, gridtest.North, "ada")
+	ada.want(201, "MKCOL /tree", "")
+	ada.want(201, "MKCOL /tree/sub", "")
+	ada.want(201, "PUT /tree/sub/f", "leaf")
+	succeed(t, w.Client(gridtest.North).Symlink(t.Context(), "/tree", "/alias"))
+	for _, method := range []string{"COPY", "MOVE"} {
+		ada.want(403, method+" /tree/sub", "", "Destination: /tree")
+		ada.want(403, method+" /alias/sub/f", "", "Destination: /tree")
+		ada.want(403, method+" /tree", "", "Destination: /alias/sub/inside")
+		ada.want(502, method+" /tree", "", "Destination: https://example.org/tree")
+	}
+	ada.want(201, "COPY /tree", "", "Destination: /twin")
+	ada.want(404, "MOVE /nothing", "", "Destination: /twin")
+	ada.holds("/twin/sub/f", "leaf")
+	ada.holds("/tree/sub/f", "leaf")
+	ada.want(403, "PROPFIND /tree", "", "Depth: infinity")
+	ada.want(403, "DELETE /", "")
+}
+
+func testBrowsers(t *testing.T, w *world) {
+	ada, bob := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.North, "bob")
+	const name = "/%3Cimg%20src=x%3E.html"
+	ada.want(201, "PUT "+name, "<html><script>steal()</script>", "Content-Type: text/html")
+	h := bob.want(200, "GET "+name, "").Header
+	equal(t, "the type", h.Get("Content-Type"), "application/octet-stream")
+	equal(t, "the disposition", h.Get("Content-Disposition"), "attachment")
+	equal(t, "sniffing", h.Get("X-Content-Type-Options"), "nosniff")
+	index := bob.want(200, "GET /", "")
+	if !strings.Contains(index.body, "&lt;img") || strings.Contains(index.body, "<img") ||
+		!strings.HasPrefix(index.Header.Get("Content-Security-Policy"), "sandbox") {
+		t.Errorf("the index is not harmless: %v\n%s", index.Header, index.body)
+	}
+	// Another site's page can send a POST, and anything else only if OPTIONS allows it.
+	bob.want(405, "POST "+name, "")
+	equal(t, "other origins", bob.want(200, "OPTIONS /", "", "Origin: https://evil.example").Header.Get("Access-Control-Allow-Origin"), "")
+}
+
+func testLimits(t *testing.T, w *world) {
+	bob := w.visit(t, gridtest.South, "bob")
+	bob.want(200, "GET /", "")
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	for i := range 70 {
+		body, feed := io.Pipe()
+		defer feed.CloseWithError(io.ErrUnexpectedEOF)
+		uploads.Go(func() { bob.try(fmt.Sprint("PUT /stalled", i), body) })
+	}
+	bob.eventually(429, "GET /")
+	w.visit(t, gridtest.South, "ada").want(200, "GET /", "")
+}
+
+func (v *visitor) eventually(status int, request string, headers ...string) (r reply) {
+	v.Helper()
+	gridtest.Eventually(v.T, fmt.Sprint(request, " to give ", status), func() (err error) {
+		if r, err = v.try(request, nil, headers...); err == nil && r.StatusCode != status {
+			err = fmt.Errorf("%s: %s", r.Status, r.body)
+		}
+		return err
+	})
+	return r
+}
+
+func TestACutOffGatewayFlagsReadsAndRefusesWrites(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, time.Hour)
+	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")
+	north.want(201, "MKCOL /empty", "")
+	north.want(201, "PUT /f", "old")
+	w.Cut(gridtest.South, gridtest.North)
+	w.Cut(gridtest.South, gridtest.Witness)
+	equal(t, "the sites", north.want(204, "PUT /f", "new").Header.Get("Twinfs-Sites"), "northgate")
+	north.want(201, "PUT /g", "new")
+
+	// Ada has not been to this gateway before, so her pass comes from the cut-off site.
+	for request, status := range map[string]int{"GET /f": 200, "GET /g": 404, "PROPFIND /empty": 207} {
+		equal(t, request, south.want(status, request, "", "Depth: 1").Header.Get("Twinfs-Stale"), "1")
+		equal(t, request, south.want(503, request, "", "Depth: 1", "Twinfs-Stale: refuse").Header.Get("Twinfs-Error"), "stale")
+	}
+	for _, request := range []string{"PUT /f", "PUT /h", "DELETE /g", "MKCOL /d", "COPY /f", "MOVE /f"} {
+		equal(t, request, south.want(503, request, "", "Destination: /x").Header.Get("Twinfs-Error"), "read-only")
+	}
+	w.Heal()
+	equal(t, "/f", south.eventually(200, "GET /f", "Twinfs-Stale: refuse").body, "new")
+}
+
+func TestAFullSiteGivesInsufficientStorage(t *testing.T) {
+	t.Parallel()
+	ada := newWorld(t, time.Hour, "--set=store_capacity=8MiB").visit(t, gridtest.North, "ada")
+	ada.want(201, "PUT /f", "old")
+	equal(t, "the error", ada.want(507, "PUT /f", string(make([]byte, 24<<20))).Header.Get("Twinfs-Error"), "no-space")
+	ada.holds("/f", "old")
+}

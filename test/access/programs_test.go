@@ -1,0 +1,78 @@
+package access
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// run runs a program in a folder of its own, where it may leave logs.
+func run(t *testing.T, env []string, program string, args ...string) string {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), program, args...)
+	cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), env...)
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s %q: %v\n%s", program, args, err, output)
+	}
+	return string(output)
+}
+
+func testCurl(t *testing.T, w *world) {
+	gridtest.Need(t, "curl")
+	authority, _ := w.Config().WebCertificate("northgate-gateway")
+	url, local := w.Status().Gateways["northgate-gateway"]+"/curled", filepath.Join(t.TempDir(), "f")
+	succeed(t, os.WriteFile(local, []byte(strings.Repeat("0123456789", 300_000)), 0o600))
+	curl := func(args ...string) string {
+		return run(t, nil, "curl", append(args, "-fsS", "--cacert", authority, url)...)
+	}
+	curl("--cert", w.Config().Credential("admin"), "-T", local)
+	equal(t, "the end", curl("--oauth2-bearer", w.issuer.Token(nil), "-r", "-4"), "6789")
+	equal(t, "the start", curl("--http1.1", "-u", "x:"+w.issuer.Token(nil), "-r", "0-3"), "0123")
+}
+
+func testRclone(t *testing.T, w *world) {
+	gridtest.Need(t, "rclone")
+	authority, _ := w.Config().WebCertificate("southmere-gateway")
+	local := t.TempDir()
+	succeed(t, os.Mkdir(filepath.Join(local, "sub dir"), 0o755))
+	for i, name := range []string{"empty", "a&b <c>%20#?", "sub dir/größer"} {
+		succeed(t, os.WriteFile(filepath.Join(local, name), []byte(strings.Repeat(name, i*50_000)), 0o600))
+	}
+	rclone := func(args ...string) string {
+		return run(t, []string{
+			"RCLONE_CONFIG=/dev/null", "RCLONE_CA_CERT=" + authority, "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1",
+			"RCLONE_WEBDAV_URL=" + w.Status().Gateways["southmere-gateway"], "RCLONE_WEBDAV_BEARER_TOKEN=" + w.issuer.Token(nil),
+		}, "rclone", args...)
+	}
+	rclone("sync", local, ":webdav:cloned/first")
+	rclone("move", ":webdav:cloned/first", ":webdav:cloned/second")
+	rclone("copy", ":webdav:cloned/second", ":webdav:cloned/third")
+	rclone("check", "--download", local, ":webdav:cloned/third")
+	rclone("purge", ":webdav:cloned")
+	w.visit(t, gridtest.North, "ada").want(404, "GET /cloned", "")
+}
+
+// Litmus knows neither client certificates nor passwords as long as a token, so a
+// proxy shows the certificate for it, and passes all else on unchanged.
+func testLitmus(t *testing.T, w *world) {
+	gridtest.Need(t, "litmus")
+	ada := w.visit(t, gridtest.North, "ada")
+	target, err := url.Parse(ada.url)
+	succeed(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = ada.http.Transport
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+	output := run(t, []string{"TESTS=basic copymove"}, "litmus", front.URL+"/")
+	t.Log(output[strings.LastIndex(output, "<- "):], fmt.Sprint(strings.Count(output, "WARNING"), " warnings"))
+	equal(t, "suites with no failure", strings.Count(output, " 0 failed"), 2)
+}

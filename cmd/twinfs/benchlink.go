@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -143,7 +144,7 @@ func (a *app) gauge() *gauged {
 		return &gauged{missing: err}
 	}
 	site, _ := dialer.Grid.SiteIndex(dialer.Site)
-	return &gauged{grid: dialer.Grid, site: site, router: route.New(route.Options{Dialer: dialer, Log: a.log})}
+	return &gauged{grid: dialer.Grid, site: site, router: route.New(route.Options{Dialer: dialer, Log: slog.New(slog.DiscardHandler)})}
 }
 
 func (g *gauged) close() {

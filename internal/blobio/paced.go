@@ -73,8 +73,8 @@ func (c *Client) pacePut(ctx context.Context, to *wire.StoreInfo, put *wire.PutB
 		return nil
 	}
 	flow := pace.Flow{Class: pace.Awaited} // a blob that is leaving the journal
-	if grant := put.Header.GetGrant(); grant != nil {
-		flow = pace.Flow{Class: pace.Small, User: grant.Uid}
+	if put.Header.GetGrant() != nil {
+		flow = pace.Flow{Class: pace.Small, User: put.Header.User}
 	}
 	if c.opts.Pacer.Wait(ctx, flow, len(put.Chunk.GetData())) != nil {
 		return ended(ctx)

@@ -105,7 +105,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{op: op, flow: pace.Flow{Class: pace.Large, User: header.Grant.GetUid(), Turn: c.nextTurn()}}
+	s := &Stream{op: op, flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
 	if s.parts, err = op.peer.bulk.Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
@@ -173,7 +173,7 @@ func (s *Stream) Close() {
 }
 
 func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
-	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing}
+	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User}
 }
 
 // ForwardStream is for a store: it starts the second hop of a large upload.

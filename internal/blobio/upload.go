@@ -28,6 +28,8 @@ type Upload struct {
 	// Grant is asked at each attempt for the freshest write grant.
 	Grant  func() *wire.Grant
 	Source Source
+	// User is whose file it is, for when the grant is a shared session's.
+	User uint32
 }
 
 // Upload returns once the source is final, and the blob has the copies that the
@@ -224,7 +226,7 @@ func (c *Client) whileRequired(ctx context.Context, site int) (context.Context, 
 
 // send uploads from the source to first, which forwards to second if there is one.
 func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) error {
-	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID}
+	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User}
 	if second != nil {
 		header.Forward = &second.Id
 	}

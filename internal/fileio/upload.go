@@ -15,6 +15,7 @@ import (
 type target struct {
 	ino    uint64
 	permit *permit
+	user   uint32 // if there is no permit to say
 }
 
 // upload is one attempt to put a log on the stores. The fields after done are
@@ -97,7 +98,7 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 }
 
 func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t target, have *upload) (err error) {
-	job := blobio.Upload{Ino: t.ino, Source: source, Grant: func() *wire.Grant {
+	job := blobio.Upload{Ino: t.ino, User: t.user, Source: source, Grant: func() *wire.Grant {
 		if t.permit == nil {
 			return u.session.Grant()
 		}

@@ -147,7 +147,7 @@ func (h *Handle) refusal() error {
 
 func (v *view) target(h *Handle) target {
 	if v.birth != nil {
-		return target{ino: v.ino}
+		return target{ino: v.ino, user: v.birth.handle.permit.caller.GetUid()}
 	}
 	return target{ino: v.ino, permit: h.permit}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const surveyEvery = 500 * time.Millisecond
+const surveyEvery = 250 * time.Millisecond
 
 // startPacing makes the server both a coordinator of the link and one of its senders.
 func (s *server) startPacing() (stop func()) {
@@ -67,7 +67,7 @@ func (o *office) surveyLink(seat roster.Seat) {
 		if o.View(o.ctx, func(r kv.Reader) (err error) { policy, err = catalog.LinkPolicy(r); return err }) != nil {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(o.ctx, 4*surveyEvery)
+		ctx, cancel := context.WithTimeout(o.ctx, 8*surveyEvery)
 		use, _ := wire.NewPacingClient(conn).Survey(ctx, policy) // the status shows a server that is down
 		cancel()
 		o.linkUse[seat].Store(use)
@@ -103,7 +103,7 @@ func (s *server) linkFigures(sheet monitor.Sheet) {
 	sheet.Gauge("twinfs_pace_queue_seconds", "The delay that the link's queue adds, towards the other site.", time.Duration(use.GetQueueNanos()).Seconds())
 	for _, share := range use.GetShares() {
 		labels := []string{"class", pace.Class(share.Class).String(), "uid", strconv.FormatUint(uint64(share.User), 10)}
-		sheet.Gauge("twinfs_pace_share_bytes_per_second", "The heaviest users of each class, in the last second.", share.BytesPerSecond, labels...)
+		sheet.Gauge("twinfs_pace_share_bytes_per_second", "The heaviest users of each class, just now.", share.BytesPerSecond, labels...)
 		sheet.Gauge("twinfs_pace_waiting_files", "Their files that are waiting for a turn.", float64(share.WaitingFiles), labels...)
 	}
 }

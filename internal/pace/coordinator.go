@@ -69,14 +69,14 @@ func (c *Coordinator) Run(ctx context.Context) {
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { c.probe(ctx) })
-	timer, seconds := time.NewTimer(0), time.NewTicker(time.Second)
+	timer, periods := time.NewTimer(0), time.NewTicker(tallyPeriod)
 	defer timer.Stop()
-	defer seconds.Stop()
+	defer periods.Stop()
 	for {
 		select {
 		case <-c.asked:
 		case <-timer.C:
-		case <-seconds.C:
+		case <-periods.C:
 			c.sumUp()
 		case <-ctx.Done():
 			return

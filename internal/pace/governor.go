@@ -99,7 +99,7 @@ func (g *governor) guess(step, lag time.Duration, correction float64, limited bo
 	growth := correction * ratio(step, 10*lag)
 	switch {
 	case g.queue > g.target()/2:
-		g.emptyFor = 0
+		g.emptyFor = min(g.emptyFor, 32*lag) / 2 // a real queue will be seen again at once
 	case limited:
 		// An empty queue does not say how much room there is. The longer it stays
 		// so, the bolder the steps.

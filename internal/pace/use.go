@@ -12,10 +12,12 @@ import (
 // mostShares is how many users' shares of one class are reported.
 const mostShares = 8
 
+const tallyPeriod = 500 * time.Millisecond
+
 // FullFrom is the part of the time that senders must wait for the link to be called full.
 const FullFrom = 0.5
 
-// A tally counts the use of the link, a second at a time.
+// A tally counts the use of the link, a period at a time.
 type tally struct {
 	since   time.Duration
 	waiting bool // someone was, at the last hand-out
@@ -46,7 +48,7 @@ func (t *tally) pass(d time.Duration) {
 	}
 }
 
-// sumUp ends a second.
+// sumUp ends a period.
 func (c *Coordinator) sumUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -83,7 +85,7 @@ func (c *Coordinator) sumUp() {
 	t.since, t.full, t.bytes, t.last = now, 0, nil, use
 }
 
-// Use returns the last second's use, which must not be changed and may be nil, and the totals.
+// Use returns the last period's use, which must not be changed and may be nil, and the totals.
 func (c *Coordinator) Use() (*wire.LinkUse, Totals) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 
 const mostShareRows = 5
 
-// Link is who has been using the link in the last second, and on what terms.
+// Link is who is using the link, and on what terms.
 type Link struct {
 	RepairPercent int         `json:"repair_percent"`
 	Ceiling       uint64      `json:"ceiling_bytes_per_s,omitempty"`

@@ -74,3 +74,11 @@ func (s *server) mayRead(peer auth.Identity, req *wire.ReadCopy) (err error) {
 	}
 	return nil
 }
+
+// userOf returns whose share of the link an upload counts against.
+func userOf(peer auth.Identity, h *wire.UploadHeader) uint32 {
+	if h.Grant.GetIno() == 0 && peer.Role != auth.RoleUser {
+		return h.User
+	}
+	return h.Grant.GetUid()
+}

@@ -65,6 +65,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	if err := s.depot.Accepting(0); err != nil {
 		return nil, err
 	}
+	h.User = userOf(peer, h)
 	// A forwarded upload counts against the client that it came from.
 	quotas, holder := s.limits.of(peer), h.Grant.GetHolder()
 	switch {

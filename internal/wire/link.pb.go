@@ -368,7 +368,7 @@ func (x *LinkPolicy) GetCeiling() uint64 {
 	return 0
 }
 
-// LinkUse is one direction of the link, over about the last second.
+// LinkUse is one direction of the link, over the last half second.
 type LinkUse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`  // the sending site

@@ -451,12 +451,15 @@ func (x *StoreReply) GetChunk() *Chunk {
 
 // UploadHeader says what is being uploaded, and on whose authority.
 type UploadHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Grant         *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
-	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
-	Blob          *BlobID                `protobuf:"bytes,3,opt,name=blob,proto3" json:"blob,omitempty"`
-	Forward       *uint32                `protobuf:"varint,4,opt,name=forward,proto3,oneof" json:"forward,omitempty"` // the store that gets a second copy
-	Growing       bool                   `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`       // the program is still writing, so the stream may pause for long
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Grant   *Grant                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
+	Ino     uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Blob    *BlobID                `protobuf:"bytes,3,opt,name=blob,proto3" json:"blob,omitempty"`
+	Forward *uint32                `protobuf:"varint,4,opt,name=forward,proto3,oneof" json:"forward,omitempty"` // the store that gets a second copy
+	Growing bool                   `protobuf:"varint,5,opt,name=growing,proto3" json:"growing,omitempty"`       // the program is still writing, so the stream may pause for long
+	// Whose share of the link it counts against. This is believed only of a peer that
+	// acts for many users, with a session's grant, which names none of them.
+	User          uint32 `protobuf:"varint,6,opt,name=user,proto3" json:"user,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +527,13 @@ func (x *UploadHeader) GetGrowing() bool {
 		return x.Growing
 	}
 	return false
+}
+
+func (x *UploadHeader) GetUser() uint32 {
+	if x != nil {
+		return x.User
+	}
+	return 0
 }
 
 // PutBlob is a whole small upload.
@@ -1320,13 +1330,14 @@ const file_store_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12,\n" +
 	"\areceipt\x18\x03 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12/\n" +
 	"\tforwarded\x18\x04 \x01(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12&\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xb4\x01\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x10.twinfs.v1.ChunkR\x05chunk\"\xc8\x01\n" +
 	"\fUploadHeader\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x03 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x1d\n" +
 	"\aforward\x18\x04 \x01(\rH\x00R\aforward\x88\x01\x01\x12\x18\n" +
-	"\agrowing\x18\x05 \x01(\bR\agrowingB\n" +
+	"\agrowing\x18\x05 \x01(\bR\agrowing\x12\x12\n" +
+	"\x04user\x18\x06 \x01(\rR\x04userB\n" +
 	"\n" +
 	"\b_forward\"b\n" +
 	"\aPutBlob\x12/\n" +

@@ -408,6 +408,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Status = m.Status.CloneVT()
 	r.LeaseNanos = m.LeaseNanos
 	r.Vacancy = m.Vacancy.CloneVT()
+	r.Early = m.Early
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -763,6 +764,7 @@ func (m *Create) CloneVT() *Create {
 	r.Read = m.Read
 	r.Write = m.Write
 	r.Save = m.Save.CloneVT()
+	r.Early = m.Early
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2107,6 +2109,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Vacancy.EqualVT(that.Vacancy) {
 		return false
 	}
+	if this.Early != that.Early {
+		return false
+	}
 	if this.LeaseNanos != that.LeaseNanos {
 		return false
 	}
@@ -2516,6 +2521,9 @@ func (this *Create) EqualVT(that *Create) bool {
 		return false
 	}
 	if !this.Save.EqualVT(that.Save) {
+		return false
+	}
+	if this.Early != that.Early {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4090,6 +4098,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Early {
+		i--
+		if m.Early {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Vacancy != nil {
 		size, err := m.Vacancy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5082,6 +5102,16 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Early {
+		i--
+		if m.Early {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.Save != nil {
 		size, err := m.Save.MarshalToSizedBufferVT(dAtA[:i])
@@ -6725,6 +6755,9 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Vacancy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Early {
+		n += 3
+	}
 	if m.LeaseNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseNanos))
 	}
@@ -7044,6 +7077,9 @@ func (m *Create) SizeVT() (n int) {
 	if m.Save != nil {
 		l = m.Save.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Early {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9993,6 +10029,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Early = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseNanos", wireType)
@@ -12017,6 +12073,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Early = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

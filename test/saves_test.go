@@ -145,7 +145,13 @@ func appendThrough(t *testing.T, g *gridtest.Grid, fault func()) {
 
 func TestASaveThatIsCutOffFailsAndIsNeverAppliedLater(t *testing.T) {
 	gridtest.Long(t)
-	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
+	t.Run("on its way to the stores", func(t *testing.T) { cutOffASave(t, "--set=inline_bytes=0", wire.ReadOnly) })
+	// The client cannot know that the record never crossed the link.
+	t.Run("in the journal", func(t *testing.T) { cutOffASave(t, "--set=inline_bytes=64KiB", wire.Unknown) })
+}
+
+func cutOffASave(t *testing.T, tuning string, want wire.Kind) {
+	g, ctx := gridtest.Start(t, "--mounts=0", tuning), t.Context()
 	north := engineAt(t, g, gridtest.North)
 	h, err := openInRoot(ctx, north, "file")
 	if err != nil {
@@ -157,8 +163,9 @@ func TestASaveThatIsCutOffFailsAndIsNeverAppliedLater(t *testing.T) {
 	}
 	g.Cut(gridtest.North, gridtest.South)
 	g.Cut(gridtest.North, gridtest.Witness)
-	if err := h.Sync(ctx); !errors.Is(err, wire.ReadOnly) {
-		t.Fatalf("the save at the site that is cut off gave %v", err)
+	refusal := h.Sync(ctx)
+	if !errors.Is(refusal, want) && !errors.Is(refusal, wire.ReadOnly) {
+		t.Fatalf("the save at the site that is cut off gave %v", refusal)
 	}
 	reader, err := north.Open(ctx, &wire.Caller{}, h.Attr().Ref(), fileio.Flags{Read: true, Private: true})
 	if err != nil || !reader.Stale() {
@@ -166,7 +173,7 @@ func TestASaveThatIsCutOffFailsAndIsNeverAppliedLater(t *testing.T) {
 	}
 	g.Heal()
 	g.WaitHealthy()
-	if err := h.Flush(ctx); !errors.Is(err, wire.ReadOnly) {
+	if err := h.Flush(ctx); !errors.Is(err, wire.KindOf(refusal)) {
 		t.Errorf("after healing, the failed handle's close gave %v", err)
 	}
 	gridtest.Eventually(t, "the saved contents, current", func() error { return saved.verify(ctx, north) })

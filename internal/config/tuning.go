@@ -32,8 +32,6 @@ type Tuning struct {
 	// InlineRate is how many bytes a second may do so. Each is written to six disks
 	// instead of two, so beyond this rate only the smaller saves ride.
 	InlineRate int64 `key:"inline_rate"`
-	// CreateAtPrimary has the primary answer plain creates early, not the mount.
-	CreateAtPrimary bool `key:"create_at_primary"`
 	// StoreCapacity bounds what one store holds. Zero is its whole file system.
 	StoreCapacity int64 `key:"store_capacity"`
 	// ScrubRate is how many bytes a second a store reads in search of rot. Zero

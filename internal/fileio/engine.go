@@ -66,8 +66,7 @@ type Engine struct {
 	recent *cache // middling blocks, for small reads and interleaved writers' files
 	scraps *cache // small blocks, fetched for sequential readers of randomly written files
 
-	nursery   nursery
-	atPrimary bool // the primary answers early creations
+	nursery nursery
 
 	ctx     context.Context // of work that outlives the call which began it
 	stop    context.CancelFunc
@@ -82,16 +81,15 @@ type Engine struct {
 // New returns an Engine, which must be closed before its Router is.
 func New(o Options) *Engine {
 	e := &Engine{
-		router:    o.Router,
-		atPrimary: o.Dialer.Grid.Tuning.CreateAtPrimary,
-		log:       cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		limits:    defaultLimits,
-		space:     &space{dir: o.SpoolDir, memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
-		ahead:     newCache(1<<20, 64<<20),
-		recent:    newCache(64<<10, 32<<20),
-		scraps:    newCache(4<<10, 8<<20),
-		shared:    map[uint64]*view{},
-		views:     map[*view]int{},
+		router: o.Router,
+		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		limits: defaultLimits,
+		space:  &space{dir: o.SpoolDir, memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
+		ahead:  newCache(1<<20, 64<<20),
+		recent: newCache(64<<10, 32<<20),
+		scraps: newCache(4<<10, 8<<20),
+		shared: map[uint64]*view{},
+		views:  map[*view]int{},
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.blobs = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: e.listStores, Sites: o.Router.Sites, Report: e.report, Log: e.log})

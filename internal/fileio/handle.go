@@ -100,9 +100,6 @@ func (e *Engine) OpenAs(ctx context.Context, caller *wire.Caller, opened *wire.R
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
 	if n.mayBeEarly(f) && len(e.nursery.named(n.Dir, n.Name)) == 0 {
-		if e.atPrimary {
-			return e.createAtPrimary(ctx, caller, n, f)
-		}
 		if h, err := e.createEarly(ctx, n, f); h != nil || err != nil {
 			return h, err
 		}

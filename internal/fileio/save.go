@@ -22,7 +22,7 @@ var errOtherFile = wire.Errorf(wire.Invalid, "the contents were uploaded for ano
 func (h *Handle) Flush(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
-	if h.last == nil && h.birth != nil { // no save will create it
+	if h.last == nil && v.birth != nil && h.birth != nil { // no save will create it
 		v.mu.Unlock()
 		if err := h.birth.await(ctx); err != nil {
 			return err
@@ -200,7 +200,7 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if b := s.author.birth; b != nil && b.turn != nil && !isClosed(b.done) {
+	if b := s.author.birth; b != nil && !isClosed(b.done) {
 		b.turn <- struct{}{}
 		s.turn = b
 	}

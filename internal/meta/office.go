@@ -136,14 +136,6 @@ func (o *office) change(c call, repairs int) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.take(inlineBytes(c.Request))
 			reply = namespace.Change(tx, env, c.Request)
 		},
-		numbered: func() {
-			if c.GetCreate().GetEarly() && reply.Created {
-				early := reply.CloneVT()
-				early.Id, early.Early = c.Id, true
-				c.from.waiting.Add(1)
-				c.from.queue(early, 0)
-			}
-		},
 		done: func(err error) {
 			switch {
 			case err != nil:

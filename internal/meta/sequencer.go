@@ -26,8 +26,6 @@ const (
 type job struct {
 	from *caller // nil for the server's own
 	run  func(kv.Txn, namespace.Env)
-	// numbered, if set, is called when its record is on its way.
-	numbered func()
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)
@@ -123,11 +121,6 @@ func (o *office) runBatch(first *job) {
 			j.turnAway(wire.WrongServer)
 		}
 		return
-	}
-	for _, j := range b.jobs {
-		if j.numbered != nil {
-			j.numbered()
-		}
 	}
 	o.batches <- b
 }

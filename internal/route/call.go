@@ -16,7 +16,6 @@ type Call struct {
 	session uint64
 	started time.Time
 	done    chan struct{}
-	early   chan *wire.Reply // for a Create that asks for an early reply
 
 	// Guarded by Router.mu, and constant once done is closed.
 	id       uint64
@@ -28,23 +27,7 @@ type Call struct {
 }
 
 func (r *Router) newCall(req *wire.Request) *Call {
-	c := &Call{router: r, req: req, class: req.Class(), session: req.Session, started: time.Now(), done: make(chan struct{})}
-	if req.GetCreate().GetEarly() {
-		c.early = make(chan *wire.Reply, 1)
-	}
-	return c
-}
-
-// WaitEarly is Wait, but returns an early reply if one comes first. The change then
-// stays in flight, and is sent again after a failover like any other.
-func (c *Call) WaitEarly(ctx context.Context) (*wire.Reply, error) {
-	select {
-	case reply := <-c.early:
-		return reply, nil
-	case <-c.done:
-	case <-ctx.Done():
-	}
-	return c.Wait(ctx)
+	return &Call{router: r, req: req, class: req.Class(), session: req.Session, started: time.Now(), done: make(chan struct{})}
 }
 
 // Wait returns what Do would. If ctx ends first, a change that has been sent

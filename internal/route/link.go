@@ -226,11 +226,6 @@ func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
 		c := l.calls[reply.Id]
 		switch {
 		case c == nil: // given up
-		case reply.Early:
-			select {
-			case c.early <- reply:
-			default:
-			}
 		case c.class == wire.Change:
 			news = r.changeAnswered(c, reply, now) || news
 		default:

@@ -1040,7 +1040,6 @@ type Reply struct {
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	Vacancy       *Vacancy               `protobuf:"bytes,19,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
-	Early         bool                   `protobuf:"varint,29,opt,name=early,proto3" json:"early,omitempty"` // not yet committed: the real reply follows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,13 +1212,6 @@ func (x *Reply) GetVacancy() *Vacancy {
 		return x.Vacancy
 	}
 	return nil
-}
-
-func (x *Reply) GetEarly() bool {
-	if x != nil {
-		return x.Early
-	}
-	return false
 }
 
 // Lookup follows names from dir, and stops early at a symbolic link. Reply:
@@ -2069,9 +2061,7 @@ type Create struct {
 	Write     bool                   `protobuf:"varint,10,opt,name=write,proto3" json:"write,omitempty"`
 	// If set, it is applied in the same transaction to the file that the name then
 	// has. Its file and grant are not used.
-	Save *Save `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
-	// The primary is to send a reply marked early as soon as it has numbered the change.
-	Early         bool `protobuf:"varint,12,opt,name=early,proto3" json:"early,omitempty"`
+	Save          *Save `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2181,13 +2171,6 @@ func (x *Create) GetSave() *Save {
 		return x.Save
 	}
 	return nil
-}
-
-func (x *Create) GetEarly() bool {
-	if x != nil {
-		return x.Early
-	}
-	return false
 }
 
 // Link's reply: attr.
@@ -3282,7 +3265,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xd3\x05\n" +
+	"generation\"\xbd\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3305,8 +3288,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
 	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
 	"leaseNanos\x12,\n" +
-	"\avacancy\x18\x13 \x01(\v2\x12.twinfs.v1.VacancyR\avacancy\x12\x14\n" +
-	"\x05early\x18\x1d \x01(\bR\x05early\"j\n" +
+	"\avacancy\x18\x13 \x01(\v2\x12.twinfs.v1.VacancyR\avacancy\"j\n" +
 	"\x06Lookup\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
@@ -3357,7 +3339,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"2\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xa9\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x93\x02\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -3370,8 +3352,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04read\x18\t \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\n" +
 	" \x01(\bR\x05write\x12#\n" +
-	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x12\x14\n" +
-	"\x05early\x18\f \x01(\bR\x05early\"`\n" +
+	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\"`\n" +
 	"\x04Link\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

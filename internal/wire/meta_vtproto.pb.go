@@ -408,7 +408,6 @@ func (m *Reply) CloneVT() *Reply {
 	r.Status = m.Status.CloneVT()
 	r.LeaseNanos = m.LeaseNanos
 	r.Vacancy = m.Vacancy.CloneVT()
-	r.Early = m.Early
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -764,7 +763,6 @@ func (m *Create) CloneVT() *Create {
 	r.Read = m.Read
 	r.Write = m.Write
 	r.Save = m.Save.CloneVT()
-	r.Early = m.Early
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2109,9 +2107,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Vacancy.EqualVT(that.Vacancy) {
 		return false
 	}
-	if this.Early != that.Early {
-		return false
-	}
 	if this.LeaseNanos != that.LeaseNanos {
 		return false
 	}
@@ -2521,9 +2516,6 @@ func (this *Create) EqualVT(that *Create) bool {
 		return false
 	}
 	if !this.Save.EqualVT(that.Save) {
-		return false
-	}
-	if this.Early != that.Early {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4098,18 +4090,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.Early {
-		i--
-		if m.Early {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.Vacancy != nil {
 		size, err := m.Vacancy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5102,16 +5082,6 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Early {
-		i--
-		if m.Early {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.Save != nil {
 		size, err := m.Save.MarshalToSizedBufferVT(dAtA[:i])
@@ -6755,9 +6725,6 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Vacancy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Early {
-		n += 3
-	}
 	if m.LeaseNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseNanos))
 	}
@@ -7077,9 +7044,6 @@ func (m *Create) SizeVT() (n int) {
 	if m.Save != nil {
 		l = m.Save.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Early {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10029,26 +9993,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 29:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Early = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaseNanos", wireType)
@@ -12073,26 +12017,6 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Early = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -121,6 +121,23 @@ func TestAStoreThatWasGivenUpBringsBackTheLastCopy(t *testing.T) {
 	}
 }
 
+func TestALateRegistrationCannotHaveTheLastCopyDeleted(t *testing.T) {
+	w := newWorld(t)
+	w.write("data", north1, south1)
+	last := w.serial[south1]
+	w.alter(func(tx kv.Txn, _ uint32) (*Store, error) {
+		return Register(tx, w.store(south1).Name, 1, &wire.RegisterStore{Boot: 1 << 60}) // sent before that write
+	}, south1)
+	w.restart(south1, last)
+	w.restart(north1, 0)
+	w.survey(south1)
+	w.survey(north1)
+	w.sweep(south1)
+	if w.deleteDead(south1) != 0 || string(w.read(ino)) != "data" {
+		t.Errorf("debts: %v", w.debts())
+	}
+}
+
 func TestADamagedCopyStaysUntilItIsReplaced(t *testing.T) {
 	w := newWorld(t)
 	u := w.write("data", north1, south1)

@@ -96,6 +96,11 @@ func Sweep(tx kv.Txn, env Env, l Listing) (*Store, error) {
 		if s.Life != l.Store.Life || s.Swept != l.Store.Swept || s.Gone || s.Surveying() || Kept(tx, s.Site) {
 			return
 		}
+		// The listing has the last word on what was lost. A registration that came
+		// late, from a process that has gone, writes off copies that are still there.
+		for i, lost := range s.lost {
+			s.lost[i].After = min(max(lost.After, l.Through), lost.Through)
+		}
 		for _, stray := range l.Strays {
 			name, serial := BlobName{stray.Name.GetIno(), IDOf(stray.Name.GetBlob())}, stray.Name.GetSerial()
 			if k.knows(s.ID, serial) {
@@ -103,9 +108,9 @@ func Sweep(tx kv.Txn, env Env, l Listing) (*Store, error) {
 			}
 			f, b := k.openBlob(name)
 			switch {
-			case b != nil && b.Size == stray.Size && b.Checksum == stray.Checksum && f.lacks(b, s) && !s.hasLost(serial):
+			case b != nil && b.Size == stray.Size && b.Checksum == stray.Checksum && f.lacks(b, s):
 				f.addCopy(env, b, s.copy(serial))
-			case serial > s.Floor && !s.hasLost(serial) && l.InUse[name]:
+			case serial > s.Floor && l.InUse[name]:
 				tx.Put(spareKey(s.ID, serial), Entry{BlobName: name}.encode())
 			default:
 				k.bury(s.ID, Dead{BlobName: name, Serial: serial})

@@ -81,7 +81,7 @@ func runCheck(ctx context.Context, o check.Options, tuning []string) error {
 		return check.Run(ctx, o, r)
 	})
 	if err == nil {
-		err = judge(o.Out, h, 0)
+		err = judge(o.Out, h, 0, false)
 	}
 	if err != nil {
 		return fmt.Errorf("seed %d: %w; the record and logs are in %s", o.Seed, err, dir)
@@ -134,9 +134,13 @@ func recordTo(path string, work func(*check.Recorder) error) (*check.History, er
 	return h, errors.Join(err, flushErr, f.Close())
 }
 
-func judge(out io.Writer, h *check.History, skew time.Duration) error {
+func judge(out io.Writer, h *check.History, skew time.Duration, asJSON bool) error {
 	verdict := check.Judge(h, skew)
-	verdict.WriteText(out)
+	if !asJSON {
+		verdict.WriteText(out)
+	} else if err := writeJSON(out, verdict); err != nil {
+		return err
+	}
 	switch {
 	case len(verdict.Violations) > 0:
 		return errors.New("promises were broken")
@@ -163,7 +167,8 @@ func recordCommand() *cobra.Command {
 
 Run one on each mount, all on the same new folder. When the faults have stopped,
 run audit, and give all the records to judge. Ctrl-C ends it early, in good order.`,
-		Args: argCount(1, 1),
+		Example: "  twinfs check record /grid/trial --site northgate --for 10m --out n1.jsonl",
+		Args:    argCount(1, 1),
 	}
 	out, front := recordFlags(cmd)
 	duration := cmd.Flags().Duration("for", time.Minute, "how long to work")
@@ -190,9 +195,10 @@ run audit, and give all the records to judge. Ctrl-C ends it early, in good orde
 
 func auditCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "audit FOLDER RECORD...",
-		Short: "Read back all that some records changed, as one more record",
-		Args:  cobra.MinimumNArgs(2),
+		Use:     "audit FOLDER RECORD...",
+		Short:   "Read back all that some records changed, as one more record",
+		Example: "  twinfs check audit /grid/trial --out audit.jsonl n1.jsonl s1.jsonl",
+		Args:    cobra.MinimumNArgs(2),
 	}
 	out, front := recordFlags(cmd)
 	cmd.Flag("out").DefValue, *out = "audit.jsonl", "audit.jsonl"
@@ -212,11 +218,13 @@ func auditCommand() *cobra.Command {
 
 func judgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "judge RECORD...",
-		Short: "Check records against the promises; it needs those of every client",
-		Args:  cobra.MinimumNArgs(1),
+		Use:     "judge RECORD...",
+		Short:   "Check records against the promises; it needs those of every client",
+		Example: "  twinfs check judge --skew 30ms --allow single-site n1.jsonl s1.jsonl audit.jsonl",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	skew := cmd.Flags().Duration("skew", 0, "how far the recording machines' clocks may differ, such as 30ms")
+	asJSON := cmd.Flags().Bool("json", false, "print the verdict as JSON")
 	allow := cmd.Flags().String("allow", "errors", "what faults that are not in the records excuse: pauses, single-site or errors")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		allowance, ok := map[string]check.Allowance{"pauses": {}, "single-site": {SingleSite: true}, "errors": check.Anything}[*allow]
@@ -230,7 +238,7 @@ func judgeCommand() *cobra.Command {
 		if len(h.Episodes) == 0 {
 			h.AllowAnyFault(allowance)
 		}
-		return judge(cmd.OutOrStdout(), h, *skew)
+		return judge(cmd.OutOrStdout(), h, *skew, *asJSON)
 	}
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -31,10 +32,11 @@ func labCommand(a *app) *cobra.Command {
 		Long: `Break and mend the grid that ` + "`twinfs up`" + ` is running.
 
 A TARGET is a node (northgate-meta1, southmere-store2, witness), a mount
-(northgate-mount, northgate-mount2), or a site, which means its servers but not
-its mounts. Each command returns once it has taken effect.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+(northgate-mount, northgate-mount2), a gateway (northgate-gateway), or a site,
+which means only its servers. Each command returns once it has taken effect.`,
+		Example: "  twinfs lab kill northgate\n  twinfs status\n  twinfs lab start northgate",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.PersistentFlags().StringVar(&v.dir, "dir", "", "the grid's folder, in place of --config")
 	cmd.AddCommand(
@@ -52,10 +54,14 @@ its mounts. Each command returns once it has taken effect.`,
 	return cmd
 }
 
+// sampleArgs turns a verb's usage into an example.
+var sampleArgs = strings.NewReplacer("TARGET...", "northgate-meta1 southmere", "TARGET [LABEL]", "witness monday", "A B", "northgate southmere")
+
 func (v *labVerbs) verb(use, short string, minArgs, maxArgs int, act labAction) *cobra.Command {
 	return &cobra.Command{
-		Use:   use,
-		Short: short,
+		Use:     use,
+		Short:   short,
+		Example: "  twinfs lab " + sampleArgs.Replace(use),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) < minArgs || len(args) > maxArgs {
 				return fmt.Errorf("wrong number of arguments; use `twinfs lab %s`", use)

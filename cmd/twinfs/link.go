@@ -30,6 +30,7 @@ within a second, and is kept.`,
 	flags := cmd.Flags()
 	percent := flags.Uint32("repair-percent", 0, "repair's share of a full link, from 1 to 99")
 	mbit := flags.Uint32("ceiling-mbit", 0, "the most to send each way, in Mbit/s; 0 removes the ceiling")
+	asJSON := flags.Bool("json", false, "print JSON")
 	return a.registryCommand(cmd, func(r *registry, _ []string) error {
 		report := status.Collect(r.ctx, r.grid, r.router)
 		if report.Primary == "" {
@@ -50,6 +51,10 @@ within a second, and is kept.`,
 				return err
 			}
 			lines = nil
+		}
+		if *asJSON {
+			report.Link.RepairPercent, report.Link.Ceiling = int(policy.RepairPercent), policy.Ceiling
+			return writeJSON(cmd.OutOrStdout(), report.Link)
 		}
 		ceiling := "there is no ceiling"
 		if policy.Ceiling > 0 {

@@ -31,8 +31,9 @@ func mountCommand(a *app) *cobra.Command {
 		Short: "Mount the grid on a directory",
 		Long: `Mount the grid on a directory, and serve it until it is unmounted or this
 command is stopped. A mount that was killed is cleared away first.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return runMount(cmd.Context(), a, args[0], f) },
+		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runMount(cmd.Context(), a, args[0], f) },
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")

@@ -10,5 +10,7 @@ import (
 func init() { register(groupNodes, storeCommand) }
 
 func storeCommand(a *app) *cobra.Command {
-	return a.nodeCommand(config.RoleStore, "Run a store, which keeps copies of files' contents", store.Run)
+	cmd := a.nodeCommand(config.RoleStore, "Run a store, which keeps copies of files' contents", store.Run)
+	cmd.Example = "  twinfs store northgate-store1 --config /etc/twinfs/cluster.toml"
+	return cmd
 }

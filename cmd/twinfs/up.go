@@ -31,7 +31,8 @@ func upCommand(*app) *cobra.Command {
 Each of two sites gets two metadata servers, some stores, a mount and a gateway; a
 witness stands apart. Each is its own process, and traffic between sites passes an
 emulated link. Run again on the same folder, the grid resumes with its data.`,
-		Args: cobra.NoArgs,
+		Example: "  twinfs up\n  twinfs up --dir /tmp/slow-grid --rtt 30ms --loss 1 --mbit 1000",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("stores") {
 				o.Stores = 0

@@ -12,9 +12,10 @@ func init() { register("", versionCommand) }
 
 func versionCommand(*app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
+		Use:     "version",
+		Short:   "Print the version",
+		Example: "  twinfs version",
+		Args:    cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
 			version := "(devel)"
 			if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {

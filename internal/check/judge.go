@@ -29,17 +29,19 @@ const (
 
 // Violation is a broken promise.
 type Violation struct {
-	Promise Promise
-	Text    string
+	Promise Promise `json:"promise"`
+	Text    string  `json:"text"`
 }
 
 // Verdict is what the judge found.
 type Verdict struct {
-	Violations []Violation
+	Violations []Violation `json:"violations"`
 
-	Calls, Confirmed, Flagged int
-	Errors                    map[string]int // by errno
-	Faults                    int
+	Calls     int            `json:"calls"`
+	Confirmed int            `json:"confirmed"`
+	Flagged   int            `json:"flagged"`
+	Errors    map[string]int `json:"errors"` // by errno
+	Faults    int            `json:"faults"`
 }
 
 type judge struct {

@@ -20,7 +20,7 @@ import (
 )
 
 // DefaultMaxClients is the usual value of Options.MaxClients.
-const DefaultMaxClients = 256
+const DefaultMaxClients = 128
 
 // What one user may have of a gateway at once.
 const (

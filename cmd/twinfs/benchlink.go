@@ -40,6 +40,7 @@ users of their own.`,
 	flags.DurationVar(&s.Settle, "settle", 0, "wait before reading back")
 	flags.Float64Var(&s.Bystander, "bystander", 50, "small files saved a second")
 	flags.IntVar(&s.Rivals, "rivals", 0, "writers of a second user")
+	flags.BoolVar(&s.AsOthers, "as-others", s.AsOthers, "the bystander and the rivals are users of their own, which needs root")
 	atPeak := flags.String("at-peak", "", "a shell `command` to run halfway to the limit, after which saves may fail")
 	return a.courseCommand(cmd, &s.Options, func(ctx context.Context, g *gauged) (*bench.Course, error) {
 		s.Gauge, s.AtPeak = g.read, shellOr(*atPeak, nil)

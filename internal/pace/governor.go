@@ -80,7 +80,7 @@ func (g *governor) adjust(now time.Duration, bytes int64, limited bool) bool {
 	if now >= g.nextPeriod {
 		// Our own queue would pass for part of the base, so let it drain.
 		g.base, g.nextPeriod = [2]time.Duration{never, g.base[0]}, now+basePeriod
-		g.drainUntil = now + min(g.queue*2, lag)
+		g.drainUntil = now + min(g.queue, g.target())*3
 	}
 	if bytes == 0 && !limited {
 		g.rate = g.capacity

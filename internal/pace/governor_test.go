@@ -1,0 +1,104 @@
+package pace
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A pipe is a link with one queue, fed by senders who take all that the governor allows.
+type pipe struct {
+	governor
+	capacity, foreign float64 // bytes a second
+	delay             time.Duration
+	drift             float64 // of the far clock
+	stalls            bool    // some probes are held up by a busy processor
+
+	now     time.Duration
+	backlog float64
+	probes  []probeInFlight
+	granted float64
+	dice    *rand.Rand
+}
+
+type probeInFlight struct{ sent, queued time.Duration }
+
+func newPipe(mbit float64, roundTrip time.Duration) *pipe {
+	return &pipe{governor: newGovernor(), capacity: mbit * 1e6 / 8, delay: roundTrip, dice: rand.New(rand.NewPCG(1, 2))}
+}
+
+// run returns the part of the link that paced traffic got, and the longest queue.
+func (p *pipe) run(d time.Duration) (share float64, longest time.Duration) {
+	var total float64
+	for step, end := 0, p.now+d; p.now < end; step, p.now = step+1, p.now+busyProbeGap {
+		if p.now >= p.drainUntil {
+			bytes := p.rate * busyProbeGap.Seconds()
+			total, p.granted, p.backlog = total+bytes, p.granted+bytes, p.backlog+bytes
+		}
+		p.backlog = max(p.backlog+(p.foreign-p.capacity)*busyProbeGap.Seconds(), 0)
+		p.backlog = min(p.backlog, p.capacity*0.05) // the rest is dropped
+		queued := time.Duration(p.backlog / p.capacity * float64(time.Second))
+		if longest = max(longest, queued); p.stalls && p.dice.IntN(4) == 0 {
+			queued += time.Duration(p.dice.IntN(4)) * time.Millisecond
+		}
+		p.probes = append(p.probes, probeInFlight{p.now, queued})
+		for ; len(p.probes) > 0 && p.probes[0].sent+p.probes[0].queued+p.delay <= p.now; p.probes = p.probes[1:] {
+			offset := time.Hour + time.Duration(p.drift*float64(p.now))
+			p.observe(offset+p.delay/2+p.probes[0].queued, p.delay+p.probes[0].queued)
+		}
+		if step%probesPerStep == 0 && p.adjust(p.now, int64(p.granted), true) {
+			p.granted = 0
+		}
+	}
+	return total / (p.capacity * d.Seconds()), longest
+}
+
+func (p *pipe) expect(t *testing.T, d time.Duration, leastShare float64) {
+	t.Helper()
+	if share, queue := p.run(d); share < leastShare || queue > 3*p.target() {
+		t.Errorf("it used %.0f%% of the link, with a queue of up to %v", 100*share, queue)
+	}
+}
+
+func TestAnyLinkIsFilledWithAShortQueue(t *testing.T) {
+	for _, mbit := range []float64{50, 500, 2000, 100_000} {
+		for _, roundTrip := range []time.Duration{time.Millisecond, 9 * time.Millisecond, 60 * time.Millisecond} {
+			t.Run(fmt.Sprint(mbit, "Mbit-", roundTrip), func(t *testing.T) {
+				p := newPipe(mbit, roundTrip)
+				p.run(15 * time.Second)
+				p.expect(t, time.Minute, 0.97)
+			})
+		}
+	}
+}
+
+func TestTheQueueDoesNotCreepUpOverHours(t *testing.T) {
+	for _, drift := range []float64{0, 50e-6, -50e-6} {
+		p := newPipe(500, 9*time.Millisecond)
+		p.drift, p.stalls = drift, true
+		p.run(2 * time.Second)
+		p.expect(t, time.Hour, 0.95)
+	}
+}
+
+func TestItMakesRoomForTheJournalAndTakesItBack(t *testing.T) {
+	p := newPipe(2000, 9*time.Millisecond)
+	p.run(2 * time.Second)
+	p.foreign = p.capacity * 0.6
+	p.run(time.Second)
+	p.expect(t, 10*time.Second, 0.38)
+	p.foreign = 0
+	p.run(time.Second)
+	p.expect(t, 10*time.Second, 0.97)
+}
+
+func TestOtherTrafficCannotStarveIt(t *testing.T) {
+	p := newPipe(2000, 9*time.Millisecond)
+	p.run(2 * time.Second)
+	p.foreign = p.capacity * 2
+	p.run(2 * time.Second)
+	if share, _ := p.run(time.Minute); share < 0.05 {
+		t.Errorf("it sent only %.1f%% of the link's rate", 100*share)
+	}
+}

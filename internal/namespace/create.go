@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -114,6 +115,9 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 // the caller may surely make one.
 func (c *call) vacancy(dir *inode) *wire.Vacancy {
 	if !c.surelyPermits(dir, mayWrite|mayExec) {
+		return nil
+	}
+	if c.env.Peer.Scopes != nil && c.reachOfInode(dir.ino).at&auth.Create == 0 {
 		return nil
 	}
 	v := &wire.Vacancy{Uid: c.who.UID, Gid: c.who.GID, HasAcl: dir.defaults.Extended()}

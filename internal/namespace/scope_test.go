@@ -112,6 +112,17 @@ func TestCreateScopeNeitherReadsNorReplaces(t *testing.T) {
 	c.create("new/deep", typeDir|0o700)
 }
 
+func TestALookupOffersOnlyWhatTheScopesAllow(t *testing.T) {
+	c := scopedGrid(t).withScopes(scopes{"/in": auth.Read, "/drop": auth.Create})
+	for dir, reads := range map[string]bool{"in": true, "drop": false} {
+		opening := lookupOf(dir + "/f")
+		opening.Open = true
+		equal(t, "an open in "+dir, c.ok(opening).Layout != nil, reads)
+		missing, _ := c.do(lookupOf(dir + "/missing"))
+		equal(t, "a vacancy in "+dir, missing.Vacancy != nil, !reads)
+	}
+}
+
 func TestANarrowTokenCannotUseItsUsersOtherSessions(t *testing.T) {
 	ada := scopedGrid(t)
 	c := ada.withScopes(scopes{"/in": auth.Read})

@@ -180,12 +180,20 @@ func testLimits(t *testing.T, w *world) {
 	bob.want(200, "GET /", "")
 	var uploads sync.WaitGroup
 	defer uploads.Wait()
-	for i := range 70 {
+	const oneTooMany = 65
+	ended := make(chan string, oneTooMany)
+	for i := range oneTooMany {
 		body, feed := io.Pipe()
 		defer feed.CloseWithError(io.ErrUnexpectedEOF)
-		uploads.Go(func() { bob.try(fmt.Sprint("PUT /stalled", i), body) })
+		uploads.Go(func() {
+			r, err := bob.try(fmt.Sprint("PUT /stalled", i), body)
+			ended <- fmt.Sprint(r.body, err)
+		})
 	}
-	bob.eventually(429, "GET /")
+	if first := <-ended; !strings.Contains(first, "64 requests") {
+		t.Fatalf("the first stalled upload to end says %q", first)
+	}
+	bob.want(429, "GET /", "")
 	w.visit(t, gridtest.South, "ada").want(200, "GET /", "")
 }
 

@@ -12,10 +12,11 @@ type tally struct {
 	lost      uint64    // with no sound copy
 	lacking   [2]uint64 // not at this site
 	unsettled uint64
+	exposed   uint64 // single or unsettled: the record that it rode in may have missed a site that is away
 }
 
-func (t *tally) fields() [6]*uint64 {
-	return [...]*uint64{&t.owing, &t.single, &t.lost, &t.lacking[0], &t.lacking[1], &t.unsettled}
+func (t *tally) fields() [7]*uint64 {
+	return [...]*uint64{&t.owing, &t.single, &t.lost, &t.lacking[0], &t.lacking[1], &t.unsettled, &t.exposed}
 }
 
 func (t *tally) replace(old, with tally) {
@@ -62,6 +63,7 @@ func (b *Blob) standing() standing {
 		lost:      packBits(sites == 0),
 		lacking:   [2]uint64{packBits(!sites.Has(0)), packBits(!sites.Has(1))},
 		unsettled: packBits(need == Unsettled),
+		exposed:   packBits(need == Unsettled || sites != wire.BothSites),
 	}}
 }
 
@@ -137,7 +139,7 @@ func DebtsFor(r kv.Reader, sites wire.Sites) (*wire.Debts, error) {
 	}
 	for site := range 2 {
 		if sites == wire.SiteSet(site) {
-			debts.UnreachableFiles = t.files.lacking[site]
+			debts.SingleSiteFiles, debts.UnreachableFiles = t.files.exposed, t.files.lacking[site]
 		}
 		if Kept(r, site) {
 			debts.KeptSites |= uint32(wire.SiteSet(site))

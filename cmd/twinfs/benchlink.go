@@ -27,7 +27,7 @@ func stormCommand(a *app) *cobra.Command {
 
 Writers save large files flat out, and finish those begun before --limit. Every byte
 is then read back at the other site. Run as root, the bystander and the rivals are
-users of their own.`,
+users of their own. Given several mounts, the bystander has the last to itself.`,
 		Example: `  twinfs lab link --mbit 500 && twinfs bench storm --plot storm.svg
   twinfs bench storm --rivals 2 --size 8MiB
   twinfs bench storm --at-peak 'twinfs lab wipe northgate northgate-mount' --settle 5s --keep`,

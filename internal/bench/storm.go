@@ -18,7 +18,7 @@ const (
 // Storm is many writers saving large files flat out, while a bystander saves small ones.
 type Storm struct {
 	Options           // of the writers. None starts a file after Limit
-	Bystander float64 // files of 4 KiB a second, through the last of the mounts
+	Bystander float64 // files of 4 KiB a second, through the last mount, which the writers use only if it is alone
 	Rivals    int     // writers of a second user
 	AsOthers  bool    // the bystander and the rivals have users of their own
 	// AtPeak, if set, is called halfway to Limit. Saves may fail from then on.
@@ -72,10 +72,11 @@ func (s Storm) loads() (writers, rivals, bystander *load, err error) {
 	if s.AsOthers {
 		rivalUser, smallUser = rivalUID, bystanderUID
 	}
-	if writers, err = newLoad(s.Options, 0, 0); err != nil {
+	o := s.Options
+	o.On = s.On[:max(len(s.On)-1, min(len(s.On), 1))]
+	if writers, err = newLoad(o, 0, 0); err != nil {
 		return nil, nil, nil, err
 	}
-	o := s.Options
 	o.Workers, o.Dirs = max(s.Rivals, 1), max(s.Rivals, 1)
 	if rivals, err = newLoad(o, 1, rivalUser); err != nil {
 		return nil, nil, nil, err

@@ -41,6 +41,7 @@ type governor struct {
 	adjusted   time.Duration
 	nextPeriod time.Duration
 	emptyFor   time.Duration // while senders were kept waiting
+	surge      float64       // the bold growth that is too recent to have shown in the delay
 	drainUntil time.Duration
 }
 
@@ -97,14 +98,18 @@ func (g *governor) adjust(now time.Duration, bytes int64, limited bool) bool {
 
 func (g *governor) guess(step, lag time.Duration, correction float64, limited bool) {
 	growth := correction * ratio(step, 10*lag)
+	g.surge *= math.Exp(-ratio(step, 2*lag))
 	switch {
 	case g.queue > g.target()/2:
+		// Left to the slow correction, an overshoot would overflow a shallow queue.
+		growth, g.surge = growth+math.Expm1(-g.surge), 0
 		g.emptyFor = min(g.emptyFor, 32*lag) / 2 // a real queue will be seen again at once
 	case limited:
 		// An empty queue does not say how much room there is. The longer it stays
 		// so, the bolder the steps.
 		g.emptyFor += step
-		growth += ratio(step, 3*lag) * min(math.Pow(ratio(g.emptyFor, 24*lag), 2), 1)
+		bold := ratio(step, 6*lag) * min(math.Pow(ratio(g.emptyFor, 24*lag), 2), 1)
+		growth, g.surge = growth+bold, g.surge+bold
 	}
 	switch {
 	case limited:

@@ -102,3 +102,9 @@ func TestOtherTrafficCannotStarveIt(t *testing.T) {
 		t.Errorf("it sent only %.1f%% of the link's rate", 100*share)
 	}
 }
+
+func TestFindingTheRateDoesNotOverflowAShallowQueue(t *testing.T) {
+	for _, mbit := range []float64{500, 2000, 100_000} {
+		newPipe(mbit, 9*time.Millisecond).expect(t, 5*time.Second, 0.9)
+	}
+}

@@ -41,8 +41,6 @@ type Tuning struct {
 	ScrubRest time.Duration `key:"scrub_rest"`
 	// Pace shares out the link. Turn it off only to measure what it does.
 	Pace bool `key:"pace"`
-	// PaceAlone has each store pace itself by the delay that it sees.
-	PaceAlone bool `key:"pace_alone"`
 }
 
 // DefaultTuning returns the values that hold where the file gives none.

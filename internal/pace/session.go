@@ -24,7 +24,7 @@ const (
 // run keeps in touch with a coordinator until ctx ends.
 func (p *Pacer) run(ctx context.Context) {
 	defer p.goAlone()
-	conns, err := p.dial()
+	conns, err := dialSite(p.dialer, p.dialer.Site)
 	if err != nil {
 		p.log.Error("sending without pacing", "error", err)
 		return

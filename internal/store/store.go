@@ -155,11 +155,6 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	}
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.InTapHandle(screenCommands))
 	wire.RegisterStoreServer(rpc, s)
-	if s.Dialer.Grid.Tuning.PaceAlone {
-		own := pace.NewCoordinator(s.Dialer, s.Log)
-		wire.RegisterPacingServer(rpc, own)
-		s.tasks.Go(func() { own.Run(ctx) })
-	}
 	s.tasks.Go(func() {
 		<-ctx.Done()
 		rpc.Stop()

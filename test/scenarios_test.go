@@ -343,10 +343,12 @@ func TestScenario11AStalledFollowerAndARevivedPrimaryLowerNoPromise(t *testing.T
 	g.readAll(gridtest.South)
 }
 
-func TestScenario12FilesThatMoveDuringRepairAndAFailoverKeepTheirNames(t *testing.T) {
+func TestScenario12FilesThatMoveDuringRepairAndAFailoverKeepTheirNamesAndQuotas(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t, "--mbit=20")
 	g.must(errors.Join(g.north.Mkdir(g.ctx, "from", 0o755), g.north.Mkdir(g.ctx, "to", 0o755)))
+	g.Run("quota", "set", "project", "/from")
+	g.Run("quota", "set", "project", "/to")
 	g.Kill(gridtest.South)
 	g.WaitFor("single-site mode", inMode(status.SingleSite))
 	g.fill("from/f", 200)
@@ -354,18 +356,23 @@ func TestScenario12FilesThatMoveDuringRepairAndAFailoverKeepTheirNames(t *testin
 	g.WaitFor("two-site mode", inMode(status.TwoSite))
 
 	moved := map[string][]byte{}
+	var movedBytes int64
 	for name, data := range g.files {
 		if len(moved) == 20 {
 			g.Kill("northgate-meta1")
 		}
 		to := strings.Replace(name, "from", "to", 1)
 		g.must(errors.Join(g.north.Rename(g.ctx, name, name), g.north.Rename(g.ctx, name, to)))
-		moved[to] = data
+		moved[to], movedBytes = data, movedBytes+int64(len(data))
+		from, into := projectAt(t, g.north, "from"), projectAt(t, g.north, "to")
+		if into.Bytes != movedBytes || into.Files != int64(1+len(moved)) || from.Files+into.Files != int64(2+len(g.files)) {
+			t.Fatalf("with %d bytes moved in %d files, the projects are %+v and %+v", movedBytes, len(moved), from, into)
+		}
 	}
 	g.files = moved
 	g.must(errors.Join(g.north.Rename(g.ctx, "to", "to"), g.north.Remove(g.ctx, "from")))
 	g.Start("northgate-meta1")
 	g.waitForOneCopyAtEachSite()
-	g.wantSound() // which counts every directory and total again
+	g.wantSound() // which counts every directory, total and quota again
 	g.readFromOnly(gridtest.South)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,6 +49,7 @@ type Handle struct {
 	created bool
 	birth   *birth // if it created its file early
 	stream  stream
+	written atomic.Int64 // bytes, ever
 
 	// Guarded by view.mu.
 	last   *draft // the newest that has work of this handle's

@@ -84,6 +84,9 @@ func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []pi
 	if err := h.view.engine.router.Writable(); err != nil {
 		return err
 	}
+	if err := h.checkQuota(ctx, len(data)); err != nil {
+		return err
+	}
 	for emptied := false; ; {
 		if err := h.awaitRoom(ctx); err != nil {
 			return err

@@ -97,8 +97,8 @@ func (c *checker) judgeFile(ino uint64) {
 	if worst == "" {
 		return
 	}
-	// Nobody will miss a file that has been deleted.
-	if f, err := namespace.Inspect(c.state, ino); err == nil && f.Attr.Nlink > 0 {
+	// Nobody will miss a file that has been deleted for good.
+	if f, err := namespace.Inspect(c.state, ino); err == nil && (f.Attr.Nlink > 0 || f.Trashed) {
 		c.report(worst, ino, why)
 	}
 }

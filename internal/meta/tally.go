@@ -60,6 +60,12 @@ func (c call) act() fmt.Stringer {
 	switch op := c.Op.(type) {
 	case *wire.Request_AccountChange:
 		return op.AccountChange
+	case *wire.Request_QuotaChange:
+		shown := op.QuotaChange.CloneVT()
+		if shown.GetDir() != nil {
+			shown.Dir.Ticket = 0
+		}
+		return shown
 	case *wire.Request_Switchover:
 		return op.Switchover
 	case *wire.Request_Promote:

@@ -179,6 +179,7 @@ func (fs *fileSystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 		Blocks: capacity / statfsBlock, Bfree: free / statfsBlock, Bavail: free / statfsBlock,
 		Bsize: statfsBlock, Frsize: statfsBlock, NameLen: maxName,
 	}
+	c.showProject(fs.nodes.get(in.NodeId), out)
 	return fuse.OK
 }
 

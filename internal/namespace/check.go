@@ -7,28 +7,42 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // Check reports every way in which inodes, names and contents disagree, with the
-// inode concerned. It reads the whole namespace, in constant memory.
+// inode concerned. It reads the whole namespace, and keeps only a sum
+// for each user, group and project.
 func Check(r kv.Reader, report func(ino uint64, fault string)) {
 	c := checker{r, report}
 	c.require(wire.RootIno, c.has(inodeKey(wire.RootIno)), "there is no root directory")
+	recount := quota.Recount{}
 	c.eachKey(inodeTable, func(ino uint64, _, value []byte) {
 		if n, err := decodeInode(ino, value); c.require(ino, err == nil, "%v", err) {
 			c.checkInode(n)
+			recount.Add(n.charge())
 		}
+	})
+	recount.Compare(r, func(fault string) { report(0, fault) })
+	r.Scan([]byte{trashTable}, []byte{trashTable + 1}, func(key, _ []byte) bool {
+		n, err := loadInode(r, trashedIno(key))
+		c.require(trashedIno(key), err == nil && n.trashed() && bytes.Equal(key, n.trashKey()), "it is listed in the trash, and is not there")
+		return true
 	})
 	// A directory's entries lie together, so its inode is read once.
 	var dir uint64
+	var settled *inode // the directory, unless it awaits adoption
 	c.eachKey(entryTable, func(parent uint64, name, value []byte) {
 		if parent != dir {
 			n, err := loadInode(r, parent)
 			c.require(parent, err == nil && n.isDir() && n.links > 0, "it has entries, but is not a named directory")
+			if settled = nil; err == nil && !c.has(Adoption{n.project, parent}.key()) {
+				settled = n
+			}
 		}
 		dir = parent
-		c.checkEntry(parent, name, value)
+		c.checkEntry(parent, settled, name, value)
 	})
 	for _, table := range []byte{activityTable, aliasTable, xattrTable, orphanTable} {
 		c.eachKey(table, func(ino uint64, _, _ []byte) {
@@ -76,7 +90,9 @@ func (c checker) within(table byte, ino uint64, visit func(tail, value []byte)) 
 }
 
 func (c checker) checkInode(n *inode) {
-	c.require(n.ino, (n.links == 0) == c.has(key(orphanTable, n.ino, nil)), "it has %d links, and the list of orphans disagrees", n.links)
+	inUse, listed := c.r.Get(key(orphanTable, n.ino, nil))
+	c.require(n.ino, n.isOrphan() == listed && n.inUse == (len(inUse) > 0), "it has %d links, and the list of orphans disagrees", n.links)
+	c.require(n.ino, !n.trashed() || n.links == 0 && c.has(n.trashKey()), "it is in the trash, and the list of the trash disagrees")
 	c.require(n.ino, !n.hasXattrs || c.has(key(xattrTable, n.ino, nil)), "its extended attributes are missing")
 	if n.links > 0 && n.ino != wire.RootIno {
 		c.checkNames(n)
@@ -141,7 +157,7 @@ func (c checker) reachesRoot(n *inode) bool {
 	return true
 }
 
-func (c checker) checkEntry(dir uint64, name, value []byte) {
+func (c checker) checkEntry(dir uint64, settled *inode, name, value []byte) {
 	ino, kind, err := decodeEntry(value)
 	var n *inode
 	if err == nil {
@@ -152,4 +168,5 @@ func (c checker) checkEntry(dir uint64, name, value []byte) {
 	}
 	known := n.links > 0 && n.parent == dir && bytes.Equal(n.name, name) || n.links > 1 && c.has(aliasKey(ino, dir, name))
 	c.require(dir, known && kind == n.kind(), "its entry %q disagrees with inode %d", name, ino)
+	c.require(ino, settled == nil || n.links > 1 || !n.strays(settled), "it is not in its directory's project")
 }

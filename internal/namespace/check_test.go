@@ -21,7 +21,7 @@ func TestCheckMissesNoKey(t *testing.T) {
 		t.Fatal(faults)
 	}
 	s.keys.Scan(nil, []byte{0xff}, func(key, _ []byte) bool {
-		if strings.ContainsRune("idtnxzF", rune(key[0])) {
+		if strings.ContainsRune("idtnxzqF", rune(key[0])) {
 			broken := s.keys.Clone()
 			s.must(broken.Apply(kv.Changes(nil).Append(bytes.Clone(key), nil)))
 			if faultsOf(broken) == nil {
@@ -38,7 +38,7 @@ func TestCheckFindsADirectoryThatIsItsOwnParent(t *testing.T) {
 	s.must(err)
 	broken := kv.NewDraft(s.keys)
 	n.parent = n.ino
-	n.store(broken)
+	broken.Put(inodeKey(n.ino), n.encode())
 	if faults := strings.Join(faultsOf(broken), "\n"); !strings.Contains(faults, "cannot be reached from the root") {
 		t.Errorf("it found: %s", faults)
 	}

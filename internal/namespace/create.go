@@ -72,7 +72,7 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	now := c.env.Now
 	n := &inode{
 		ino: op.Ino, mode: kind | op.Mode&permMask, uid: c.who.UID, gid: c.who.GID,
-		atime: now, mtime: now, ctime: now,
+		atime: now, mtime: now, ctime: now, project: dir.project,
 	}
 	switch kind {
 	case typeFile, typeFIFO, typeSocket:
@@ -114,16 +114,14 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 // vacancy says what newInode would give a regular file in dir, or is nil unless
 // the caller may surely make one.
 func (c *call) vacancy(dir *inode) *wire.Vacancy {
-	if !c.surelyPermits(dir, mayWrite|mayExec) {
+	charge := c.chargeIn(dir)
+	if !c.surelyPermits(dir, mayWrite|mayExec) || charge.Exhausted(c.r) {
 		return nil
 	}
 	if c.env.Peer.Scopes != nil && c.reachOfInode(dir.ino).at&auth.Create == 0 {
 		return nil
 	}
-	v := &wire.Vacancy{Uid: c.who.UID, Gid: c.who.GID, HasAcl: dir.defaults.Extended()}
-	if dir.mode&setgid != 0 {
-		v.Gid = dir.gid
-	}
+	v := &wire.Vacancy{Uid: charge.UID, Gid: charge.GID, HasAcl: dir.defaults.Extended()}
 	if dir.defaults != nil {
 		v.DefaultMode = new(dir.defaults.Mode())
 	}
@@ -173,6 +171,9 @@ func (c *call) link(op *wire.Link) (result, error) {
 	case n.links >= MaxLinks:
 		err = wire.TooManyLinks
 	default:
+		err = c.mayCross(n, n.parent, p.dir, false)
+	}
+	if err == nil {
 		err = c.attach(n, p.dir, p.name)
 	}
 	if err != nil {

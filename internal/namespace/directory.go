@@ -187,6 +187,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	} else {
 		c.tx.Put(aliasKey(n.ino, dir.ino, name), nil)
 	}
+	if n.strays(dir) {
+		n.join(c.tx, dir.project)
+	}
 	return c.count(dir, n, +1)
 }
 

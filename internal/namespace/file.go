@@ -89,9 +89,13 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		return err
 	}
 	if writes {
+		stored := n.contents.Stored
 		if err := catalog.Save(c.tx, c.env.Env, n.ino, c.session, &n.contents, op.Uploads, op.Edits); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return err
+		}
+		if n.isOrphan() && !n.inUse && n.contents.Stored > stored {
+			n.setOrphan(c.tx, true)
 		}
 		n.mtime, n.ctime = c.env.Now, c.env.Now
 		if !privileged {

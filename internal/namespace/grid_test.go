@@ -60,7 +60,7 @@ func (g *grid) expire(c *client) {
 
 func (g *grid) reclaimAll() {
 	var orphans []uint64
-	Orphans(g.keys, 0, func(ino uint64) bool { orphans = append(orphans, ino); return true })
+	Orphans(g.keys, 0, func(ino uint64, _ bool) bool { orphans = append(orphans, ino); return true })
 	for _, ino := range orphans {
 		g.finish(func(tx kv.Txn) (bool, error) { return Reclaim(tx, g.env, ino) })
 	}
@@ -103,10 +103,10 @@ func (g *grid) check() {
 		_, xattrs := g.keys.Get(key(xattrTable, n.ino, nil))
 		orphans += int(flag(1, orphan))
 		switch want := counts[n.ino]; {
-		case n.links != links[n.ino], orphan != (n.links == 0), xattrs != n.hasXattrs,
+		case n.links != links[n.ino], orphan != n.isOrphan(), xattrs != n.hasXattrs,
 			a.entries != want.entries, a.subdirs != want.subdirs, orphan && a.entries > 0,
 			n.access != nil && n.access.Mode() != n.mode&0o777,
-			!orphan && !strings.HasPrefix(Path(g.keys, n.ino), "/"):
+			n.links > 0 && !strings.HasPrefix(Path(g.keys, n.ino), "/"):
 			g.Errorf("inode %+v has %d names, activity %+v, orphan %v", n, links[n.ino], a, orphan)
 		}
 	})
@@ -168,6 +168,7 @@ var wrappers = []any{
 	&wire.Request_CloseSession{}, &wire.Request_Create{}, &wire.Request_Link{}, &wire.Request_Remove{},
 	&wire.Request_Rename{}, &wire.Request_SetAttr{}, &wire.Request_SetXattr{}, &wire.Request_Save{},
 	&wire.Request_SetLock{}, &wire.Request_AccountChange{}, &wire.Request_KeepAlive{},
+	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},
 }
 
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {

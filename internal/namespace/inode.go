@@ -5,6 +5,7 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/acl"
 	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -29,8 +30,8 @@ const (
 // directorySize is what stat shows for every directory.
 const directorySize = 4096
 
-// An inode is a file of any type. Every change to one goes through store, which is
-// therefore the place to account for its owner, group and size.
+// An inode is a file of any type. Every change to one goes through store, which
+// keeps the quotas' counts.
 type inode struct {
 	ino                 uint64
 	mode, uid, gid      uint32
@@ -40,6 +41,12 @@ type inode struct {
 	// One of its names; for an orphan, its last.
 	parent uint64
 	name   []byte
+
+	project   uint64 // see project.go; zero for none
+	deleted   int64  // when it went into the trash; zero unless it is there
+	deletedBy uint32
+	inUse     bool         // an orphan that is known to be open
+	charged   quota.Charge // what it counts for as it is stored
 
 	access     acl.List // nil unless it says more than the mode
 	hasXattrs  bool
@@ -60,6 +67,9 @@ const (
 	hasDefaults
 	hasXattrs
 	isReclaiming
+	hasProject
+	isTrashed
+	isInUse
 	endOfFlags
 )
 
@@ -76,7 +86,8 @@ func flag(bit uint64, set bool) uint64 {
 
 func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
-		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming)
+		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
+		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse)
 	w := compact.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -89,6 +100,12 @@ func (n *inode) encode() []byte {
 	}
 	if n.defaults != nil {
 		w = n.defaults.Append(w)
+	}
+	if n.project != 0 {
+		w = w.Ino(n.project)
+	}
+	if n.trashed() {
+		w = w.Int(n.deleted - n.ctime).Uint32(n.deletedBy)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -109,7 +126,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	}
 	n := &inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
-		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0,
+		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()
@@ -121,6 +138,14 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	}
 	if flags&hasDefaults != 0 {
 		n.defaults = acl.Read(&r)
+	}
+	if flags&hasProject != 0 {
+		n.project = r.Ino()
+	}
+	if flags&isTrashed != 0 {
+		if n.deleted, n.deletedBy = n.ctime+r.Int(), r.Uint32(); !n.trashed() {
+			r.Fail()
+		}
 	}
 	switch n.kind() {
 	case typeFile:
@@ -135,6 +160,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	default:
 		n.rdev = r.Uint32()
 	}
+	n.charged = n.charge()
 	return n, r.Close("inode")
 }
 
@@ -150,7 +176,12 @@ func loadInode(r kv.Reader, ino uint64) (*inode, error) {
 	return n, err
 }
 
-func (n *inode) store(tx kv.Txn) { tx.Put(inodeKey(n.ino), n.encode()) }
+func (n *inode) store(tx *quota.Books) {
+	tx.Put(inodeKey(n.ino), n.encode())
+	charge := n.charge()
+	tx.Move(n.charged, charge)
+	n.charged = charge
+}
 
 // touch sets the time of the last change to the inode. It must come before any
 // other change to its times.

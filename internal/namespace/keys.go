@@ -3,14 +3,17 @@ package namespace
 import "encoding/binary"
 
 // The first byte of each kind of key. Numbers in keys are big-endian and eight
-// bytes long. Package accounts owns 'a', and package locks 'k' and 'l'.
+// bytes long. Package accounts owns 'a', package locks 'k' and 'l', and
+// package quota 'q' and 'e'.
 const (
 	inodeTable    = 'i' // ino: an inode
 	entryTable    = 'd' // directory, name: the inode's number and type
 	activityTable = 't' // directory: what changes with every entry
 	aliasTable    = 'n' // ino, directory, name: a name other than the one in the inode
 	xattrTable    = 'x' // ino: its extended attributes, apart from ACLs
-	orphanTable   = 'z' // ino: an inode with no name
+	orphanTable   = 'z' // ino: an inode with no name; a value says that it is in use
+	trashTable    = 'b' // project, time of deletion, ino: an inode in the trash
+	adoptionTable = 'w' // project, directory: the last of its entries to have been adopted
 
 	counterTable = 'c' // the last session's number
 	sessionTable = 's' // session: its holder

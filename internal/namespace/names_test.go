@@ -127,7 +127,7 @@ func TestNothingIsLeftOfWhatWasDeleted(t *testing.T) {
 
 	var left []byte
 	g.keys.Scan([]byte("a"), []byte("{"), func(key, _ []byte) bool { left = append(left, key[0]); return true })
-	equal(t, "the tables left", string(left), string([]byte{counterTable, inodeTable, activityTable}))
+	equal(t, "the tables left", string(left), string([]byte{counterTable, inodeTable, 'q', 'q', activityTable})) // the root's owners have quotas
 }
 
 func TestTimes(t *testing.T) {

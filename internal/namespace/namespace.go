@@ -8,8 +8,8 @@
 //   - A change happens at most once. One that fails writes nothing but, if it was
 //     a retry, its outcome.
 //   - An inode number is never used twice.
-//   - An inode has as many names as its count of links says. With none it is an
-//     orphan, and stays usable until Reclaim.
+//   - An inode has as many names as its count of links says. With none it is in
+//     the trash or is an orphan, and stays usable until Reclaim.
 //   - Creating, saving and looking up never scan. A look-up depends on no key that
 //     a change to a sibling writes, so it need not wait for that change to commit.
 //
@@ -21,6 +21,7 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -42,7 +43,8 @@ func Format(tx kv.Txn, now int64) {
 		ino: wire.RootIno, parent: wire.RootIno, mode: typeDir | sticky | 0o777, links: 1,
 		atime: now, mtime: now, ctime: now,
 	}
-	root.store(tx)
+	// It can fail only on a damaged account, and before the root there is none.
+	_ = quota.Transact(tx, func(tx *quota.Books) error { root.store(tx); return nil })
 }
 
 // Admit refuses a credential that is revoked, or whose user or centre is unknown.
@@ -83,7 +85,7 @@ func KeepAlive(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 // A call is one request being answered.
 type call struct {
 	r       kv.Reader
-	tx      kv.Txn // the same as r during a change, and otherwise nil
+	tx      *quota.Books // the same as r during a change, and otherwise nil
 	env     Env
 	holder  string
 	who     accounts.Principal
@@ -147,6 +149,10 @@ func (c *call) read(req *wire.Request) (err error) {
 		return c.listXattr(op.ListXattr)
 	case *wire.Request_TestLock:
 		return c.testLock(op.TestLock)
+	case *wire.Request_QuotaQuery:
+		return c.quotaQuery(op.QuotaQuery)
+	case *wire.Request_TrashQuery:
+		return c.trashQuery(op.TrashQuery)
 	case *wire.Request_ListStores:
 		c.reply.Stores, err = catalog.Stores(c.r)
 		return err
@@ -182,6 +188,10 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return c.save(op.Save)
 	case *wire.Request_SetLock:
 		return c.setLock(op.SetLock)
+	case *wire.Request_QuotaChange:
+		return result{}, c.quotaChange(op.QuotaChange)
+	case *wire.Request_TrashChange:
+		return c.trashChange(op.TrashChange)
 	case *wire.Request_AccountChange:
 		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.env.Now, op.AccountChange)
 	}

@@ -6,15 +6,56 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// Orphans visits, in order, the inodes above after that have no name.
-func Orphans(r kv.Reader, after uint64, visit func(ino uint64) bool) {
+func (n *inode) isOrphan() bool { return n.links == 0 && !n.trashed() }
+
+// setOrphan lists an inode as an orphan. The caller stores it.
+func (n *inode) setOrphan(tx kv.Txn, inUse bool) {
+	var value []byte
+	if n.inUse = inUse; inUse {
+		value = compact.NewWriter(1)
+	}
+	tx.Put(key(orphanTable, n.ino, nil), value)
+}
+
+// SetInUse says whether an orphan is open, and so counts against its quotas. It
+// leaves any other inode alone.
+func SetInUse(tx kv.Txn, ino uint64, inUse bool) error {
+	return amend(tx, ino, func(tx *quota.Books, n *inode) error {
+		if n.isOrphan() && n.inUse != inUse {
+			n.setOrphan(tx, inUse)
+			n.store(tx)
+		}
+		return nil
+	})
+}
+
+// amend is the primary's own change to an inode, if that still exists. No limit applies.
+func amend(tx kv.Txn, ino uint64, do func(*quota.Books, *inode) error) error {
+	n, err := loadInode(tx, ino)
+	if err == wire.Gone {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return quota.Transact(tx, func(tx *quota.Books) error {
+		tx.Lenient = true
+		return do(tx, n)
+	})
+}
+
+// Orphans visits, in order, the inodes above after that have no name and are not in
+// the trash.
+func Orphans(r kv.Reader, after uint64, visit func(ino uint64, inUse bool) bool) {
 	if after == math.MaxUint64 {
 		return
 	}
-	r.Scan(key(orphanTable, after+1, nil), []byte{orphanTable + 1}, func(key, _ []byte) bool { return visit(idOf(key)) })
+	r.Scan(key(orphanTable, after+1, nil), []byte{orphanTable + 1}, func(key, value []byte) bool {
+		return visit(idOf(key), len(value) > 0)
+	})
 }
 
 // Reclaim makes an orphan unusable at once, and does a bounded share of the work
@@ -25,16 +66,18 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		return true, nil
 	}
 	n, err := decodeInode(ino, value)
-	if err != nil || n.links > 0 {
+	if err != nil || !n.isOrphan() {
 		return err == nil, err
+	}
+	if n.inUse {
+		return false, SetInUse(tx, ino, false)
 	}
 	if n.kind() == typeFile {
 		if done, err := catalog.Drop(tx, env, ino, &n.contents); err != nil {
 			return false, err
 		} else if !done {
 			n.reclaiming = true
-			n.store(tx)
-			return false, nil
+			return false, quota.Transact(tx, func(tx *quota.Books) error { n.store(tx); return nil })
 		}
 	}
 	if n.isDir() {

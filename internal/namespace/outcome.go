@@ -6,6 +6,7 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -138,15 +139,12 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 	return o, err
 }
 
-// atomically lets do write to tx only if it succeeds.
+// atomically lets do write to tx only if it succeeds, and within the quotas.
 func (c *call) atomically(tx kv.Txn, do func() error) error {
-	draft := kv.NewDraft(tx)
-	c.r, c.tx = draft, draft
-	err := do()
-	if err == nil {
-		draft.MergeInto(tx)
-	}
-	return err
+	return quota.Transact(tx, func(books *quota.Books) error {
+		c.r, c.tx = books.Draft, books
+		return do()
+	})
 }
 
 // repeat answers a change that has happened already, from the present state.

@@ -19,6 +19,7 @@ func (c *call) remove(op *wire.Remove) error {
 	if err := c.mayDetach(p, op.Directory); err != nil {
 		return err
 	}
+	c.tx.Lenient = true
 	return c.unlink(p)
 }
 
@@ -49,14 +50,16 @@ func (c *call) unlink(p place) error {
 			return wire.NotEmpty
 		}
 	}
-	if err := c.detach(p); err != nil {
-		return err
-	}
-	if p.file.links == 0 {
-		c.tx.Put(key(orphanTable, p.file.ino, nil), nil)
+	err := c.detach(p)
+	switch {
+	case err != nil:
+	case p.file.links == 0:
+		err = c.dispose(p.file)
+	case p.file.links == 1:
+		err = c.followLastName(p.file)
 	}
 	p.file.store(c.tx)
-	return nil
+	return err
 }
 
 func (c *call) rename(op *wire.Rename) error {
@@ -138,6 +141,12 @@ func (c *call) mayRename(from, to place, exchange bool) error {
 	}
 	if err == nil && moves && exchange && to.file.isDir() {
 		err = c.require(to.file, mayWrite)
+	}
+	if err == nil {
+		err = c.mayCross(from.file, from.dir.ino, to.dir, true)
+	}
+	if err == nil && exchange {
+		err = c.mayCross(to.file, to.dir.ino, from.dir, true)
 	}
 	return err
 }

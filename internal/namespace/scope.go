@@ -110,6 +110,9 @@ func (c *call) inScope(req *wire.Request) bool {
 		return c.lookupInScope(op.Lookup)
 	case *wire.Request_GetAttr:
 		return sees(op.GetAttr.GetFile())
+	case *wire.Request_QuotaQuery:
+		q := op.QuotaQuery.GetQuestion()
+		return q == wire.QuotaQuery_USERS || q == wire.QuotaQuery_GROUPS || q != wire.QuotaQuery_PROJECTS && sees(op.QuotaQuery.File)
 	case *wire.Request_ReadLink:
 		return sees(op.ReadLink.GetFile())
 	case *wire.Request_Access:

@@ -13,6 +13,7 @@ type File struct {
 	Name     string
 	Target   []byte
 	Contents catalog.Contents
+	Trashed  bool
 }
 
 // Regular reports whether the file is of the type that has contents.
@@ -29,7 +30,7 @@ func Inspect(r kv.Reader, ino uint64) (*File, error) {
 		Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Nlink: n.links, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Generation: n.contents.Generation,
 	}
-	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents}, nil
+	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed()}, nil
 }
 
 // InodeKeys returns the range of keys that holds the inodes. Whatever changes a

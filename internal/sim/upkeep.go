@@ -150,7 +150,7 @@ func (u *upkeep) round() {
 
 func (u *upkeep) reclaim() {
 	var orphans []uint64
-	namespace.Orphans(u.state(), 0, func(ino uint64) bool { orphans = append(orphans, ino); return true })
+	namespace.Orphans(u.state(), 0, func(ino uint64, _ bool) bool { orphans = append(orphans, ino); return true })
 	for _, ino := range orphans {
 		u.commit(func(tx kv.Txn, env catalog.Env) error { _, err := namespace.Reclaim(tx, env, ino); return err })
 	}

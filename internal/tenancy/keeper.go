@@ -1,6 +1,7 @@
 // Package tenancy is the primary's knowledge of which clients are alive and which
 // files they have open. It ends the sessions that fall silent, and reclaims the
-// files that have no name and that nobody holds.
+// files that have no name and that nobody holds. It also drives the namespace's
+// other slow work: expiring the trash, and counting the files of new projects.
 //
 // None of this knowledge is durable. A new primary starts every clock afresh, and
 // counts every file as held until the clients have had time to report. So a
@@ -123,6 +124,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	chores.Go(func() { k.every(ctx, k.tuning.SessionTimeout/10, "ending silent sessions", k.expire) })
 	orphans := &orphanage{Keeper: k, since: map[uint64]time.Time{}}
 	chores.Go(func() { k.every(ctx, k.tuning.Grace/4, "reclaiming deleted files", orphans.reclaim) })
+	chores.Go(func() { k.every(ctx, k.tuning.Grace/4, "emptying the trash", k.expireTrash) })
+	chores.Go(func() { k.every(ctx, adoptionPoll, "counting new projects", k.adopt) })
 	chores.Wait()
 }
 
@@ -151,7 +154,7 @@ func (k *Keeper) expire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return finishAll(ctx, k.primary, k.survey(open, began), func(tx kv.Txn, _ catalog.Env, id uint64) (bool, error) {
+	return finishAll(ctx, k.primary, k.survey(open, began), stepsPerTxn, func(tx kv.Txn, _ catalog.Env, id uint64) (bool, error) {
 		return namespace.EndSession(tx, id)
 	})
 }

@@ -33,9 +33,12 @@ type orphanage struct {
 // long enough for a client that opened one to have reported it.
 func (o *orphanage) reclaim(ctx context.Context) error {
 	var orphans []uint64
+	counted := map[uint64]bool{}
 	err := o.primary.View(ctx, func(r kv.Reader) error {
-		namespace.Orphans(r, 0, func(ino uint64) bool {
-			orphans = append(orphans, ino)
+		namespace.Orphans(r, 0, func(ino uint64, inUse bool) bool {
+			if orphans = append(orphans, ino); inUse {
+				counted[ino] = true
+			}
 			return len(orphans) < maxOrphans
 		})
 		return nil
@@ -44,28 +47,43 @@ func (o *orphanage) reclaim(ctx context.Context) error {
 		return err
 	}
 	now, since := time.Now(), make(map[uint64]time.Time, len(orphans))
-	var due []uint64
+	var due, miscounted []uint64
 	for _, ino := range orphans {
 		first, known := o.since[ino]
-		if _, held := o.Held(ino); held || !known {
+		_, held := o.Held(ino)
+		if held || !known {
 			first = now
+		}
+		// At first sight, a hold may date from before the file was closed.
+		if counted[ino] && !held || !counted[ino] && held && known && o.reportedOpen(ino) {
+			miscounted = append(miscounted, ino)
 		}
 		if since[ino] = first; now.Sub(first) >= o.tuning.Grace {
 			due = append(due, ino)
 		}
 	}
 	o.since = since
-	return finishAll(ctx, o.primary, due, namespace.Reclaim)
+	err = finishAll(ctx, o.primary, miscounted, stepsPerTxn, func(tx kv.Txn, _ catalog.Env, ino uint64) (bool, error) {
+		return true, namespace.SetInUse(tx, ino, !counted[ino])
+	})
+	return errors.Join(err, finishAll(ctx, o.primary, due, stepsPerTxn, namespace.Reclaim))
+}
+
+// reportedOpen is Held without the benefit of the doubt.
+func (k *Keeper) reportedOpen(ino uint64) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.holds[ino]) > 0
 }
 
 // finishAll repeats a bounded step for each id until the step says that it is done.
 // One that fails does not hold up the others.
-func finishAll(ctx context.Context, p Primary, ids []uint64, step func(kv.Txn, catalog.Env, uint64) (bool, error)) error {
+func finishAll[ID any](ctx context.Context, p Primary, ids []ID, perTxn int, step func(kv.Txn, catalog.Env, ID) (bool, error)) error {
 	var group errgroup.Group
 	group.SetLimit(txnsInFlight)
 	var failure error
 	var once sync.Once
-	for todo := range slices.Chunk(ids, stepsPerTxn) {
+	for todo := range slices.Chunk(ids, perTxn) {
 		if ctx.Err() != nil {
 			break
 		}

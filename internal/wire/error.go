@@ -49,6 +49,7 @@ const (
 	NeedsRepair    // the generation that a save builds on is short of a copy
 	OldEpoch       // the sender is no longer the primary
 	Changed        // the file is not the one that the change expects
+	CrossProject   // a rename or link between projects that only a copy can stand in for
 )
 
 var kinds = [...]struct {
@@ -89,6 +90,7 @@ var kinds = [...]struct {
 	NeedsRepair:    {"the file awaits repair", syscall.EIO},
 	OldEpoch:       {"old epoch", syscall.EIO},
 	Changed:        {"the file has changed", syscall.ESTALE},
+	CrossProject:   {"not in the same project", syscall.EXDEV},
 }
 
 func (k Kind) Error() string {

@@ -427,6 +427,8 @@ type Request struct {
 	//	*Request_TestLock
 	//	*Request_ListStores
 	//	*Request_AccountQuery
+	//	*Request_QuotaQuery
+	//	*Request_TrashQuery
 	//	*Request_OpenSession
 	//	*Request_CloseSession
 	//	*Request_Create
@@ -438,6 +440,8 @@ type Request struct {
 	//	*Request_Save
 	//	*Request_SetLock
 	//	*Request_AccountChange
+	//	*Request_QuotaChange
+	//	*Request_TrashChange
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -633,6 +637,24 @@ func (x *Request) GetAccountQuery() *AccountQuery {
 	return nil
 }
 
+func (x *Request) GetQuotaQuery() *QuotaQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_QuotaQuery); ok {
+			return x.QuotaQuery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTrashQuery() *TrashQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TrashQuery); ok {
+			return x.TrashQuery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOpenSession() *OpenSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_OpenSession); ok {
@@ -732,6 +754,24 @@ func (x *Request) GetAccountChange() *AccountChange {
 	return nil
 }
 
+func (x *Request) GetQuotaChange() *QuotaChange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_QuotaChange); ok {
+			return x.QuotaChange
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTrashChange() *TrashChange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TrashChange); ok {
+			return x.TrashChange
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -826,6 +866,14 @@ type Request_AccountQuery struct {
 	AccountQuery *AccountQuery `protobuf:"bytes,20,opt,name=account_query,json=accountQuery,proto3,oneof"`
 }
 
+type Request_QuotaQuery struct {
+	QuotaQuery *QuotaQuery `protobuf:"bytes,25,opt,name=quota_query,json=quotaQuery,proto3,oneof"`
+}
+
+type Request_TrashQuery struct {
+	TrashQuery *TrashQuery `protobuf:"bytes,26,opt,name=trash_query,json=trashQuery,proto3,oneof"`
+}
+
 type Request_OpenSession struct {
 	// Changes, which the primary answers once they are committed.
 	OpenSession *OpenSession `protobuf:"bytes,40,opt,name=open_session,json=openSession,proto3,oneof"`
@@ -869,6 +917,14 @@ type Request_SetLock struct {
 
 type Request_AccountChange struct {
 	AccountChange *AccountChange `protobuf:"bytes,50,opt,name=account_change,json=accountChange,proto3,oneof"`
+}
+
+type Request_QuotaChange struct {
+	QuotaChange *QuotaChange `protobuf:"bytes,55,opt,name=quota_change,json=quotaChange,proto3,oneof"`
+}
+
+type Request_TrashChange struct {
+	TrashChange *TrashChange `protobuf:"bytes,56,opt,name=trash_change,json=trashChange,proto3,oneof"`
 }
 
 type Request_KeepAlive struct {
@@ -915,6 +971,10 @@ func (*Request_ListStores) isRequest_Op() {}
 
 func (*Request_AccountQuery) isRequest_Op() {}
 
+func (*Request_QuotaQuery) isRequest_Op() {}
+
+func (*Request_TrashQuery) isRequest_Op() {}
+
 func (*Request_OpenSession) isRequest_Op() {}
 
 func (*Request_CloseSession) isRequest_Op() {}
@@ -936,6 +996,10 @@ func (*Request_Save) isRequest_Op() {}
 func (*Request_SetLock) isRequest_Op() {}
 
 func (*Request_AccountChange) isRequest_Op() {}
+
+func (*Request_QuotaChange) isRequest_Op() {}
+
+func (*Request_TrashChange) isRequest_Op() {}
 
 func (*Request_KeepAlive) isRequest_Op() {}
 
@@ -1037,6 +1101,8 @@ type Reply struct {
 	Stores        []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
 	Account       *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
 	Upkeep        *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	Quotas        *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Trash         *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	Vacancy       *Vacancy               `protobuf:"bytes,19,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
@@ -1189,6 +1255,20 @@ func (x *Reply) GetAccount() *AccountReply {
 func (x *Reply) GetUpkeep() *UpkeepReply {
 	if x != nil {
 		return x.Upkeep
+	}
+	return nil
+}
+
+func (x *Reply) GetQuotas() *QuotaPage {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+func (x *Reply) GetTrash() *TrashPage {
+	if x != nil {
+		return x.Trash
 	}
 	return nil
 }
@@ -3192,7 +3272,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"V\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"V\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12\x1a\n" +
 	"\brecalled\x18\x02 \x01(\x04R\brecalled\"~\n" +
@@ -3214,7 +3294,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xbb\f\n" +
+	"\aPRIMARY\x10\x03\"\xa9\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -3237,7 +3317,11 @@ const file_meta_proto_rawDesc = "" +
 	"\ttest_lock\x18\x12 \x01(\v2\x13.twinfs.v1.TestLockH\x00R\btestLock\x128\n" +
 	"\vlist_stores\x18\x13 \x01(\v2\x15.twinfs.v1.ListStoresH\x00R\n" +
 	"listStores\x12>\n" +
-	"\raccount_query\x18\x14 \x01(\v2\x17.twinfs.v1.AccountQueryH\x00R\faccountQuery\x12;\n" +
+	"\raccount_query\x18\x14 \x01(\v2\x17.twinfs.v1.AccountQueryH\x00R\faccountQuery\x128\n" +
+	"\vquota_query\x18\x19 \x01(\v2\x15.twinfs.v1.QuotaQueryH\x00R\n" +
+	"quotaQuery\x128\n" +
+	"\vtrash_query\x18\x1a \x01(\v2\x15.twinfs.v1.TrashQueryH\x00R\n" +
+	"trashQuery\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
 	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x12+\n" +
 	"\x06create\x18* \x01(\v2\x11.twinfs.v1.CreateH\x00R\x06create\x12%\n" +
@@ -3248,7 +3332,9 @@ const file_meta_proto_rawDesc = "" +
 	"\tset_xattr\x18/ \x01(\v2\x13.twinfs.v1.SetXattrH\x00R\bsetXattr\x12%\n" +
 	"\x04save\x180 \x01(\v2\x0f.twinfs.v1.SaveH\x00R\x04save\x12/\n" +
 	"\bset_lock\x181 \x01(\v2\x12.twinfs.v1.SetLockH\x00R\asetLock\x12A\n" +
-	"\x0eaccount_change\x182 \x01(\v2\x18.twinfs.v1.AccountChangeH\x00R\raccountChange\x125\n" +
+	"\x0eaccount_change\x182 \x01(\v2\x18.twinfs.v1.AccountChangeH\x00R\raccountChange\x12;\n" +
+	"\fquota_change\x187 \x01(\v2\x16.twinfs.v1.QuotaChangeH\x00R\vquotaChange\x12;\n" +
+	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -3265,7 +3351,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xbd\x05\n" +
+	"generation\"\x97\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3284,7 +3370,9 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x0e \x01(\x04R\asession\x12,\n" +
 	"\x06stores\x18\x0f \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x121\n" +
 	"\aaccount\x18\x10 \x01(\v2\x17.twinfs.v1.AccountReplyR\aaccount\x12.\n" +
-	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12)\n" +
+	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12,\n" +
+	"\x06quotas\x18\x19 \x01(\v2\x14.twinfs.v1.QuotaPageR\x06quotas\x12*\n" +
+	"\x05trash\x18\x1a \x01(\v2\x14.twinfs.v1.TrashPageR\x05trash\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
 	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
 	"leaseNanos\x12,\n" +
@@ -3511,19 +3599,25 @@ var file_meta_proto_goTypes = []any{
 	(*Position)(nil),      // 40: twinfs.v1.Position
 	(*Caller)(nil),        // 41: twinfs.v1.Caller
 	(*AccountQuery)(nil),  // 42: twinfs.v1.AccountQuery
-	(*AccountChange)(nil), // 43: twinfs.v1.AccountChange
-	(*Upkeep)(nil),        // 44: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 45: twinfs.v1.Ref
-	(*Failure)(nil),       // 46: twinfs.v1.Failure
-	(*Attr)(nil),          // 47: twinfs.v1.Attr
-	(*Layout)(nil),        // 48: twinfs.v1.Layout
-	(*Grant)(nil),         // 49: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 50: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 51: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 52: twinfs.v1.UpkeepReply
-	(*Status)(nil),        // 53: twinfs.v1.Status
-	(*BlobID)(nil),        // 54: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 55: twinfs.v1.Receipt
+	(*QuotaQuery)(nil),    // 43: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 44: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 45: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 46: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 47: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 48: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 49: twinfs.v1.Ref
+	(*Failure)(nil),       // 50: twinfs.v1.Failure
+	(*Attr)(nil),          // 51: twinfs.v1.Attr
+	(*Layout)(nil),        // 52: twinfs.v1.Layout
+	(*Grant)(nil),         // 53: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 54: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 55: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 56: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 57: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 58: twinfs.v1.TrashPage
+	(*Status)(nil),        // 59: twinfs.v1.Status
+	(*BlobID)(nil),        // 60: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 61: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -3544,78 +3638,84 @@ var file_meta_proto_depIdxs = []int32{
 	35, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	19, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
 	42, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	20, // 18: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	21, // 19: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	24, // 20: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	25, // 21: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	26, // 22: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	27, // 23: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	29, // 24: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	30, // 25: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	31, // 26: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	36, // 27: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	43, // 28: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	22, // 29: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	44, // 30: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	37, // 31: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	38, // 32: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	39, // 33: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	45, // 34: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	46, // 35: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	47, // 36: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	48, // 37: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	49, // 38: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	14, // 39: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	34, // 40: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	50, // 41: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	51, // 42: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	52, // 43: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	53, // 44: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	10, // 45: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	45, // 46: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	41, // 47: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	45, // 48: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	45, // 49: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	45, // 50: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	49, // 51: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	47, // 52: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	45, // 53: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	45, // 54: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	49, // 55: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	45, // 56: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	45, // 57: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	23, // 58: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	45, // 59: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	31, // 60: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	45, // 61: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	45, // 62: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	45, // 63: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	45, // 64: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	45, // 65: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	45, // 66: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	28, // 67: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	45, // 68: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	45, // 69: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	49, // 70: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	32, // 71: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	33, // 72: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	28, // 73: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	54, // 74: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	55, // 75: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 76: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 77: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	45, // 78: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	34, // 79: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	45, // 80: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	34, // 81: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	49, // 82: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 83: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 84: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	84, // [84:85] is the sub-list for method output_type
-	83, // [83:84] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	43, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	44, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	20, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	21, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	24, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	25, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	26, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	27, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	29, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	30, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	31, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	36, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	45, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	46, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	47, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	22, // 33: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	48, // 34: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	37, // 35: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	38, // 36: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	39, // 37: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	49, // 38: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	50, // 39: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	51, // 40: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	52, // 41: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	53, // 42: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	14, // 43: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	34, // 44: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	54, // 45: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	55, // 46: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	56, // 47: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	57, // 48: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	58, // 49: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	59, // 50: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	10, // 51: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	49, // 52: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	41, // 53: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	49, // 54: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	49, // 55: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	49, // 56: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	53, // 57: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	51, // 58: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	49, // 59: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	49, // 60: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	53, // 61: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	49, // 62: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	49, // 63: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	23, // 64: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	49, // 65: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	31, // 66: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	49, // 67: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	49, // 68: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	49, // 69: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	49, // 70: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	49, // 71: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	49, // 72: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	28, // 73: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	49, // 74: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	49, // 75: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	53, // 76: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	32, // 77: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	33, // 78: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	28, // 79: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	60, // 80: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	61, // 81: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 82: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 83: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	49, // 84: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	34, // 85: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	49, // 86: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	34, // 87: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	53, // 88: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 89: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 90: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	90, // [90:91] is the sub-list for method output_type
+	89, // [89:90] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3625,6 +3725,7 @@ func file_meta_proto_init() {
 	}
 	file_types_proto_init()
 	file_accounts_proto_init()
+	file_quota_proto_init()
 	file_upkeep_proto_init()
 	file_status_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
@@ -3639,6 +3740,8 @@ func file_meta_proto_init() {
 		(*Request_TestLock)(nil),
 		(*Request_ListStores)(nil),
 		(*Request_AccountQuery)(nil),
+		(*Request_QuotaQuery)(nil),
+		(*Request_TrashQuery)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
 		(*Request_Create)(nil),
@@ -3650,6 +3753,8 @@ func file_meta_proto_init() {
 		(*Request_Save)(nil),
 		(*Request_SetLock)(nil),
 		(*Request_AccountChange)(nil),
+		(*Request_QuotaChange)(nil),
+		(*Request_TrashChange)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),

@@ -219,6 +219,24 @@ func (m *Request_AccountQuery) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_QuotaQuery) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_QuotaQuery)(nil)
+	}
+	r := new(Request_QuotaQuery)
+	r.QuotaQuery = m.QuotaQuery.CloneVT()
+	return r
+}
+
+func (m *Request_TrashQuery) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TrashQuery)(nil)
+	}
+	r := new(Request_TrashQuery)
+	r.TrashQuery = m.TrashQuery.CloneVT()
+	return r
+}
+
 func (m *Request_OpenSession) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_OpenSession)(nil)
@@ -318,6 +336,24 @@ func (m *Request_AccountChange) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_QuotaChange) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_QuotaChange)(nil)
+	}
+	r := new(Request_QuotaChange)
+	r.QuotaChange = m.QuotaChange.CloneVT()
+	return r
+}
+
+func (m *Request_TrashChange) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TrashChange)(nil)
+	}
+	r := new(Request_TrashChange)
+	r.TrashChange = m.TrashChange.CloneVT()
+	return r
+}
+
 func (m *Request_KeepAlive) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_KeepAlive)(nil)
@@ -405,6 +441,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.Session = m.Session
 	r.Account = m.Account.CloneVT()
 	r.Upkeep = m.Upkeep.CloneVT()
+	r.Quotas = m.Quotas.CloneVT()
+	r.Trash = m.Trash.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.LeaseNanos = m.LeaseNanos
 	r.Vacancy = m.Vacancy.CloneVT()
@@ -1582,6 +1620,56 @@ func (this *Request_AccountQuery) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_QuotaQuery) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_QuotaQuery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.QuotaQuery, that.QuotaQuery; p != q {
+		if p == nil {
+			p = &QuotaQuery{}
+		}
+		if q == nil {
+			q = &QuotaQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_TrashQuery) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TrashQuery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TrashQuery, that.TrashQuery; p != q {
+		if p == nil {
+			p = &TrashQuery{}
+		}
+		if q == nil {
+			q = &TrashQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_OpenSession) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_OpenSession)
 	if !ok {
@@ -1857,6 +1945,56 @@ func (this *Request_AccountChange) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_QuotaChange) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_QuotaChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.QuotaChange, that.QuotaChange; p != q {
+		if p == nil {
+			p = &QuotaChange{}
+		}
+		if q == nil {
+			q = &QuotaChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_TrashChange) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TrashChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TrashChange, that.TrashChange; p != q {
+		if p == nil {
+			p = &TrashChange{}
+		}
+		if q == nil {
+			q = &TrashChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_KeepAlive) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_KeepAlive)
 	if !ok {
@@ -2105,6 +2243,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if !this.Vacancy.EqualVT(that.Vacancy) {
+		return false
+	}
+	if !this.Quotas.EqualVT(that.Quotas) {
+		return false
+	}
+	if !this.Trash.EqualVT(that.Trash) {
 		return false
 	}
 	if this.LeaseNanos != that.LeaseNanos {
@@ -3561,6 +3705,60 @@ func (m *Request_AccountQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_QuotaQuery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_QuotaQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.QuotaQuery != nil {
+		size, err := m.QuotaQuery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_TrashQuery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TrashQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TrashQuery != nil {
+		size, err := m.TrashQuery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_OpenSession) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3858,6 +4056,60 @@ func (m *Request_AccountChange) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_QuotaChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_QuotaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.QuotaChange != nil {
+		size, err := m.QuotaChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_TrashChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TrashChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TrashChange != nil {
+		size, err := m.TrashChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_KeepAlive) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4089,6 +4341,30 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.Trash != nil {
+		size, err := m.Trash.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.Quotas != nil {
+		size, err := m.Quotas.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Vacancy != nil {
 		size, err := m.Vacancy.MarshalToSizedBufferVT(dAtA[:i])
@@ -6395,6 +6671,34 @@ func (m *Request_AccountQuery) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_QuotaQuery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.QuotaQuery != nil {
+		l = m.QuotaQuery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_TrashQuery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TrashQuery != nil {
+		l = m.TrashQuery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Request_OpenSession) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6543,6 +6847,34 @@ func (m *Request_AccountChange) SizeVT() (n int) {
 	_ = l
 	if m.AccountChange != nil {
 		l = m.AccountChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_QuotaChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.QuotaChange != nil {
+		l = m.QuotaChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_TrashChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TrashChange != nil {
+		l = m.TrashChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -6723,6 +7055,14 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Vacancy != nil {
 		l = m.Vacancy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Quotas != nil {
+		l = m.Quotas.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Trash != nil {
+		l = m.Trash.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LeaseNanos != 0 {
@@ -8552,6 +8892,88 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_AccountQuery{AccountQuery: v}
 			}
 			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaQuery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_QuotaQuery); ok {
+				if err := oneof.QuotaQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &QuotaQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_QuotaQuery{QuotaQuery: v}
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashQuery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TrashQuery); ok {
+				if err := oneof.TrashQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TrashQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_TrashQuery{TrashQuery: v}
+			}
+			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpenSession", wireType)
@@ -9001,6 +9423,88 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Request_AccountChange{AccountChange: v}
+			}
+			iNdEx = postIndex
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_QuotaChange); ok {
+				if err := oneof.QuotaChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &QuotaChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_QuotaChange{QuotaChange: v}
+			}
+			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TrashChange); ok {
+				if err := oneof.TrashChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TrashChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_TrashChange{TrashChange: v}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -9990,6 +10494,78 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				m.Vacancy = &Vacancy{}
 			}
 			if err := m.Vacancy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Quotas", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Quotas == nil {
+				m.Quotas = &QuotaPage{}
+			}
+			if err := m.Quotas.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trash", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Trash == nil {
+				m.Trash = &TrashPage{}
+			}
+			if err := m.Trash.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

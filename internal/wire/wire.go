@@ -70,11 +70,11 @@ func (r *Request) Class() Class {
 	switch r.GetOp().(type) {
 	case *Request_Lookup, *Request_GetAttr, *Request_Access, *Request_ReadDir, *Request_ReadLink,
 		*Request_Open, *Request_GetXattr, *Request_ListXattr, *Request_TestLock,
-		*Request_ListStores, *Request_AccountQuery:
+		*Request_ListStores, *Request_AccountQuery, *Request_QuotaQuery, *Request_TrashQuery:
 		return Read
 	case *Request_OpenSession, *Request_CloseSession, *Request_Create, *Request_Link,
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
-		*Request_SetLock, *Request_AccountChange:
+		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change
 	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover:
 		return ForPrimary

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A Quota is what a user, a group or a project uses, and what it may. Bytes are
+// sizes less holes, counted once however many copies and names a file has. Files
+// are of any type.
+type Quota struct {
+	Kind                       string // "user", "group" or "project"
+	ID                         uint64 // the uid, the gid, or the inode of the project's directory
+	Bytes, Files               int64
+	DeletedBytes, DeletedFiles int64 // the part that is in the trash, or deleted but open
+	MaxBytes, MaxFiles         int64 // zero is no limit
+
+	// Only for a project.
+	Path     string
+	Trash    time.Duration // how long deleted files are kept; zero if they are not
+	Counting bool          // some of its files have yet to be counted
+}
+
+// Limits changes a quota. A nil field stays as it is, and zero is no limit.
+type Limits struct {
+	Bytes, Files *int64
+}
+
+// Quotas returns the quotas of the caller and the caller's groups. An administrator
+// gets those of every user and group that has a file or a limit.
+func (c *Client) Quotas(ctx context.Context) ([]Quota, error) {
+	users, err := c.quotas(ctx, wire.QuotaQuery_USERS, nil)
+	if err != nil {
+		return nil, err
+	}
+	groups, err := c.quotas(ctx, wire.QuotaQuery_GROUPS, nil)
+	return append(users, groups...), err
+}
+
+// Projects returns the projects at or below a directory that the caller can reach.
+// A project's figures leave out the projects inside it.
+func (d *Dir) Projects(ctx context.Context, name string) (projects []Quota, err error) {
+	defer d.describe(ctx, &err, "quota", name)
+	dir, err := d.openDir(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return d.client.quotas(ctx, wire.QuotaQuery_PROJECTS, dir.ref)
+}
+
+func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, file *wire.Ref) (all []Quota, err error) {
+	for from := uint64(0); ; {
+		query := &wire.QuotaQuery{Question: question, File: file, From: from}
+		reply, err := c.do(ctx, &wire.Request{Op: &wire.Request_QuotaQuery{QuotaQuery: query}})
+		if err != nil {
+			return nil, err
+		}
+		for _, q := range reply.Quotas.GetQuotas() {
+			all = append(all, Quota{
+				Kind: strings.ToLower(q.Kind.String()), ID: q.Id, Bytes: q.Bytes, Files: q.Files,
+				DeletedBytes: q.DeletedBytes, DeletedFiles: q.DeletedFiles, MaxBytes: q.MaxBytes, MaxFiles: q.MaxFiles,
+				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Counting: q.Counting,
+			})
+		}
+		if from = reply.Quotas.GetNext(); from == 0 {
+			return all, nil
+		}
+	}
+}
+
+// LimitUser sets a user's limits. It is for administrators, as are the other changes
+// to quotas and projects.
+func (c *Client) LimitUser(ctx context.Context, uid uint32, l Limits) error {
+	return c.changeQuota(ctx, &wire.QuotaChange{Kind: wire.Quota_USER, Id: uid, MaxBytes: l.Bytes, MaxFiles: l.Files})
+}
+
+// LimitGroup sets a group's limits.
+func (c *Client) LimitGroup(ctx context.Context, gid uint32, l Limits) error {
+	return c.changeQuota(ctx, &wire.QuotaChange{Kind: wire.Quota_GROUP, Id: gid, MaxBytes: l.Bytes, MaxFiles: l.Files})
+}
+
+// LimitProject makes a directory a project, if it is not one, and sets its limits.
+// The files that it has already are counted in the background: see [Quota.Counting].
+func (d *Dir) LimitProject(ctx context.Context, name string, l Limits) error {
+	return d.changeProject(ctx, name, &wire.QuotaChange{MaxBytes: l.Bytes, MaxFiles: l.Files})
+}
+
+// SetTrash makes a directory a project, if it is not one, and says how long it keeps
+// deleted files. That applies to what is in the trash already. Zero turns the trash
+// off, and leaves what is there to expire.
+func (d *Dir) SetTrash(ctx context.Context, name string, keep time.Duration) error {
+	return d.changeProject(ctx, name, &wire.QuotaChange{TrashNanos: new(int64(keep))})
+}
+
+// DissolveProject makes a project an ordinary directory again.
+func (d *Dir) DissolveProject(ctx context.Context, name string) error {
+	return d.changeProject(ctx, name, &wire.QuotaChange{Dissolve: true})
+}
+
+func (d *Dir) changeProject(ctx context.Context, name string, change *wire.QuotaChange) error {
+	_, err := d.ask(ctx, "quota", name, func(dir *wire.Ref) *wire.Request {
+		change.Kind, change.Dir = wire.Quota_PROJECT, dir
+		return &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: change}}
+	})
+	return err
+}
+
+func (c *Client) changeQuota(ctx context.Context, change *wire.QuotaChange) error {
+	_, err := c.do(ctx, &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: change}})
+	return err
+}

@@ -1,0 +1,269 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/crew"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Trashed is a file of any type in a project's trash.
+type Trashed struct {
+	// Path is where it was, if its directory has not moved since. It starts with "?"
+	// if a directory on the way has been deleted for good.
+	Path             string
+	Inode            uint64
+	Mode             fs.FileMode
+	Size             int64
+	UID, DeletedBy   int
+	Deleted, Expires time.Time
+
+	parent uint64
+}
+
+// Trash lists what was deleted at or below a path, and is the caller's to restore.
+// The path need not exist any more. Within a project, the oldest comes first. An error
+// is the last thing yielded.
+func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] {
+	return func(yield func(Trashed, error) bool) {
+		above, whole, err := d.survivor(ctx, name)
+		if err == nil {
+			err = above.eachTrashed(ctx, whole, func(t Trashed) bool { return yield(t, nil) })
+		}
+		if d.describe(ctx, &err, "trash", name); err != nil {
+			yield(Trashed{}, err)
+		}
+	}
+}
+
+// survivor returns the nearest directory above name that still exists, and name as
+// the trash would spell it.
+func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
+	above, rest := path.Clean(name), ""
+	if first, _, _ := strings.Cut(strings.TrimPrefix(above, "/"), "/"); first == "?" {
+		return d.client.Dir, strings.TrimPrefix(above, "/"), nil
+	}
+	for {
+		if last := path.Base(above); last != "/" && last != "." && last != ".." {
+			above, rest = path.Dir(above), path.Join(last, rest)
+		}
+		dir, err := d.openDir(ctx, above)
+		if err == nil {
+			return dir, path.Join(dir.Path(), rest), nil
+		}
+		if last := path.Base(above); last == "/" || last == "." || last == ".." || !absent(err) && !errors.Is(err, wire.NotDirectory) {
+			return nil, "", err
+		}
+	}
+}
+
+func (d *Dir) eachTrashed(ctx context.Context, whole string, visit func(Trashed) bool) error {
+	for from := []byte(nil); ; {
+		reply, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_TrashQuery{TrashQuery: &wire.TrashQuery{Dir: d.ref, From: from}}})
+		if err != nil {
+			return err
+		}
+		for _, f := range reply.Trash.GetFiles() {
+			t := Trashed{
+				Path: string(f.Path), Inode: f.Attr.GetIno(), Mode: fileMode(f.Attr.GetMode()), Size: int64(f.Attr.GetSize()),
+				UID: int(f.Attr.GetUid()), DeletedBy: int(f.DeletedBy), Deleted: time.Unix(0, f.Deleted), Expires: time.Unix(0, f.Expires),
+				parent: f.Parent,
+			}
+			if (whole == "/" || t.Path == whole || strings.HasPrefix(t.Path, whole+"/")) && !visit(t) {
+				return nil
+			}
+		}
+		if from = reply.Trash.GetNext(); len(from) == 0 {
+			return nil
+		}
+	}
+}
+
+// EmptyTrash deletes for good all that [Dir.Trash] would list, and says how many files
+// that was. Quotas fall at once.
+func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var discarded atomic.Int64
+	var group sync.WaitGroup
+	workers := crew.New()
+	for t, err := range d.Trash(ctx, name) {
+		if err != nil {
+			fail(err)
+			break
+		}
+		workers.Leaf(ctx, &group, 1, func() {
+			if _, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: t.Inode, Discard: true}); err == nil {
+				discarded.Add(1)
+			} else if !absent(err) {
+				d.describe(ctx, &err, "discard", t.Path)
+				fail(err)
+			}
+		})
+	}
+	group.Wait()
+	return discarded.Load(), context.Cause(ctx)
+}
+
+func (c *Client) changeTrash(ctx context.Context, change *wire.TrashChange) (*wire.Reply, error) {
+	return c.do(ctx, &wire.Request{Op: &wire.Request_TrashChange{TrashChange: change}})
+}
+
+// RestoreOptions says what to restore, and where. The zero value is usable.
+type RestoreOptions struct {
+	To    string    // a new path; the default is the old one
+	Inode uint64    // which of the files that have had the path; the default is the last
+	Since time.Time // leave what was deleted before this
+}
+
+// Restored is the outcome of [Dir.Restore].
+type Restored struct {
+	Files int64
+	Left  int64 // in the trash, because their names have been taken
+}
+
+// Restore takes a path and all that was below it out of the trash: of each name, the
+// file that was deleted last. It replaces nothing. Where a directory still exists,
+// what was deleted from it is put back, so after a failure it can be called again.
+func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
+	defer d.describe(ctx, &err, "restore", name)
+	above, whole, err := d.survivor(ctx, name)
+	if err != nil {
+		return done, err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r := &restoration{client: d.client, crew: crew.New(), fail: fail, inside: map[uint64]map[string]Trashed{}}
+	var top Trashed
+	err = above.eachTrashed(ctx, whole, func(t Trashed) bool {
+		switch {
+		case t.Deleted.Before(o.Since):
+		case t.Path != whole:
+			r.note(t)
+		case t.Inode == o.Inode || o.Inode == 0 && t.Deleted.After(top.Deleted):
+			top = t
+		}
+		return true
+	})
+	if err == nil {
+		err = r.begin(ctx, d, name, top, o)
+	}
+	return Restored{r.files.Load(), r.left.Load()}, cmp.Or(err, context.Cause(ctx))
+}
+
+// A restoration is one call of Restore.
+type restoration struct {
+	client *Client
+	crew   *crew.Crew
+	fail   context.CancelCauseFunc
+	inside map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
+
+	files, left atomic.Int64
+}
+
+func (r *restoration) note(t Trashed) {
+	if r.inside[t.parent] == nil {
+		r.inside[t.parent] = map[string]Trashed{}
+	}
+	if names, name := r.inside[t.parent], path.Base(t.Path); t.Deleted.After(names[name].Deleted) {
+		names[name] = t
+	}
+}
+
+func (r *restoration) begin(ctx context.Context, d *Dir, name string, top Trashed, o RestoreOptions) error {
+	if top.Inode != 0 {
+		dir, last, err := d.entry(ctx, cmp.Or(o.To, name))
+		if absent(err) {
+			return wire.Errorf(wire.NotFound, "there is no directory to put it in; restore that too, or choose another path")
+		} else if err != nil {
+			return err
+		}
+		err = r.tree(ctx, dir.ref, string(last), top)
+		if errors.Is(err, wire.Exists) {
+			return wire.Errorf(wire.Exists, "nothing is replaced; restore it to another path")
+		}
+		return err
+	}
+	if len(r.inside) == 0 || o.Inode != 0 {
+		return wire.Errorf(wire.NotFound, "the trash has nothing there that you may restore")
+	}
+	dir, err := d.openDir(ctx, name)
+	switch {
+	case err != nil:
+		return err
+	case o.To != "":
+		return wire.Errorf(wire.Invalid, "the directory itself was not deleted; restore it in place, or name something in it")
+	}
+	r.around(ctx, dir)
+	return nil
+}
+
+// around restores in place below a directory that was not deleted.
+func (r *restoration) around(ctx context.Context, top *Dir) {
+	trashed := map[uint64]bool{}
+	for _, names := range r.inside {
+		for _, t := range names {
+			trashed[t.Inode] = true
+		}
+	}
+	var dirs sync.WaitGroup
+	defer dirs.Wait()
+	for parent, names := range r.inside {
+		if trashed[parent] {
+			continue // it comes back with its directory
+		}
+		var where string
+		for _, t := range names {
+			where = path.Dir(t.Path)
+		}
+		r.crew.Branch(&dirs, func() {
+			switch at, err := top.walk(ctx, where, false); {
+			case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
+				r.contents(ctx, at.ref)
+			case err == nil || absent(err) || errors.Is(err, wire.NotDirectory): // an earlier directory of that name
+				r.left.Add(int64(len(names)))
+			default:
+				r.fail(err)
+			}
+		})
+	}
+}
+
+func (r *restoration) tree(ctx context.Context, dir *wire.Ref, name string, t Trashed) error {
+	reply, err := r.client.changeTrash(ctx, &wire.TrashChange{Ino: t.Inode, Dir: dir, Name: []byte(name)})
+	if err == nil {
+		r.files.Add(1)
+		r.contents(ctx, reply.Attr.Ref())
+	}
+	return err
+}
+
+func (r *restoration) contents(ctx context.Context, dir *wire.Ref) {
+	var children sync.WaitGroup
+	defer children.Wait()
+	for name, t := range r.inside[dir.Ino] {
+		restore := func() {
+			if err := r.tree(ctx, dir, name, t); errors.Is(err, wire.Exists) {
+				r.left.Add(1)
+			} else if err != nil {
+				r.fail(fmt.Errorf("%s: %w", t.Path, err))
+			}
+		}
+		if len(r.inside[t.Inode]) > 0 {
+			r.crew.Branch(&children, restore)
+		} else {
+			r.crew.Leaf(ctx, &children, 1, restore)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/human"
+)
+
+func init() { register(groupFiles, duCommand) }
+
+func duCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "du PATH...",
+		Short: "Show how many bytes and files a tree has",
+		Long: "Show how many bytes and files a tree has. A project is answered at once, and anything else is walked.\n" +
+			"Holes and the trash are left out, and a file with several names counts once.",
+		Example: "  twinfs du /projects/lhc\n  twinfs du --json /home/ada /scratch",
+		Args:    argCount(1, -1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		var unreadable int64
+		for _, arg := range args {
+			name := gridPath(arg)
+			u, err := c.Usage(ctx, name)
+			switch unreadable += u.Unreadable; {
+			case err != nil:
+			case *asJSON:
+				err = writeJSON(cmd.OutOrStdout(), map[string]any{"path": name, "bytes": u.Bytes, "files": u.Files, "unreadable": u.Unreadable})
+			default:
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), printable(name))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if unreadable > 0 {
+			return fmt.Errorf("the totals leave out what you may not read, in %s; check the modes, and --credential", human.Count(unreadable, "place"))
+		}
+		return nil
+	})
+}

@@ -1,0 +1,253 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+func init() { register(groupFiles, quotaCommand) }
+
+func quotaCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "quota [DIR]",
+		Short: "Show and set what users, groups and projects may use",
+		Long: "Show your own usage and limits, your groups', and those of the projects that you can reach.\n" +
+			"An administrator sees everyone's. With DIR, show the project that holds it and the projects below it.",
+		Example: "  twinfs quota\n  twinfs quota /projects/lhc --json\n  twinfs quota set user ada --bytes 2TiB",
+		Args:    argCount(0, 1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print each quota as a line of JSON")
+	cmd.AddCommand(quotaSetCommand(a), a.fileCommand(&cobra.Command{
+		Use:     "dissolve DIR",
+		Short:   "Make a project an ordinary directory again; no file is deleted",
+		Example: "  twinfs quota dissolve /projects/lhc",
+		Args:    argCount(1, 1),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		return c.DissolveProject(ctx, gridPath(args[0]))
+	}))
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var owners []client.Quota
+		var names ownerNames
+		dir := "/"
+		if len(args) > 0 {
+			dir = gridPath(args[0])
+		} else if owners, err = c.Quotas(ctx); err != nil {
+			return err
+		} else {
+			names, _ = a.ownerNames(ctx) // numbers will do
+		}
+		projects, err := projectsAround(ctx, c, dir)
+		if err != nil {
+			return err
+		}
+		return writeQuotas(cmd.OutOrStdout(), append(owners, projects...), names, *asJSON)
+	})
+}
+
+// projectsAround returns the project that holds a directory, and those below it.
+func projectsAround(ctx context.Context, c *client.Client, name string) ([]client.Quota, error) {
+	dir, err := c.OpenDir(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	all, err := c.Projects(ctx, "/")
+	slices.SortFunc(all, func(a, b client.Quota) int { return cmp.Compare(a.Path, b.Path) })
+	within := func(path, top string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(top, "/")+"/") }
+	var around []client.Quota
+	for _, p := range all {
+		if within(dir.Path(), p.Path) {
+			around = []client.Quota{p} // the nearest sorts last
+		} else if within(p.Path, dir.Path()) {
+			around = append(around, p)
+		}
+	}
+	return around, err
+}
+
+// ownerNames is the names of users and groups, by kind and number.
+type ownerNames map[string]map[uint64]string
+
+func (a *app) ownerNames(ctx context.Context) (ownerNames, error) {
+	dialer, err := a.dialer()
+	if err != nil {
+		return nil, err
+	}
+	router := route.New(route.Options{Dialer: dialer, Log: a.quietLog(ctx)})
+	defer router.Close()
+	users, groups, err := (&registry{ctx: ctx, router: router}).usersAndGroups()
+	names := ownerNames{"user": {}, "group": {}}
+	for _, user := range users {
+		names["user"][uint64(user.Uid)] = user.Name
+	}
+	for _, group := range groups {
+		names["group"][uint64(group.Gid)] = group.Name
+	}
+	return names, err
+}
+
+type quotaRow struct {
+	Kind         string  `json:"kind"`
+	Name         string  `json:"name"`
+	ID           uint64  `json:"id"`
+	Bytes        int64   `json:"bytes"`
+	MaxBytes     int64   `json:"max_bytes"`
+	Files        int64   `json:"files"`
+	MaxFiles     int64   `json:"max_files"`
+	DeletedBytes int64   `json:"deleted_bytes"`
+	DeletedFiles int64   `json:"deleted_files"`
+	TrashSeconds float64 `json:"trash_seconds"`
+	Counting     bool    `json:"counting"`
+}
+
+func writeQuotas(out io.Writer, quotas []client.Quota, names ownerNames, asJSON bool) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if !asJSON {
+		fmt.Fprintln(table, "KIND\tNAME\tBYTES\tLIMIT\tFILES\tLIMIT\tOF WHICH DELETED\tNOTES")
+	}
+	for _, q := range quotas {
+		name := cmp.Or(q.Path, names[q.Kind][q.ID], fmt.Sprint(q.ID))
+		if !asJSON {
+			fmt.Fprintln(table, quotaCells(q, name))
+		} else if err := writeJSON(out, quotaRow{
+			q.Kind, name, q.ID, q.Bytes, q.MaxBytes, q.Files, q.MaxFiles, q.DeletedBytes, q.DeletedFiles, q.Trash.Seconds(), q.Counting,
+		}); err != nil {
+			return err
+		}
+	}
+	return table.Flush()
+}
+
+func quotaCells(q client.Quota, name string) string {
+	orDash := func(n int64, text string) string {
+		if n == 0 {
+			return "-"
+		}
+		return text
+	}
+	var notes []string
+	if q.MaxBytes > 0 && q.Bytes >= q.MaxBytes || q.MaxFiles > 0 && q.Files >= q.MaxFiles {
+		notes = append(notes, "full")
+	}
+	if q.Counting {
+		notes = append(notes, "still being counted")
+	}
+	if q.Trash > 0 {
+		notes = append(notes, "trash keeps "+human.Duration(q.Trash))
+	}
+	return strings.Join([]string{
+		q.Kind, printable(name), human.Bytes(q.Bytes), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),
+		human.Number(q.Files), orDash(q.MaxFiles, human.Number(q.MaxFiles)),
+		orDash(q.DeletedFiles, human.Bytes(q.DeletedBytes)+" in "+human.Count(q.DeletedFiles, "file")), strings.Join(notes, ", "),
+	}, "\t")
+}
+
+func quotaSetCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set user|group|project NAME",
+		Short: "Set limits, or make a directory a project",
+		Long: "Set limits. A user or group is a name or a number. A project is a directory, which becomes one if it is not;\n" +
+			"the command then waits until its files have been counted, which goes on even if it is interrupted.",
+		Example: "  twinfs quota set user ada --bytes 2TiB --files 1000000\n  twinfs quota set group physics --bytes none\n" +
+			"  twinfs quota set project /projects/lhc --bytes 500TiB",
+		Args: argCount(2, 2),
+	}
+	bytes := cmd.Flags().String("bytes", "", "the most bytes, such as 500GiB, or none")
+	files := cmd.Flags().String("files", "", "the most files and directories, or none")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var limits client.Limits
+		if limits.Bytes, err = parseLimit("bytes", *bytes); err != nil {
+			return err
+		}
+		if limits.Files, err = parseLimit("files", *files); err != nil {
+			return err
+		}
+		kind, name := args[0], args[1]
+		limit := map[string]func(context.Context, uint32, client.Limits) error{"user": c.LimitUser, "group": c.LimitGroup}[kind]
+		switch {
+		case kind == "project":
+			if err := c.LimitProject(ctx, gridPath(name), limits); err != nil {
+				return err
+			}
+			return awaitCount(cmd, c, gridPath(name))
+		case limit == nil:
+			return fmt.Errorf("%q has no quota; say user, group or project", kind)
+		case limits == client.Limits{}:
+			return errors.New("there is nothing to set; give --bytes or --files")
+		}
+		id, err := a.ownerID(ctx, kind, name)
+		if err != nil {
+			return err
+		}
+		return limit(ctx, id, limits)
+	})
+}
+
+func parseLimit(flag, text string) (*int64, error) {
+	switch text {
+	case "":
+		return nil, nil
+	case "none":
+		return new(int64), nil
+	}
+	n, err := config.ParseSize(text)
+	if err != nil || n == 0 {
+		return nil, fmt.Errorf("--%s cannot be %q; give a number above zero, such as 4096 or 2TiB, or none", flag, text)
+	}
+	return &n, nil
+}
+
+func (a *app) ownerID(ctx context.Context, kind, name string) (uint32, error) {
+	names, err := a.ownerNames(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for id, known := range names[kind] {
+		if known == name {
+			return uint32(id), nil
+		}
+	}
+	id, err := strconv.ParseUint(name, 10, 32)
+	if err != nil {
+		return 0, wire.Errorf(wire.Invalid, "there is no %s %q; see `twinfs %s list`", kind, name, kind)
+	}
+	return uint32(id), nil
+}
+
+// awaitCount waits until a project has all its files, and then shows it.
+func awaitCount(cmd *cobra.Command, c *client.Client, dir string) error {
+	ctx := cmd.Context()
+	for looks := 1; ; looks++ {
+		projects, err := c.Projects(ctx, dir)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(projects, func(p client.Quota) bool { return p.Counting })
+		if i < 0 {
+			return writeQuotas(cmd.OutOrStdout(), projects, nil, false)
+		}
+		if looks%25 == 0 {
+			cmd.PrintErrf("counted %s so far\n", human.Count(projects[i].Files, "file"))
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}

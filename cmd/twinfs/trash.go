@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/human"
+)
+
+func init() { register(groupFiles, trashCommand) }
+
+func trashCommand(a *app) *cobra.Command {
+	off := a.fileCommand(&cobra.Command{
+		Use:     "off DIR",
+		Short:   "Stop keeping what is deleted; what the trash has stays until it expires",
+		Example: "  twinfs trash off /projects/lhc",
+		Args:    argCount(1, 1),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		dir, err := c.OpenDir(ctx, gridPath(args[0]))
+		if err != nil {
+			return err
+		}
+		// SetTrash would make any other directory a project.
+		if around, err := projectsAround(ctx, c, dir.Path()); err != nil {
+			return err
+		} else if len(around) == 0 || around[0].Path != dir.Path() {
+			return fmt.Errorf("%s is not a project; `twinfs quota` lists them", dir.Path())
+		}
+		return c.SetTrash(ctx, dir.Path(), 0)
+	})
+	empty := &cobra.Command{
+		Use:     "empty PATH",
+		Short:   "Delete for good what `twinfs trash list PATH` shows",
+		Example: "  twinfs trash empty /projects/lhc/scratch",
+		Args:    argCount(1, 1),
+	}
+	a.fileCommand(empty, func(ctx context.Context, c *client.Client, args []string) error {
+		n, err := c.EmptyTrash(ctx, gridPath(args[0]))
+		if err == nil {
+			fmt.Fprintf(empty.OutOrStdout(), "deleted %s for good\n", human.Count(n, "file"))
+		}
+		return err
+	})
+	cmd := registryFamily("trash", "List and restore deleted files",
+		"  twinfs trash on /projects/lhc --keep 7d\n  twinfs trash list /projects/lhc\n  twinfs trash restore /projects/lhc/run7",
+		trashOnCommand(a), off, trashListCommand(a), trashRestoreCommand(a), empty)
+	cmd.Long = "List and restore files that were deleted or renamed over, in projects whose trash is on.\n" +
+		"The trash does NOT keep the old contents of a file that is overwritten or truncated in place."
+	return cmd
+}
+
+// parseAge is time.ParseDuration with days.
+func parseAge(flag, text string) (time.Duration, error) {
+	age, err := time.ParseDuration(text)
+	if days, ok := strings.CutSuffix(text, "d"); ok {
+		var n uint64
+		n, err = strconv.ParseUint(days, 10, 16)
+		age = time.Duration(n) * 24 * time.Hour
+	}
+	if err != nil || age <= 0 {
+		return 0, fmt.Errorf("--%s cannot be %q; give a time such as 90m, 12h or 7d", flag, text)
+	}
+	return age, nil
+}
+
+func trashOnCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "on DIR",
+		Short:   "Keep what is deleted below a directory, which becomes a project",
+		Example: "  twinfs trash on /projects/lhc --keep 30d",
+		Args:    argCount(1, 1),
+	}
+	keep := cmd.Flags().String("keep", "7d", "for how long; this also applies to what the trash has already")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		age, err := parseAge("keep", *keep)
+		if err != nil {
+			return err
+		}
+		if err := c.SetTrash(ctx, gridPath(args[0]), age); err != nil {
+			return err
+		}
+		return awaitCount(cmd, c, gridPath(args[0]))
+	})
+}
+
+type trashRow struct {
+	Path      string    `json:"path"`
+	Inode     uint64    `json:"inode"`
+	Mode      string    `json:"mode"`
+	Size      int64     `json:"size"`
+	UID       int       `json:"uid"`
+	DeletedBy int       `json:"deleted_by"`
+	Deleted   time.Time `json:"deleted"`
+	Expires   time.Time `json:"expires"`
+}
+
+func trashListCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list [PATH]",
+		Short:   "List what was deleted at or below a path, and is yours to restore",
+		Example: "  twinfs trash list /projects/lhc/run7\n  twinfs trash list --json",
+		Args:    argCount(0, 1),
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		const columns = "%-19s  %-12s  %8v  %10s  %12v  %s\n" // fixed, so that a long list streams
+		out := cmd.OutOrStdout()
+		if !*asJSON {
+			fmt.Fprintf(out, columns, "DELETED", "KEPT FOR", "BY UID", "SIZE", "INODE", "PATH")
+		}
+		for t, err := range c.Trash(ctx, gridPath(strings.Join(args, ""))) {
+			switch {
+			case err != nil:
+			case *asJSON:
+				err = writeJSON(out, trashRow{t.Path, t.Inode, t.Mode.String(), t.Size, t.UID, t.DeletedBy, t.Deleted, t.Expires})
+			default:
+				size := human.Bytes(t.Size)
+				if t.Mode.IsDir() {
+					size = "directory"
+				}
+				left := human.Duration(max(time.Until(t.Expires), 0))
+				_, err = fmt.Fprintf(out, columns, t.Deleted.Format(time.DateTime), left, t.DeletedBy, size, t.Inode, printable(t.Path))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func trashRestoreCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore PATH [NEW-PATH]",
+		Short: "Bring back a deleted file or tree",
+		Long: "Bring back a deleted file or tree: of each name, the file that was deleted last. Nothing is replaced.\n" +
+			"For a directory that still exists, put back what was deleted below it.",
+		Example: "  twinfs trash restore /projects/lhc/run7 --since 2h\n" +
+			"  twinfs trash restore /projects/lhc/notes.txt /projects/lhc/notes.old --inode 12884901893",
+		Args: argCount(1, 2),
+	}
+	var o client.RestoreOptions
+	cmd.Flags().Uint64Var(&o.Inode, "inode", 0, "which of the files that have had the path, from the list")
+	since := cmd.Flags().String("since", "", "only what was deleted within this time, such as 2h")
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if *since != "" {
+			age, err := parseAge("since", *since)
+			if err != nil {
+				return err
+			}
+			o.Since = time.Now().Add(-age)
+		}
+		if len(args) == 2 {
+			o.To = gridPath(args[1])
+		}
+		done, err := c.Restore(ctx, gridPath(args[0]), o)
+		if err == nil || done.Files > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "restored %s\n", human.Count(done.Files, "file"))
+		}
+		if done.Left > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "left %s in the trash, as other files have their paths\n", human.Count(done.Left, "file"))
+		}
+		return err
+	})
+}

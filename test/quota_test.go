@@ -55,11 +55,14 @@ func TestQuotasThroughTheMount(t *testing.T) {
 	wantErrno(t, "mkdir", os.Mkdir(p+"/more", 0o755), syscall.EDQUOT)
 	wantErrno(t, "rename", syscall.Rename(p+"/dir", mount+"/dir"), syscall.EXDEV)
 
-	held, err := os.Open(p + "/dir/old")
-	succeed(t, err)
-	if out, err := exec.Command("mv", p+"/dir", mount).CombinedOutput(); err != nil {
-		t.Fatalf("mv: %v: %s", err, out)
+	for _, move := range [][]string{{p + "/dir", mount}, {mount + "/dir", p}} {
+		if out, err := exec.Command("mv", move...).CombinedOutput(); err != nil {
+			t.Fatalf("mv: %v: %s", err, out)
+		}
 	}
+
+	held, err := os.Open(p + "/dir/old")
+	succeed(t, errors.Join(err, os.RemoveAll(p+"/dir")))
 	awaitBytes := func(what string, want int64) {
 		gridtest.Eventually(t, what, func() error {
 			if q := projectAt(t, c, "/p"); q.Bytes != want {
@@ -71,6 +74,7 @@ func TestQuotasThroughTheMount(t *testing.T) {
 	awaitBytes("the deleted file to count while it is open", 600<<10+4)
 	succeed(t, held.Close())
 	awaitBytes("the deleted file to count no more", 4)
+	g.WaitHealthy()
 	g.Run("fsck")
 }
 

@@ -111,6 +111,7 @@ var statuses = map[wire.Kind]struct {
 	wire.OverLimit:    {http.StatusTooManyRequests, ""},
 	wire.NoSpace:      {http.StatusInsufficientStorage, "no-space"},
 	wire.OverQuota:    {http.StatusInsufficientStorage, "over-quota"},
+	wire.CrossProject: {http.StatusBadGateway, "cross-project"}, // as RFC 4918 has it
 	wire.ReadOnly:     {http.StatusServiceUnavailable, "read-only"},
 	wire.Unreachable:  {http.StatusServiceUnavailable, "unreachable"},
 	wire.NeedsCopy:    {http.StatusServiceUnavailable, "unreachable"},

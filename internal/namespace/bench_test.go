@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
@@ -43,13 +45,40 @@ func (s *saver) createAndSave(i int) *wire.Request {
 	return req
 }
 
+// inEachSetting runs a benchmark outside any project, in one, and in one with a trash.
+func inEachSetting(b *testing.B, run func(*testing.B, *saver)) {
+	for i, setting := range []string{"plain", "project", "trash"} {
+		b.Run(setting, func(b *testing.B) {
+			s := newSaver(b)
+			if i > 0 {
+				s.keepTrash("private", time.Duration(i-1)*time.Hour)
+			}
+			run(b, s)
+		})
+	}
+}
+
 func BenchmarkCreateAndSave(b *testing.B) {
-	s := newSaver(b)
+	inEachSetting(b, func(b *testing.B, s *saver) { s.measure(b, s.createAndSave) })
+}
+
+func BenchmarkRemove(b *testing.B) {
+	inEachSetting(b, func(b *testing.B, s *saver) {
+		for i := range b.N {
+			_, err := s.send(s.createAndSave(i))
+			s.must(err)
+		}
+		s.measure(b, func(i int) *wire.Request { return s.request(&wire.Remove{Dir: s.dir, Name: numbered(i)}) })
+	})
+}
+
+// measure gives each change a record of its own, which is the worst case.
+func (s *saver) measure(b *testing.B, request func(int) *wire.Request) {
 	requests := make([]*wire.Request, b.N)
 	for i := range requests {
-		requests[i] = s.createAndSave(i)
+		requests[i] = request(i)
 	}
-	reads, recordBytes := 0, 0
+	reads, writes, recordBytes := 0, 0, 0
 	b.ReportAllocs()
 	b.ResetTimer()
 	for _, req := range requests {
@@ -60,12 +89,13 @@ func BenchmarkCreateAndSave(b *testing.B) {
 		}
 		changes := draft.Changes()
 		reads, recordBytes = reads+len(keys.gets), recordBytes+len(changes)
-		if err := s.keys.Apply(changes); err != nil {
+		if err := errors.Join(changes.Each(func(_, _ []byte) { writes++ }), s.keys.Apply(changes)); err != nil {
 			b.Fatal(err)
 		}
 	}
 	b.StopTimer()
 	b.ReportMetric(float64(reads)/float64(b.N), "gets/op")
+	b.ReportMetric(float64(writes)/float64(b.N), "puts/op")
 	b.ReportMetric(float64(recordBytes)/float64(b.N), "record-B/op")
 }
 

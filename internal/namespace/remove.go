@@ -1,6 +1,10 @@
 package namespace
 
-import "github.com/twinfs/twinfs/internal/wire"
+import (
+	"cmp"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
 
 func (c *call) remove(op *wire.Remove) error {
 	p, err := c.find(op.GetDir(), op.GetName())
@@ -83,7 +87,11 @@ func (c *call) rename(op *wire.Rename) error {
 	case to.file != nil && to.file.ino == from.file.ino:
 		return nil
 	}
-	if err := c.mayRename(from, to, op.Exchange); err != nil {
+	// First, as between two file systems, so that nobody clears the way in vain.
+	if err = c.mayCross(from.file, from.dir.ino, to.dir, true); err == nil && op.Exchange {
+		err = c.mayCross(to.file, to.dir.ino, from.dir, true)
+	}
+	if err := cmp.Or(err, c.mayRename(from, to, op.Exchange)); err != nil {
 		return err
 	}
 
@@ -141,12 +149,6 @@ func (c *call) mayRename(from, to place, exchange bool) error {
 	}
 	if err == nil && moves && exchange && to.file.isDir() {
 		err = c.require(to.file, mayWrite)
-	}
-	if err == nil {
-		err = c.mayCross(from.file, from.dir.ino, to.dir, true)
-	}
-	if err == nil && exchange {
-		err = c.mayCross(to.file, to.dir.ino, from.dir, true)
 	}
 	return err
 }

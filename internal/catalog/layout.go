@@ -60,6 +60,12 @@ func Layout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.La
 	return layout, nil
 }
 
+// Summary returns a layout that has only its version and sites.
+func Summary(r kv.Reader, env Env, ino uint64, c Contents) (*wire.Layout, error) {
+	f := reading(peekingStores{r}).openContents(ino, c)
+	return &wire.Layout{Version: f.version, Sites: uint32(f.sites(env)), Withheld: true}, f.close()
+}
+
 // Sites returns the sites that hold the whole of a file's newest generation.
 func Sites(r kv.Reader, env Env, ino uint64, c Contents) (wire.Sites, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)

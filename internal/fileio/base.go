@@ -36,9 +36,9 @@ func (b *base) size() int64        { return int64(b.attr.GetSize()) }
 func (b *base) generation() uint64 { return b.attr.GetGeneration() }
 
 // add records the layout from an offset on, in place of what was known there. One
-// that came without its inline bytes is of no use to a reader, and is not kept.
+// that is withheld is of no use to a reader, and is not kept.
 func (b *base) add(from int64, layout *wire.Layout) {
-	if !slices.ContainsFunc(layout.Blobs, func(blob *wire.Blob) bool { return blob.Withheld }) {
+	if !layout.Withheld {
 		p := page{from, int64(cmp.Or(layout.MoreFrom, math.MaxInt64)), layout}
 		b.pages = slices.DeleteFunc(b.pages, func(old page) bool { return p.from <= old.from && old.to <= p.to })
 		b.pages = slices.Insert(b.pages, b.pagesUpTo(from), p)

@@ -274,7 +274,7 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 		s.edits, _ = d.layers.edits()
 	}
 	d.sent = true
-	// Any other view can fetch the bytes when it comes to read them.
+	// Any other view can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
 	body := &wire.Save{Edits: s.edits, Change: d.change, Brief: !pinned}
 	for _, u := range uploads {

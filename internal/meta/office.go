@@ -133,7 +133,7 @@ func (o *office) change(c call, repairs int) {
 	o.submit(&job{
 		from: c.from,
 		run: func(tx kv.Txn, env namespace.Env) {
-			env.Peer, env.NoInline = c.from.peer, !o.valve.take(inlineBytes(c.Request))
+			env.Peer, env.NoInline = c.from.peer, !o.valve.take(c.Request)
 			reply = namespace.Change(tx, env, c.Request)
 		},
 		done: func(err error) {

@@ -20,6 +20,9 @@ const (
 	// Transactions that are waiting together share a record, up to these limits.
 	batchJobs  = 64
 	batchBytes = 256 << 10
+	// recordGap is the least time between records while several are in flight. Each
+	// costs four syncs and six messages, however little it holds.
+	recordGap = time.Millisecond
 )
 
 // A job is one transaction.
@@ -76,9 +79,14 @@ func (o *office) rehearse(c call) {
 // waits for the link, unless the window is full.
 func (o *office) sequence() {
 	defer close(o.batches)
+	var last time.Time
 	for o.ctx.Err() == nil {
 		select {
 		case j := <-o.jobs:
+			if len(o.batches) > 0 && len(o.jobs) < batchJobs {
+				time.Sleep(time.Until(last.Add(recordGap)))
+			}
+			last = time.Now()
 			o.runBatch(j)
 		case <-o.ctx.Done():
 		}
@@ -164,7 +172,9 @@ func (o *office) confirm() {
 		case b.seq == 0 && (b.view.Wait(o.ctx) != nil || !o.leased()):
 			err = wire.WrongServer
 		case b.seq != 0:
-			commitSeconds.Observe((o.holder.Now() - b.numbered).Seconds())
+			took := o.holder.Now() - b.numbered
+			commitSeconds.Observe(took.Seconds())
+			o.valve.committed(took)
 		}
 		for _, j := range b.jobs {
 			if err != nil {

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -12,34 +13,50 @@ import (
 
 const (
 	valveTick = 25 * time.Millisecond
-	// valveBurst is how long the rate's allowance can be saved up for.
-	valveBurst = 100 * time.Millisecond
 	// tinyInline is the size that rides whatever the load: it costs the journal less
 	// than the record of its copies would.
 	tinyInline = 256
 	// settleBacklog is how many bytes may await settling before the valve narrows.
 	settleBacklog = catalog.MaxUnsettled / 8
+
+	// Shares of the rate: what rides when not all can, and a load too light to be
+	// the cause of any trouble.
+	rationShare = 4
+	lightShare  = 32
+
+	// The journal has a queue if even a tick's quickest commit took this much longer
+	// than the quickest of the last few seconds.
+	queueDelay  = 6 * time.Millisecond
+	memoryTicks = 400
+	// calmTicks must pass between one step and a wider one.
+	calmTicks = 8
 )
 
 // A valve decides how large a save may be and still carry its contents in the
 // journal. That spares the save a round trip, but costs the grid three times the
-// writing. So a quiet grid takes all small saves that way, and a busy one spends
-// a fixed allowance on the smallest, where it buys the most round trips.
+// writing. So all small saves ride while that is affordable. When it is not, a
+// ration goes to the smallest, where it buys the most round trips.
 type valve struct {
-	tuning     config.Tuning
-	most, rate int64 // for now; only the regulator uses them
+	tuning config.Tuning
 
 	limit atomic.Int64 // what clients are told
 	shut  atomic.Bool  // inline bytes are refused
-	taken atomic.Int64 // bytes, since the last tick
 
-	credit int64 // bytes; only adjust uses it
+	// Since the last tick.
+	offered, rode atomic.Int64 // bytes of small saves, and those of them that were inline
+	quickest      atomic.Int64 // of the commits, in nanoseconds; zero if there was none
+
+	// Only the regulator uses these.
+	most                  int64
+	rate                  float64 // bytes a second
+	offeredRate, rodeRate float64
+	floors                [2]time.Duration // the quickest commits of this memory and the last
+	ticks, calm           int
 }
 
 func newValve(t config.Tuning) *valve {
 	v := &valve{tuning: t}
 	v.fit(0)
-	v.credit = v.allowance(valveBurst)
 	v.limit.Store(v.most)
 	return v
 }
@@ -48,32 +65,60 @@ func newValve(t config.Tuning) *valve {
 // room. The journal is not paced, so what rides in it must be small beside the link,
 // both in all and in any one burst.
 func (v *valve) fit(linkRate float64) {
-	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), v.tuning.InlineRate
+	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), float64(v.tuning.InlineRate)
 	if linkRate > 0 {
-		v.most, v.rate = min(v.most, max(int64(linkRate/8000), tinyInline)), min(v.rate, int64(linkRate/16))
+		v.most, v.rate = min(v.most, max(int64(linkRate/8000), tinyInline)), min(v.rate, linkRate/16)
 	}
 }
 
-func (v *valve) allowance(d time.Duration) int64 { return int64(float64(v.rate) * d.Seconds()) }
-
-// take reports whether a save's inline bytes are admitted. A client may not have
-// heard the latest limit, so only a valve that is shut refuses.
-func (v *valve) take(bytes int64) bool {
-	v.taken.Add(bytes)
+// take counts a change, and reports whether it may have inline bytes. A client may
+// not have heard the latest limit, so only a valve that is shut refuses.
+func (v *valve) take(req *wire.Request) bool {
+	for _, u := range cmp.Or(req.GetSave(), req.GetCreate().GetSave()).GetUploads() {
+		if v.rode.Add(int64(len(u.GetInline()))); u.GetSize() <= uint64(v.tuning.InlineBytes) {
+			v.offered.Add(int64(u.GetSize()))
+		}
+	}
 	return !v.shut.Load()
+}
+
+// committed notes how long a record took. One goroutine calls it.
+func (v *valve) committed(took time.Duration) {
+	if was := v.quickest.Load(); was == 0 || int64(took) < was {
+		v.quickest.Store(int64(took))
+	}
+}
+
+// queued reports whether records are waiting for the link or a disk.
+func (v *valve) queued() bool {
+	if v.ticks++; v.ticks%memoryTicks == 0 {
+		v.floors = [2]time.Duration{0, v.floors[0]}
+	}
+	quickest := time.Duration(v.quickest.Swap(0))
+	if quickest == 0 {
+		return false
+	}
+	v.floors[0] = min(cmp.Or(v.floors[0], quickest), quickest)
+	return quickest > queueDelay+min(v.floors[0], cmp.Or(v.floors[1], quickest))
 }
 
 // adjust moves the limit a step, given what has happened since the last.
 func (v *valve) adjust(elapsed time.Duration, unsettled uint64, canSettle bool) {
-	burst := v.allowance(valveBurst)
-	spare := v.allowance(elapsed) - v.taken.Swap(0)
-	v.credit = min(max(v.credit+spare, -burst), burst)
-	limit := v.limit.Load()
-	switch {
-	case v.credit < 0 && spare < 0, unsettled > settleBacklog:
-		limit /= 2
-	case v.credit == burst:
-		limit *= 2
+	rodeNow := float64(v.rode.Swap(0)) / elapsed.Seconds()
+	v.offeredRate += (float64(v.offered.Swap(0))/elapsed.Seconds() - v.offeredRate) / 4
+	v.rodeRate += (rodeNow - v.rodeRate) / 4
+	allowed := v.rate
+	if v.offeredRate > v.rate {
+		allowed /= rationShare
+	}
+	limit, queued := v.limit.Load(), v.queued()
+	switch v.calm++; {
+	case unsettled > settleBacklog, min(rodeNow, v.rodeRate) > allowed, queued && rodeNow > v.rate/lightShare:
+		limit, v.calm = limit/2, 0
+	case v.offeredRate < v.rate/lightShare:
+		limit = v.most
+	case v.calm >= calmTicks && (v.offeredRate <= v.rate || 2*v.rodeRate < allowed):
+		limit, v.calm = limit*2, 0
 	}
 	v.limit.Store(min(max(limit, tinyInline), v.most))
 	v.shut.Store(!canSettle || v.most == 0)
@@ -109,13 +154,4 @@ func (s *server) inlineLimit() uint32 {
 		return 0
 	}
 	return uint32(o.valve.limit.Load())
-}
-
-func inlineBytes(req *wire.Request) (bytes int64) {
-	for _, save := range [...]*wire.Save{req.GetSave(), req.GetCreate().GetSave()} {
-		for _, u := range save.GetUploads() {
-			bytes += int64(len(u.GetInline()))
-		}
-	}
-	return bytes
 }

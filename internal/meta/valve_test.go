@@ -2,46 +2,71 @@ package meta
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// offer runs the valve for some ticks, each with that many saves of every power of
-// two from 1 to 64 KiB, and returns the bytes that rode in the journal.
-func offer(v *valve, ticks, saves int, unsettled uint64) (rode int64) {
+// A load is so many saves each tick of every power of two from 1 to 64 KiB, which
+// is 5 MB a second for each.
+type load struct {
+	saves     int
+	commit    time.Duration
+	unsettled uint64
+}
+
+// run returns the bytes a second that rode in the journal.
+func (l load) run(v *valve, ticks int) float64 {
+	data, rode := make([]byte, 64<<10), 0
 	for range ticks {
-		for size := int64(1 << 10); size <= v.limit.Load(); size *= 2 {
-			if v.take(size * int64(saves)) {
-				rode += size * int64(saves)
+		for size := 1 << 10; size <= len(data); size *= 2 {
+			u := &wire.Upload{Size: uint64(size)}
+			if int64(size) <= v.limit.Load() {
+				u.Inline = data[:size]
+			}
+			for range l.saves {
+				v.take(&wire.Request{Op: &wire.Request_Save{Save: &wire.Save{Uploads: []*wire.Upload{u}}}})
+				rode += len(u.Inline)
 			}
 		}
-		v.adjust(valveTick, unsettled, true)
+		v.committed(l.commit)
+		v.adjust(valveTick, l.unsettled, true)
 	}
-	return rode
+	return float64(rode) / (time.Duration(ticks) * valveTick).Seconds()
 }
 
-func TestTheValveSpendsItsAllowanceOnTheSmallestSaves(t *testing.T) {
+func TestTheValve(t *testing.T) {
+	const roundTrip = 10 * time.Millisecond
 	tuning := config.DefaultTuning()
-	v := newValve(tuning)
-	if offer(v, 100, 1, 0); v.limit.Load() != tuning.InlineBytes {
-		t.Fatalf("a quiet grid's limit is %d", v.limit.Load())
-	}
-	const ticks = 400
-	allowed := v.allowance(ticks * valveTick)
-	if rode := offer(v, ticks, 50, 0); rode > allowed*11/10 || rode < allowed/2 {
-		t.Errorf("%d bytes rode under load, with %d allowed", rode, allowed)
-	}
-	if offer(v, 40, 1, 0); v.limit.Load() != tuning.InlineBytes {
-		t.Errorf("after the load the limit stays at %d", v.limit.Load())
+	affordable := load{saves: 5, commit: roundTrip}
+	ration := float64(tuning.InlineRate) / rationShare
+	for name, test := range map[string]struct {
+		load        load
+		least, most float64
+	}{
+		"all ride while that is affordable": {affordable, 25e6, 27e6},
+		"beyond that the smallest do":       {load{saves: 30, commit: roundTrip}, ration / 4, ration},
+		"a queue in the journal narrows it": {load{saves: 5, commit: 3 * roundTrip}, 0, 1.6e6},
+		"so does a backlog of settling":     {load{saves: 5, commit: roundTrip, unsettled: settleBacklog + 1}, 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newValve(tuning)
+			affordable.run(v, 20)
+			test.load.run(v, 20)
+			if rode := test.load.run(v, 200); rode < test.least || rode > test.most {
+				t.Errorf("%.0f bytes a second rode, want %.0f to %.0f", rode, test.least, test.most)
+			}
+			if affordable.run(v, 100); v.limit.Load() != tuning.InlineBytes {
+				t.Errorf("afterwards the limit stays at %d", v.limit.Load())
+			}
+		})
 	}
 }
 
-func TestTheValveNarrowsWhenSettlingLagsAndShutsWhenItCannotBeDone(t *testing.T) {
+func TestTheValveShutsWhenNoStoreHasRoom(t *testing.T) {
 	v := newValve(config.DefaultTuning())
-	if offer(v, 20, 1, settleBacklog+1); v.limit.Load() != tinyInline {
-		t.Errorf("with a backlog the limit is %d", v.limit.Load())
-	}
-	if v.adjust(valveTick, 0, false); v.take(1) {
-		t.Error("bytes were taken that no store has room for")
+	if v.adjust(valveTick, 0, false); v.take(&wire.Request{}) {
+		t.Error("it takes bytes that could not be settled")
 	}
 }

@@ -45,13 +45,15 @@ func (c *call) open(op *wire.Open) error {
 	return c.show(res, op.From)
 }
 
-// layout keeps the bytes that ride in it from a caller who may only write, or who
-// does not want them.
+// layout keeps the bytes that ride in it from a caller who may only write.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
+	if c.brief {
+		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
+	}
 	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
-	if err == nil && (c.brief || allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
+	if err == nil && (allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
 		for _, blob := range layout.Blobs {
-			blob.Inline, blob.Withheld = nil, len(blob.Inline) > 0
+			blob.Inline, layout.Withheld = nil, layout.Withheld || len(blob.Inline) > 0
 		}
 	}
 	return layout, err

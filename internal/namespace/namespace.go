@@ -91,7 +91,7 @@ type call struct {
 	who     accounts.Principal
 	session uint64 // as claimed; a change has checked it
 	reply   *wire.Reply
-	brief   bool // layouts are to leave out inline bytes
+	brief   bool // layouts are to be mere summaries
 	guessed bool // some decision turned on groups that the caller left out
 }
 

@@ -66,6 +66,12 @@ func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) e
 	if len(receipts)+len(surplus) == 0 {
 		return failure
 	}
+	// Transactions run one at a time, and saves wait behind this one. A rehearsal
+	// brings its keys into the cache.
+	_ = r.primary.View(ctx, func(rd kv.Reader) error {
+		_, err := catalog.AddCopies(kv.NewDraft(rd), catalog.Env{Sites: p.mode}, receipts)
+		return err
+	})
 	mended, err := update(ctx, r, func(tx kv.Txn, env catalog.Env) (int, error) {
 		if err := catalog.Tidy(tx, env, surplus); err != nil {
 			return 0, err

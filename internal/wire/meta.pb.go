@@ -2699,7 +2699,7 @@ type Save struct {
 	Uploads       []*Upload              `protobuf:"bytes,3,rep,name=uploads,proto3" json:"uploads,omitempty"`
 	Edits         []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
 	Change        *AttrChange            `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"` // applied after the edits
-	Brief         bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`  // the reply's layout is to leave out the bytes of inline blobs
+	Brief         bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`  // the reply's layout is to have only its version and sites
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

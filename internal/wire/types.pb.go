@@ -527,8 +527,7 @@ type Blob struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"` // CRC-32C of all its bytes
 	Copies        []*Copy                `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`      // the bytes themselves, while they ride in the journal
-	Withheld      bool                   `protobuf:"varint,6,opt,name=withheld,proto3" json:"withheld,omitempty"` // they do, but have been left out
+	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"` // the bytes themselves, while they ride in the journal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,13 +595,6 @@ func (x *Blob) GetInline() []byte {
 		return x.Inline
 	}
 	return nil
-}
-
-func (x *Blob) GetWithheld() bool {
-	if x != nil {
-		return x.Withheld
-	}
-	return false
 }
 
 // Extent maps a range of a file to a range of a blob.
@@ -682,6 +674,7 @@ type Layout struct {
 	Blobs         []*Blob                `protobuf:"bytes,3,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	MoreFrom      uint64                 `protobuf:"varint,4,opt,name=more_from,json=moreFrom,proto3" json:"more_from,omitempty"` // if not zero, ask again from this offset for the rest
 	Sites         uint32                 `protobuf:"varint,5,opt,name=sites,proto3" json:"sites,omitempty"`                       // the Sites that hold the whole generation
+	Withheld      bool                   `protobuf:"varint,6,opt,name=withheld,proto3" json:"withheld,omitempty"`                 // the extents or the inline bytes are left out, so it cannot be read by
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +742,13 @@ func (x *Layout) GetSites() uint32 {
 		return x.Sites
 	}
 	return 0
+}
+
+func (x *Layout) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
 }
 
 // Receipt is a store's sealed word that a copy is on its disk.
@@ -1194,26 +1194,26 @@ const file_types_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"4\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xb6\x01\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9a\x01\n" +
 	"\x04Blob\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12'\n" +
 	"\x06copies\x18\x04 \x03(\v2\x0f.twinfs.v1.CopyR\x06copies\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\x12\x1a\n" +
-	"\bwithheld\x18\x06 \x01(\bR\bwithheld\"m\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\"m\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04blob\x18\x03 \x01(\rR\x04blob\x12\x1f\n" +
 	"\vblob_offset\x18\x04 \x01(\x04R\n" +
-	"blobOffset\"\xa9\x01\n" +
+	"blobOffset\"\xc5\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aextents\x18\x02 \x03(\v2\x11.twinfs.v1.ExtentR\aextents\x12%\n" +
 	"\x05blobs\x18\x03 \x03(\v2\x0f.twinfs.v1.BlobR\x05blobs\x12\x1b\n" +
 	"\tmore_from\x18\x04 \x01(\x04R\bmoreFrom\x12\x14\n" +
-	"\x05sites\x18\x05 \x01(\rR\x05sites\"\xab\x01\n" +
+	"\x05sites\x18\x05 \x01(\rR\x05sites\x12\x1a\n" +
+	"\bwithheld\x18\x06 \x01(\bR\bwithheld\"\xab\x01\n" +
 	"\aReceipt\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x12\n" +

@@ -155,7 +155,6 @@ func (m *Blob) CloneVT() *Blob {
 	r.Id = m.Id.CloneVT()
 	r.Size = m.Size
 	r.Checksum = m.Checksum
-	r.Withheld = m.Withheld
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*Copy, len(rhs))
 		for k, v := range rhs {
@@ -207,6 +206,7 @@ func (m *Layout) CloneVT() *Layout {
 	r.Version = m.Version
 	r.MoreFrom = m.MoreFrom
 	r.Sites = m.Sites
+	r.Withheld = m.Withheld
 	if rhs := m.Extents; rhs != nil {
 		tmpContainer := make([]*Extent, len(rhs))
 		for k, v := range rhs {
@@ -569,9 +569,6 @@ func (this *Blob) EqualVT(that *Blob) bool {
 	if string(this.Inline) != string(that.Inline) {
 		return false
 	}
-	if this.Withheld != that.Withheld {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -657,6 +654,9 @@ func (this *Layout) EqualVT(that *Layout) bool {
 		return false
 	}
 	if this.Sites != that.Sites {
+		return false
+	}
+	if this.Withheld != that.Withheld {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1227,16 +1227,6 @@ func (m *Blob) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Withheld {
-		i--
-		if m.Withheld {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.Inline) > 0 {
 		i -= len(m.Inline)
 		copy(dAtA[i:], m.Inline)
@@ -1362,6 +1352,16 @@ func (m *Layout) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Withheld {
+		i--
+		if m.Withheld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Sites != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sites))
@@ -1915,9 +1915,6 @@ func (m *Blob) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Withheld {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1970,6 +1967,9 @@ func (m *Layout) SizeVT() (n int) {
 	}
 	if m.Sites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sites))
+	}
+	if m.Withheld {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3150,26 +3150,6 @@ func (m *Blob) UnmarshalVT(dAtA []byte) error {
 				m.Inline = []byte{}
 			}
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Withheld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3473,6 +3453,26 @@ func (m *Layout) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withheld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,44 @@
+# Plain creates are answered by the mount
+
+The kernel holds a directory's lock during a create. With each create committed first, a new small file
+took three round trips (34 ms), and one directory took 87 files a second. A creation without `O_EXCL`
+need not be safe before `close`, so two ways of answering sooner were built.
+
+- **At the primary** (commit ab372e9). It replies as soon as it has numbered the change. The client keeps
+  the change in flight, and so sends it again after a failover. The save follows on the same stream.
+- **At the mount** (kept). The kernel's look-up just before the create brings a *vacancy*: the name is
+  free, the caller may take it, and the file would get this owner, group and mode. The mount numbers the
+  inode. The creation rides with the first save, or goes alone after 10 ms. Nothing is reserved: if
+  the name is taken by then, the handle opens that file, as `O_CREAT` would have.
+
+Single runs of 2 to 4 s on 32 cores, 9 ms round trip, files of 4 KiB (census sizes for one writer):
+
+| | at the primary | at the mount |
+|---|---|---|
+| one writer, lease site, p50 | 13.4 ms | 12.8 ms |
+| one writer, other site, p50 | 33.1 ms | 22.4 ms |
+| 512 writers, one directory, one mount, lease site | 680 files/s | 1,260 |
+| the same from the other site | 92 | 1,291 |
+| four mounts sharing one directory | 2,315 | 4,323 |
+| primary's processor time a file, in that last case | 1,043 µs | 597 µs |
+
+The primary's answer still crosses the link for half of the clients, under the directory's lock, and it
+makes two transactions of one. Sharing a directory costs the mount's way nothing, as there is nothing to
+recall.
+
+## What it costs
+
+- Other machines see a file that is held open about 20 ms after `open` returns.
+- Whatever this mount asks that could tell (a look-up, listing, rename, lock, or a change to the
+  directory) first waits for the creation. `fstat` does not, since nearly every program calls it.
+- The loser of a race for a name sees its `st_ino` change. SQLite takes that for a moved file (from its
+  source; not tried), so `O_RDWR` without `O_TRUNC` still commits first.
+- `O_TRUNC` is applied only if the name turns out to be taken. Applied always, it would wipe what another
+  machine had saved in the new file meanwhile.
+
+## What is left
+
+One directory stops near 1,300 files a second, not the 3,000 wanted. The look-up is still a question to a
+server under the directory's lock, and each file holds that lock for 0.8 ms. A delegation of the
+directory's names would remove the question. It was not built. The way to it is a key that names a
+directory's only author, leased like a step of a path.

@@ -22,8 +22,6 @@ type Tuning struct {
 	StoreGoneAfter time.Duration `key:"store_gone_after"`
 	// JournalBytes is how much journal a metadata server keeps for followers.
 	JournalBytes int64 `key:"journal_bytes"`
-	// RelayJournal sends the journal across the link once, for one far server to pass on.
-	RelayJournal bool `key:"relay_journal"`
 	// CacheBytes bounds a metadata server's cache of the namespace.
 	CacheBytes int64 `key:"cache_bytes"`
 	// InlineBytes is the largest save whose contents may ride in the journal, which

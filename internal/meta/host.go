@@ -39,7 +39,6 @@ func (s *server) step(input func(*replica.Replica, time.Duration)) {
 		s.fail(err)
 	}
 	s.publish(now)
-	s.relay(now)
 	for _, out := range s.outbox {
 		s.holder.Send(out.to, out.message)
 	}

@@ -73,9 +73,7 @@ type server struct {
 	mu      sync.Mutex
 	replica *replica.Replica // nil before it starts and after it stops
 	outbox  []outgoing
-
-	relayHeard time.Duration
-	lags       [roster.Witness]lagGauge
+	lags    [roster.Witness]lagGauge
 }
 
 // Run serves until ctx ends or the disk fails. A primary hands over before it
@@ -176,14 +174,10 @@ func (s *server) tick() {
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
-	m = s.pass(m)
 	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
 		s.grantOrigin.Store(at - int64(s.holder.Now()))
 	}
 	s.step(func(r *replica.Replica, now time.Duration) {
-		if m.Ack != nil && m.From == uint32(2*(1-s.holder.Seat.Site())) {
-			s.relayHeard = now
-		}
 		if m.Ack != nil {
 			s.noteLag(r, now, roster.Seat(m.From))
 		}

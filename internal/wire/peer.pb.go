@@ -66,7 +66,6 @@ type PeerMessage struct {
 	Gossip        *Gossip                `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	Append        *Append                `protobuf:"bytes,5,opt,name=append,proto3" json:"append,omitempty"`
 	Ack           *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
-	Relay         *PeerMessage           `protobuf:"bytes,15,opt,name=relay,proto3" json:"relay,omitempty"` // for the receiver's neighbour, with this message's records
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,13 +138,6 @@ func (x *PeerMessage) GetAppend() *Append {
 func (x *PeerMessage) GetAck() *Ack {
 	if x != nil {
 		return x.Ack
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetRelay() *PeerMessage {
-	if x != nil {
-		return x.Relay
 	}
 	return nil
 }
@@ -957,15 +949,14 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
-	"PeerClosed\"\xf4\x01\n" +
+	"PeerClosed\"\xc6\x01\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x03 \x01(\x06R\x06toBoot\x12)\n" +
 	"\x06gossip\x18\x04 \x01(\v2\x11.twinfs.v1.GossipR\x06gossip\x12)\n" +
 	"\x06append\x18\x05 \x01(\v2\x11.twinfs.v1.AppendR\x06append\x12 \n" +
-	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\x12,\n" +
-	"\x05relay\x18\x0f \x01(\v2\x16.twinfs.v1.PeerMessageR\x05relay\"\xd9\x01\n" +
+	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\"\xd9\x01\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1091,29 +1082,28 @@ var file_peer_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
 	7,  // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
 	8,  // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
-	1,  // 3: twinfs.v1.PeerMessage.relay:type_name -> twinfs.v1.PeerMessage
-	10, // 4: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
-	2,  // 5: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
-	3,  // 6: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
-	3,  // 7: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
-	11, // 8: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	4,  // 9: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
-	6,  // 10: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	11, // 11: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	11, // 12: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	11, // 13: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	12, // 14: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	11, // 15: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	11, // 16: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 17: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	9,  // 18: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
-	0,  // 19: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	13, // 20: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	19, // [19:21] is the sub-list for method output_type
-	17, // [17:19] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 3: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
+	2,  // 4: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
+	3,  // 5: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
+	3,  // 6: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
+	11, // 7: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	4,  // 8: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
+	6,  // 9: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
+	11, // 10: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	11, // 11: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	11, // 12: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	12, // 13: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	11, // 14: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	11, // 15: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 16: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	9,  // 17: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
+	0,  // 18: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	13, // 19: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	18, // [18:20] is the sub-list for method output_type
+	16, // [16:18] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

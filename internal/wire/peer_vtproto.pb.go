@@ -47,7 +47,6 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.Gossip = m.Gossip.CloneVT()
 	r.Append = m.Append.CloneVT()
 	r.Ack = m.Ack.CloneVT()
-	r.Relay = m.Relay.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -324,9 +323,6 @@ func (this *PeerMessage) EqualVT(that *PeerMessage) bool {
 		return false
 	}
 	if !this.Ack.EqualVT(that.Ack) {
-		return false
-	}
-	if !this.Relay.EqualVT(that.Relay) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -786,16 +782,6 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Relay != nil {
-		size, err := m.Relay.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7a
 	}
 	if m.Ack != nil {
 		size, err := m.Ack.MarshalToSizedBufferVT(dAtA[:i])
@@ -1632,10 +1618,6 @@ func (m *PeerMessage) SizeVT() (n int) {
 		l = m.Ack.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Relay != nil {
-		l = m.Relay.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2157,42 +2139,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				m.Ack = &Ack{}
 			}
 			if err := m.Ack.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relay", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Relay == nil {
-				m.Relay = &PeerMessage{}
-			}
-			if err := m.Relay.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -13,6 +13,8 @@ const (
 	floorDivisor = 16
 
 	leastTarget = 3 * time.Millisecond
+	// calmJitter is what probes show on machines with processors to spare.
+	calmJitter = 300 * time.Microsecond
 	// The delay of an empty link is the least seen in this period and the last. It
 	// has to be forgotten, since routes change and the two clocks drift.
 	basePeriod = 5 * time.Second
@@ -38,6 +40,8 @@ type governor struct {
 	least      time.Duration // delay, since the last adjustment
 	base       [2]time.Duration
 	roundTrip  time.Duration
+	back       time.Duration // the last probe's delay on its return
+	jitter     time.Duration // of that
 	adjusted   time.Duration
 	nextPeriod time.Duration
 	emptyFor   time.Duration // while senders were kept waiting
@@ -62,10 +66,20 @@ func (g *governor) observe(delay, roundTrip time.Duration) {
 	// A busy processor or a lost packet delays some probes, but a queue delays all.
 	g.least = min(g.least, delay)
 	g.base[0] = min(g.base[0], delay)
+	if back := roundTrip - delay; g.roundTrip == never {
+		g.back = back
+	} else {
+		g.back, g.jitter = back, g.jitter+(min((back-g.back).Abs(), 2*leastTarget)-g.jitter)/128
+	}
 	g.roundTrip = min(g.roundTrip, roundTrip)
 }
 
-func (g *governor) target() time.Duration { return max(leastTarget, g.roundTrip/4) }
+// target is the queue to aim for. On overloaded machines even the least delayed probe
+// is late, which would pass for a queue. That shows as jitter on the way back, which
+// our own traffic does not cause.
+func (g *governor) target() time.Duration {
+	return max(leastTarget, g.roundTrip/4) + min(6*max(g.jitter-calmJitter, 0), 4*leastTarget)
+}
 
 // adjust sets the rate, given the bytes handed out since the last adjustment and
 // whether more were wanted. It reports false, and does nothing, if no probe has come.

@@ -108,3 +108,17 @@ func TestFindingTheRateDoesNotOverflowAShallowQueue(t *testing.T) {
 		newPipe(mbit, 9*time.Millisecond).expect(t, 5*time.Second, 0.9)
 	}
 }
+
+func TestBusyProcessorsDoNotPassForAFullLink(t *testing.T) {
+	g, dice := newGovernor(), rand.New(rand.NewPCG(1, 2))
+	late := func() time.Duration { return time.Duration(dice.Int64N(int64(16 * time.Millisecond))) }
+	for step := range 2500 {
+		there := 4*time.Millisecond + late()
+		if g.observe(there, there+4*time.Millisecond+late()); step%probesPerStep == 0 {
+			g.adjust(time.Duration(step)*busyProbeGap, 1, true)
+		}
+	}
+	if g.rate < 4*firstRate {
+		t.Errorf("with no queue at all, the rate is %.0f MB/s after 5 s", g.rate/1e6)
+	}
+}

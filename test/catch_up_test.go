@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -25,8 +26,8 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// load restarts the grid with a large namespace, and returns some of its paths.
-func (g *copyGrid) load(plan bulk.Plan) []string {
+// load restarts the grid with a large namespace, and returns some evenly spread paths.
+func (g *copyGrid) load(files, paths int) (sample []string) {
 	gridtest.Eventually(g.t, "a copy on every store", func() error {
 		g.fill(fmt.Sprintf("seed%x-", noise(2)), 20)
 		copies, err := g.census()
@@ -39,10 +40,13 @@ func (g *copyGrid) load(plan bulk.Plan) []string {
 	})
 	g.waitForOneCopyAtEachSite()
 	g.Stop()
-	sample, err := bulk.Load(g.ctx, g.Config(), plan)
-	g.must(err)
+	g.must(bulk.Load(g.ctx, g.Config(), files))
 	g.Up()
 	g.WaitHealthy()
+	names := bulk.NamesOf(files)
+	for i := range paths {
+		sample = append(sample, path.Join(names.Path(i*(files/paths))...))
+	}
 	return sample
 }
 
@@ -50,7 +54,7 @@ func TestALoadedNamespaceKeepsEveryRule(t *testing.T) {
 	gridtest.Long(t)
 	const files = 120_000
 	g := startCopyGrid(t)
-	sample := g.load(bulk.Plan{Files: files, Sample: 10})
+	sample := g.load(files, 10)
 	g.save(sample[9], []byte("real"))
 	g.readAll(gridtest.South)
 	if r := g.fsck("--limit=1"); len(r.Counts) != 1 || r.Counts[fsck.Lost] != files-1 {
@@ -120,7 +124,7 @@ func measureCatchUp(b *testing.B, files int, byIndex bool) catchUpCost {
 	journal := map[bool]string{false: "1GiB", true: "4MiB"}[byIndex]
 	g := startCopyGrid(b, "--rtt=9ms", "--set=store_gone_after=24h", "--set=journal_bytes="+journal)
 	began := time.Now()
-	names := g.load(bulk.Plan{Files: files, Sample: changed})
+	names := g.load(files, changed)
 	b.Logf("loaded %d files in %v; a server's disk holds %s", files, time.Since(began).Round(time.Second), human.Bytes(diskUse(g.Disk("northgate-meta1"))))
 
 	g.Kill(gridtest.South)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/bench"
+	"github.com/twinfs/twinfs/internal/bulk"
 	"github.com/twinfs/twinfs/internal/route"
 )
 
@@ -28,12 +29,17 @@ func benchMetaCommand(a *app) *cobra.Command {
 	flags.IntVar(&o.Dirs, "dirs", 200, "directories that share the files")
 	flags.IntVar(&o.Workers, "workers", 1024, "parallel callers")
 	flags.DurationVar(&o.Limit, "limit", 10*time.Second, "how long to measure for")
+	flags.BoolVar(&o.Uniform, "uniform", false, "with --loaded, read every file equally often")
+	loaded := flags.Int("loaded", 0, "read among the `COUNT` files of twinfs lab load, by their whole paths")
 	clients := flags.Int("clients", 8, "clients, each with its own connections, that the callers share")
 	keep := flags.Bool("keep", false, "leave the files on the grid")
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if min(o.Files, o.Dirs, o.Workers, *clients) < 1 {
 			return errors.New("files, dirs, workers and clients must be above zero")
+		}
+		if *loaded > 0 {
+			o.Loaded = bulk.NamesOf(*loaded)
 		}
 		for i := range *clients {
 			dialer, err := a.dialer()

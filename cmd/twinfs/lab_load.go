@@ -37,7 +37,7 @@ held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.`,
 				return err
 			}
 			began := time.Now()
-			if _, err := bulk.Load(cmd.Context(), grid, bulk.Plan{Files: files}); err != nil {
+			if err := bulk.Load(cmd.Context(), grid, files); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "loaded %s in %s\n", human.Count(files, "file"), human.Duration(time.Since(began)))

@@ -32,6 +32,10 @@ type MetadataOptions struct {
 	Workers int
 	Limit   time.Duration
 	Seed    uint64
+	// If Loaded is set, its files get all the reads and half the changes: a few far
+	// more than the rest, unless Uniform is set.
+	Loaded  Loaded
+	Uniform bool
 }
 
 // MetadataResult is what Metadata measured. Times are in milliseconds.
@@ -58,6 +62,9 @@ type metadataRun struct {
 // files far more than the rest, and otherwise creates, renames and removes. Every
 // answer is checked.
 func Metadata(ctx context.Context, o MetadataOptions) (*MetadataResult, error) {
+	if o.Loaded != nil {
+		o.Files = 0
+	}
 	r := &metadataRun{MetadataOptions: o, dirs: make([]*wire.Attr, o.Dirs), files: make([]*wire.Attr, o.Files)}
 	folder := (&Options{Seed: o.Seed}).Folder()
 	top, err := create(ctx, o.Routers[0], &wire.Attr{Ino: wire.RootIno}, folder, syscall.S_IFDIR)
@@ -113,15 +120,21 @@ func create(ctx context.Context, router Router, dir *wire.Attr, name string, kin
 func (r *metadataRun) work(ctx context.Context, router Router, worker int, began time.Time) (err error) {
 	random := rand.New(rand.NewPCG(r.Seed, uint64(worker)))
 	var reads, changes []time.Duration
+	v, steps := &visitor{metadataRun: r, router: router, random: random}, 0
 	for n := random.IntN(10); err == nil && time.Since(began) < r.Limit; n++ {
-		start := time.Now()
-		if n%10 == 0 {
-			err = r.change(ctx, router, worker, len(changes))
-			changes = append(changes, time.Since(start))
-		} else {
+		start, times := time.Now(), &reads
+		switch {
+		case n%20 == 0 && v.file != nil:
+			err, times = v.touch(ctx), &changes
+		case n%10 == 0:
+			err, times = r.change(ctx, router, worker, steps), &changes
+			steps++
+		case r.Loaded != nil:
+			err = v.read(ctx)
+		default:
 			err = r.read(ctx, router, random)
-			reads = append(reads, time.Since(start))
 		}
+		*times = append(*times, time.Since(start))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -147,8 +160,8 @@ func (r *metadataRun) change(ctx context.Context, router Router, worker, step in
 	return err
 }
 
-func (r *metadataRun) read(ctx context.Context, router Router, random *rand.Rand) (err error) {
-	n := min(int(math.Pow(float64(r.Files+1), random.Float64())), r.Files) - 1 // Zipf, with exponent 1
+func (r *metadataRun) read(ctx context.Context, router Router, random *rand.Rand) error {
+	n := zipf(r.Files, random.Float64())
 	file, req := r.files[n], &wire.Request{Caller: &wire.Caller{}}
 	lookup := func(name string) {
 		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: r.dirs[n%r.Dirs].Ref(), Names: [][]byte{[]byte(name)}}}
@@ -164,12 +177,7 @@ func (r *metadataRun) read(ctx context.Context, router Router, random *rand.Rand
 	default:
 		req.Op = &wire.Request_Open{Open: &wire.Open{File: file.Ref(), Read: true}}
 	}
-	var reply *wire.Reply
-	if r.Server != "" {
-		reply, err = router.Ask(ctx, r.Server, req)
-	} else {
-		reply, err = router.Do(ctx, req)
-	}
+	reply, err := r.ask(ctx, router, req)
 	switch {
 	case err != nil && (file != nil || !errors.Is(err, wire.NotFound)):
 		return err
@@ -177,4 +185,11 @@ func (r *metadataRun) read(ctx context.Context, router Router, random *rand.Rand
 		return fmt.Errorf("%w: %v for %v", ErrWrongAnswer, reply, req)
 	}
 	return nil
+}
+
+func (r *metadataRun) ask(ctx context.Context, router Router, req *wire.Request) (*wire.Reply, error) {
+	if r.Server != "" {
+		return router.Ask(ctx, r.Server, req)
+	}
+	return router.Do(ctx, req)
 }

@@ -7,14 +7,13 @@
 // So a loaded file can be listed, opened, renamed, overwritten and removed, but a
 // read of it fails, and fsck reports it as lost.
 //
-// Each project is made in memory by itself, and written out in order of key. The
-// runs are then merged, so memory does not grow with the number of files.
+// Each project is made in memory by itself, and written straight into the ledger's
+// tables. So all processors work, and memory does not grow with the number of files.
 package bulk
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -35,54 +34,43 @@ const (
 	Root = "bulk"
 
 	projectFiles = 100_000
-	maxWorkers   = 16
+	// shareProjects is how many projects fill one set of tables, at most.
+	shareProjects = 8
 )
 
-// A Plan says what to load. The same plan always gives the same names.
-type Plan struct {
-	Files  int
-	Sample int // about how many of their paths to return, evenly spread
-}
-
 // Load adds files to a small grid whose nodes are all on this machine, and stopped.
-// Each of its stores must have held a copy at some time.
-func Load(ctx context.Context, grid *config.Grid, plan Plan) (sample []string, err error) {
+// Each of its stores must have held a copy at some time. NamesOf gives their paths.
+func Load(ctx context.Context, grid *config.Grid, files int) error {
 	var dirs []string
 	for _, node := range grid.Metas() {
 		claim, err := config.ClaimDataDir(node.Data, grid.ID, node.Name)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		defer claim.Close()
 		dirs = append(dirs, filepath.Join(node.Data, meta.LedgerDir))
 	}
 	base, head, err := readNewest(dirs)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	scratch, err := os.MkdirTemp(grid.Dir, "bulk")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer os.RemoveAll(scratch)
-	runs, sample, err := generate(ctx, base, plan, scratch)
+	builder, err := ledger.NewBuilder(vfs.Default, scratch)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	m, err := openRuns(runs)
-	if err != nil {
-		return nil, err
+	if err = generate(ctx, base, files, builder); err == nil {
+		err = builder.Finish(head, everything(base))
 	}
-	defer m.close()
-	if err := ledger.Seed(ctx, vfs.Default, dirs[0], head, m.next); err != nil {
-		return nil, err
+	err = errors.Join(err, builder.Close())
+	for i := 0; i < len(dirs) && err == nil; i++ {
+		err = clone(scratch, dirs[i])
 	}
-	for _, dir := range dirs[1:] {
-		if err := errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(dirs[0]))); err != nil {
-			return nil, err
-		}
-	}
-	return sample, nil
+	return err
 }
 
 // readNewest returns the state of the ledger that reaches furthest.
@@ -116,33 +104,31 @@ func everything(r kv.Reader) (keys kv.Changes) {
 	return keys
 }
 
-// generate writes the base as the first run, and a run for each project.
-func generate(ctx context.Context, base *kv.Memory, plan Plan, dir string) (runs, sample []string, err error) {
-	projects, stage, err := prepare(base, plan)
+// generate gives the builder most of the new keys, and adds the rest to base.
+func generate(ctx context.Context, base *kv.Memory, files int, builder *ledger.Builder) error {
+	projects, stage, err := prepare(base, files)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	for i := range 1 + len(projects) {
-		runs = append(runs, filepath.Join(dir, fmt.Sprint(i)))
-	}
+	workers := runtime.GOMAXPROCS(0)
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
-	group.Go(func() error { return os.WriteFile(runs[0], everything(base), 0o600) })
-	for i, p := range projects {
-		own := stage.Clone()
+	group.SetLimit(workers)
+	var shares []*share
+	for some := range slices.Chunk(projects, min(shareProjects, 1+len(projects)/workers)) {
+		s := &share{builder: builder, base: stage.Clone(), lanes: map[string]*ledger.Run{}}
+		shares = append(shares, s)
 		group.Go(func() error {
-			keys, err := p.fill(ctx, own)
-			if err != nil {
-				return err
+			for _, p := range some {
+				keys, err := p.fill(ctx, s.base)
+				if err := errors.Join(err, keys.Each(s.add)); err != nil {
+					return errors.Join(err, s.close())
+				}
 			}
-			return os.WriteFile(runs[1+i], keys, 0o600)
+			return s.close()
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, nil, err
+		return err
 	}
-	for _, p := range projects {
-		sample = append(sample, p.sample...)
-	}
-	return runs, slices.Clip(sample), nil
+	return applyRest(base, shares)
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -29,29 +30,21 @@ type project struct {
 	uid     uint32
 	session uint64
 	changes uint64 // so far
-	top     folder
+	top     *wire.Ref
 
-	first, files int // its share of the plan's
-	sampleEvery  int
-	sample       []string
-}
-
-type folder struct {
-	ref   *wire.Ref
-	path  string
-	depth int
+	first, files int // its share of the load
 }
 
 // prepare adds to base all that the projects share. It returns them with the state
 // to build on, which is base with stores that take the loaded copies.
-func prepare(base *kv.Memory, plan Plan) (projects []*project, stage *kv.Memory, err error) {
+func prepare(base *kv.Memory, files int) (projects []*project, stage *kv.Memory, err error) {
 	stores, standIns, err := prepareStores(base)
 	if err != nil {
 		return nil, nil, err
 	}
 	seal, tx := auth.NewSeal(make([]byte, 32)), kv.NewDraft(base)
-	var root folder
-	for first := 0; first < plan.Files; first += projectFiles {
+	var root *wire.Ref
+	for first := 0; first < files; first += projectFiles {
 		n := len(projects)
 		p := &project{
 			env: namespace.Env{
@@ -59,18 +52,15 @@ func prepare(base *kv.Memory, plan Plan) (projects []*project, stage *kv.Memory,
 				Peer: auth.Identity{Role: auth.RoleAdmin, Name: fmt.Sprint("bulk", n)},
 			},
 			random: rand.New(rand.NewPCG(uint64(n), 0)), stores: stores, uid: firstUID + uint32(n),
-			first: first, files: min(projectFiles, plan.Files-first),
-		}
-		if plan.Sample > 0 {
-			p.sampleEvery = max(1, plan.Files/plan.Sample)
+			first: first, files: min(projectFiles, files-first),
 		}
 		opened, err := p.do(tx, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
 		if p.session = opened.Session; err == nil && n == 0 {
-			root, err = p.mkdir(tx, folder{ref: &wire.Ref{Ino: wire.RootIno}}, Root, 0o1777)
+			root, err = p.mkdir(tx, &wire.Ref{Ino: wire.RootIno}, Root, 0o1777)
 		}
 		if err == nil {
-			root.ref.Ticket = seal.Ticket(p.env.Peer.Holder(), root.ref.Ino)
-			p.top, err = p.mkdir(tx, root, projectName(p.random, n), 0o755)
+			root.Ticket = seal.Ticket(p.env.Peer.Holder(), root.Ino)
+			p.top, err = p.mkdir(tx, root, layOut(first, 0)[0].name, 0o755)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("making /%s: %w", Root, err)
@@ -117,22 +107,17 @@ func prepareStores(base *kv.Memory) (bySite [2][]uint32, standIns kv.Changes, er
 
 // fill makes the project's files, and returns the keys that this changed.
 func (p *project) fill(ctx context.Context, base kv.Reader) (kv.Changes, error) {
-	tx, trail := kv.NewDraft(base), []folder{p.top}
-	for made := 0; made < p.files && ctx.Err() == nil; {
-		trail = trail[:nextDepth(p.random, len(trail))]
-		parent := trail[len(trail)-1]
-		dir, err := p.mkdir(tx, parent, folderName(p.random, parent.depth, p.changes), 0o755)
-		if err != nil {
+	tx, folders := kv.NewDraft(base), layOut(p.first, p.files)
+	refs := map[*folder]*wire.Ref{folders[0]: p.top}
+	for _, f := range folders[1:] {
+		dir, err := p.mkdir(tx, refs[f.parent], f.name, 0o755)
+		for i := 0; i < f.files && err == nil; i++ {
+			err = p.save(tx, dir, f.fileName(i), f.first+i)
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-		trail = append(trail, dir)
-		pattern := filePattern(p.random)
-		for i := range min(folderSize(p.random), p.files-made) {
-			if err := p.save(tx, dir, fmt.Sprintf(pattern, i), p.first+made); err != nil {
-				return nil, err
-			}
-			made++
-		}
+		refs[f] = dir
 	}
 	for done := false; !done; {
 		var err error
@@ -140,7 +125,7 @@ func (p *project) fill(ctx context.Context, base kv.Reader) (kv.Changes, error) 
 			return nil, err
 		}
 	}
-	return tx.Changes(), ctx.Err()
+	return tx.Changes(), nil
 }
 
 func (p *project) do(tx kv.Txn, req *wire.Request) (*wire.Reply, error) {
@@ -153,14 +138,14 @@ func (p *project) do(tx kv.Txn, req *wire.Request) (*wire.Reply, error) {
 
 func (p *project) nextIno() uint64 { return p.session<<32 | p.changes }
 
-func (p *project) mkdir(tx kv.Txn, in folder, name string, perm uint32) (folder, error) {
-	create := &wire.Create{Dir: in.ref, Name: []byte(name), Ino: p.nextIno(), Mode: syscall.S_IFDIR | perm}
+func (p *project) mkdir(tx kv.Txn, in *wire.Ref, name string, perm uint32) (*wire.Ref, error) {
+	create := &wire.Create{Dir: in, Name: []byte(name), Ino: p.nextIno(), Mode: syscall.S_IFDIR | perm}
 	reply, err := p.do(tx, &wire.Request{Op: &wire.Request_Create{Create: create}})
-	return folder{reply.Attr.Ref(), in.path + "/" + name, in.depth + 1}, err
+	return reply.Attr.Ref(), err
 }
 
-// save makes the plan's nth file.
-func (p *project) save(tx kv.Txn, in folder, name string, n int) error {
+// save makes the load's nth file.
+func (p *project) save(tx kv.Txn, in *wire.Ref, name string, n int) error {
 	ino := p.nextIno()
 	upload := &wire.Upload{Id: &wire.BlobID{Session: p.session, Number: p.changes}, Size: fileSize(p.random), Checksum: p.random.Uint32()}
 	for _, stores := range p.stores {
@@ -169,11 +154,8 @@ func (p *project) save(tx kv.Txn, in folder, name string, n int) error {
 		p.env.Seal.SealReceipt(receipt)
 		upload.Receipts = append(upload.Receipts, receipt)
 	}
-	if p.sampleEvery > 0 && n%p.sampleEvery == 0 {
-		p.sample = append(p.sample, in.path+"/"+name)
-	}
 	_, err := p.do(tx, &wire.Request{Op: &wire.Request_Create{Create: &wire.Create{
-		Dir: in.ref, Name: []byte(name), Ino: ino, Mode: 0o644,
+		Dir: in, Name: []byte(name), Ino: ino, Mode: 0o644,
 		Save: &wire.Save{Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Length: upload.Size}}},
 	}}})
 	return err

@@ -22,7 +22,8 @@ type Tuning struct {
 	StoreGoneAfter time.Duration `key:"store_gone_after"`
 	// JournalBytes is how much journal a metadata server keeps for followers.
 	JournalBytes int64 `key:"journal_bytes"`
-	// CacheBytes bounds a metadata server's cache of the namespace.
+	// CacheBytes bounds a metadata server's cache of the namespace. Zero is an eighth
+	// of the machine's memory, from 256 MiB to 3 GiB.
 	CacheBytes int64 `key:"cache_bytes"`
 	// InlineBytes is the largest save whose contents may ride in the journal, which
 	// spares it a round trip. Zero sends all contents to the stores first.
@@ -53,7 +54,6 @@ func DefaultTuning() Tuning {
 		ScrubRate:      16 << 20,
 		Pace:           true,
 		ScrubRest:      time.Hour,
-		CacheBytes:     256 << 20,
 	}
 }
 

@@ -68,6 +68,7 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 		return nil, fmt.Errorf("the grid in %s has %d stores at each site, which hold its data; leave out --stores, or choose another --dir",
 			dir, have/2)
 	}
+	grid.Tuning.CacheBytes = cmp.Or(grid.Tuning.CacheBytes, config.SmallCache)
 	for _, setting := range o.Tuning {
 		key, value, _ := strings.Cut(setting, "=")
 		if err := grid.Tuning.Set(key, value); err != nil {

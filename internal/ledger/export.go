@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,7 +44,7 @@ func (l *Ledger) Export(ctx context.Context, since uint64, send func(*wire.State
 		return err
 	}
 	if changed != nil {
-		err = out.addChanged(state, changed, since)
+		err = out.addChanged(state, changed, head)
 	} else {
 		err = out.addAll(state)
 	}
@@ -110,24 +109,26 @@ func (e *exporter) addAll(state *pebble.Iterator) error {
 	return state.Error()
 }
 
-func (e *exporter) addChanged(state, changed *pebble.Iterator, since uint64) error {
+func (e *exporter) addChanged(state, changed *pebble.Iterator, head *wire.StateHead) error {
 	for more := changed.First(); more; more = changed.Next() {
 		e.keysRead++
-		seq, n := binary.Uvarint(changed.Value())
-		if n <= 0 {
-			return errors.Join(errBookkeeping, changed.Error())
+		seq, value, known, err := decodeEntry(changed.Value())
+		if err != nil {
+			return errors.Join(err, changed.Error())
 		}
-		if seq <= since {
+		if seq <= head.Since {
 			continue
 		}
-		e.keysRead++
 		key := changed.Key()[len(indexStart):]
-		var value []byte
-		if state.SeekPrefixGE(key) {
-			value = notNil(state.Value())
-		}
-		if err := state.Error(); err != nil {
-			return err
+		// After a crash, the index may be ahead of what is known to be committed.
+		if !known || seq > head.Seq {
+			e.keysRead++
+			if state.SeekPrefixGE(key) {
+				value = notNil(state.Value())
+			}
+			if err := state.Error(); err != nil {
+				return err
+			}
 		}
 		if err := e.add(key, value); err != nil {
 			return err
@@ -154,6 +155,7 @@ func (e *exporter) emit(chunk *wire.StateChunk) error {
 	e.ledger.counters.exportKeys.Add(e.keysRead)
 	e.ledger.counters.exportBytes.Add(uint64(chunk.SizeVT()))
 	e.keysRead = 0
+	e.ledger.awaitFollower()
 	return e.send(chunk)
 }
 

@@ -7,17 +7,23 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
+
+// importWriters is how many tables an import makes at once.
+const importWriters = 6
 
 // Import drops the uncommitted records, then takes on the state that another
 // ledger exports, and restarts the journal there. A failure or a crash leaves
 // either the old committed state or the new one, and views work throughout.
 //
 // A whole state replaces any history, even a longer one. A list of changes is
-// refused unless it continues this one.
+// refused unless it continues this one. Import keeps the chunks for a while.
 func (l *Ledger) Import(ctx context.Context, recv func() (*wire.StateChunk, error)) error {
 	if err := l.enter(); err != nil {
 		return err
@@ -41,18 +47,20 @@ func (l *Ledger) Import(ctx context.Context, recv func() (*wire.StateChunk, erro
 	if err != nil {
 		return err
 	}
-	in.staging.put(epochsKey, epochs(head.Epochs).encode())
-	in.staging.put(positionKey, p.encode())
-	// The keys that arrive say nothing of when they changed, so the index starts over.
-	in.staging.clear(indexStart, indexKey)
-	in.staging.put(indexKey, indexSpan{}.encode())
-	if in.staging.finishTable(nil); head.Since == 0 {
-		in.staging.clear(stateStart, stateEnd)
-	}
-	if err := in.stage(chunk); err != nil {
+	in.staging.begin(p, head.Epochs)
+	if err := in.stage(chunk, head.Since == 0); err != nil {
 		return err
 	}
 	return l.install(in.staging, p, head.Epochs)
+}
+
+// begin stages the bookkeeping of a state that comes from elsewhere.
+func (s *staging) begin(p position, history epochs) {
+	s.put(epochsKey, history.encode())
+	s.put(positionKey, p.encode())
+	// The keys that arrive say nothing of when they changed, so the index starts over.
+	s.clear(indexStart, indexKey)
+	s.put(indexKey, indexSpan{}.encode())
 }
 
 // admit checks that an export fits this ledger, and returns where it leads.
@@ -128,24 +136,64 @@ func (in *importer) next() (*wire.StateChunk, error) {
 	return chunk, nil
 }
 
-// stage takes the keys of the first chunk and of all that follow.
-func (in *importer) stage(chunk *wire.StateChunk) (err error) {
-	for {
-		ordered := true
-		err = kv.Changes(chunk.Changes).Each(func(key, value []byte) {
-			if ordered = ordered && isStateKey(key) && bytes.Compare(in.lastKey, key) < 0; ordered {
-				in.lastKey = append(in.lastKey[:0], key...)
-				in.staging.put(key, value)
-			}
-		})
-		switch {
-		case err != nil || !ordered:
-			return wire.Errorf(wire.Invalid, "the exported state's keys are malformed or out of order")
-		case chunk.Last || in.staging.err != nil:
-			return in.staging.seal()
+// stage takes the keys of the first chunk and of all that follow. Making a table is
+// slower than reading one, so several are made at once.
+func (in *importer) stage(chunk *wire.StateChunk, whole bool) (err error) {
+	var writers errgroup.Group
+	writers.SetLimit(importWriters)
+	var parts []*staging
+	defer func() {
+		err = cmp.Or(err, writers.Wait(), in.staging.seal())
+		for _, part := range parts {
+			in.staging.paths = append(in.staging.paths, part.paths...)
 		}
-		if chunk, err = in.next(); err != nil {
+	}()
+	var failed atomic.Bool
+	for lo := stateStart; chunk != nil && !failed.Load(); {
+		var keys []kv.Changes
+		if keys, chunk, err = in.gather(chunk); err != nil {
 			return err
 		}
+		part, from, to := in.ledger.newStaging(), lo, stateEnd
+		if chunk != nil {
+			to = append(bytes.Clone(in.lastKey), 0)
+		}
+		parts, lo = append(parts, part), to
+		writers.Go(func() error {
+			if whole {
+				part.clear(from, to)
+			}
+			for _, some := range keys {
+				_ = some.Each(part.put) // gather has checked them
+			}
+			if part.seal() != nil {
+				failed.Store(true)
+			}
+			return part.err
+		})
 	}
+	return nil
+}
+
+// gather checks about a table's worth of chunks, from the given one on. It returns
+// their keys and the next chunk, which is nil after the last.
+func (in *importer) gather(chunk *wire.StateChunk) (keys []kv.Changes, next *wire.StateChunk, err error) {
+	for size := uint64(0); size < in.staging.tableBytes; {
+		ordered := true
+		err = kv.Changes(chunk.Changes).Each(func(key, _ []byte) {
+			ordered = ordered && isStateKey(key) && bytes.Compare(in.lastKey, key) < 0
+			in.lastKey = key
+		})
+		if err != nil || !ordered {
+			return nil, nil, wire.Errorf(wire.Invalid, "the exported state's keys are malformed or out of order")
+		}
+		keys, size = append(keys, chunk.Changes), size+uint64(len(chunk.Changes))
+		if chunk.Last {
+			return keys, nil, nil
+		}
+		if chunk, err = in.next(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return keys, chunk, nil
 }

@@ -3,11 +3,34 @@ package ledger
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // keptSegments stay even if nobody needs them, for a server that restarts from a
 // slightly older position than it had reported.
 const keptSegments = 3
+
+// followerPatience is how long a server that was sent the state is given to ask for
+// the records after it, and then for more.
+const followerPatience = 30 * time.Second
+
+func (l *Ledger) awaitFollower() { l.followerSeen.Store(new(time.Now())) }
+
+func (l *Ledger) followerAwaited() bool {
+	seen := l.followerSeen.Load()
+	return seen != nil && time.Since(*seen) < followerPatience
+}
+
+// journalLimit is raised while a server catches up from an export. If the journal
+// wrapped meanwhile, it would need another export, which reads the whole index again,
+// and under load it might never arrive.
+func (l *Ledger) journalLimit() (int64, error) {
+	if !l.followerAwaited() || l.NearlyFull() {
+		return l.options.JournalBytes, nil
+	}
+	stateBytes, err := l.db.EstimateDiskUsage(stateStart, stateEnd)
+	return max(l.options.JournalBytes, int64(stateBytes)), err
+}
 
 // keep is the keeper's step: it holds the journal and the index within bounds.
 func (l *Ledger) keep() (more bool, err error) {
@@ -26,13 +49,17 @@ func (l *Ledger) keep() (more bool, err error) {
 // dropSegment gives up the oldest segment if it is unneeded, or if the journal is
 // too large. It needs keepMu.
 func (l *Ledger) dropSegment() (dropped bool, err error) {
+	limit, err := l.journalLimit()
+	if err != nil {
+		return false, err
+	}
 	e := l.journal.Extent()
 	l.mu.Lock()
 	applied, retained := l.base.seq, l.retained
 	l.mu.Unlock()
 	last := e.Second - 1
 	unneeded := e.Second == e.First || last <= retained && e.Segments > keptSegments
-	tooLarge := e.Bytes+2*l.options.segmentBytes() > l.options.JournalBytes && e.Segments > keptSegments
+	tooLarge := e.Bytes+2*l.options.segmentBytes() > limit && e.Segments > keptSegments
 	if e.Segments == 1 || last > applied || !unneeded && !tooLarge {
 		return false, nil
 	}

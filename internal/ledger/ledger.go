@@ -26,6 +26,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,6 +67,7 @@ type Ledger struct {
 	stopped                             chan struct{}  // closed when err is set
 	users                               sync.WaitGroup // snapshots and calls that need db open
 	whole                               atomic.Bool
+	followerSeen                        atomic.Pointer[time.Time] // when an export, or the reads after one, last got on
 	counters                            counters
 
 	keepMu sync.Mutex // over the journal's old end, and the index of changed keys
@@ -232,6 +234,9 @@ func (l *Ledger) Recent(from uint64, maxBytes int) []*wire.Record {
 func (l *Ledger) Read(from uint64, maxBytes int) ([]*wire.Record, error) {
 	if records := l.Recent(from, maxBytes); records != nil {
 		return records, nil
+	}
+	if l.followerAwaited() {
+		l.awaitFollower()
 	}
 	records, err := l.journal.Read(from, maxBytes)
 	if errors.Is(err, ErrDamaged) {

@@ -41,8 +41,8 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 			FlushEnd: func(pebble.FlushInfo) { l.wakeKeeper.raise() },
 		},
 	}
-	o.TargetFileSizes[0] = 8 << 20
 	for i := range o.Levels {
+		o.TargetFileSizes[i] = min(int64(8<<20)<<i, tableBytes)
 		// Creating a file looks up keys that are not there, at the last level too.
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 		o.Levels[i].BlockSize = 8 << 10

@@ -11,6 +11,8 @@ const (
 	maxRowBytes = 512
 	// There is a slot for each this many bytes of Options.CacheBytes.
 	bytesPerSlot = 2048
+	// maxSlots bounds the collector's work: rows are on the heap, and blocks are not.
+	maxSlots = 1 << 17
 )
 
 // rows remembers what Pebble holds for recently used keys, and which it lacks. A
@@ -33,7 +35,9 @@ type row struct {
 	asOf  uint64
 }
 
-func newRows(cacheBytes int64) rows { return make(rows, max(cacheBytes/bytesPerSlot, 16)) }
+func newRows(cacheBytes int64) rows {
+	return make(rows, min(max(cacheBytes/bytesPerSlot, 16), maxSlots))
+}
 
 func (r rows) slot(key []byte) *rowSlot { return &r[maphash.Bytes(hashSeed, key)%uint64(len(r))] }
 

@@ -10,8 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// tableBytes is the size at which staging starts another table.
-const tableBytes = 64 << 20
+// tableBytes is the size at which another table is started. A table's filter is one
+// block, and must stay small beside one shard of the cache.
+const tableBytes = 32 << 20
 
 // A staging turns changes, given in order of key, into tables that Pebble takes
 // in one atomic and durable step. Its first error is kept for seal.

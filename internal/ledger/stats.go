@@ -24,6 +24,7 @@ type Stats struct {
 	JournalBytes    int64
 	StateBytes      uint64 // Pebble's files, the index of changed keys included
 	CompactionDebt  uint64 // bytes
+	CompactedBytes  uint64 // written by compactions
 	CacheBytes      int64
 	CacheHits       int64
 	CacheMisses     int64
@@ -57,6 +58,7 @@ func (l *Ledger) Stats() Stats {
 		defer l.users.Done()
 		m := l.db.Metrics()
 		s.StateBytes, s.CompactionDebt = m.DiskSpaceUsage(), m.Compact.EstimatedDebt
+		s.CompactedBytes = m.Total().TableBytesCompacted
 		s.CacheBytes, s.CacheHits, s.CacheMisses = m.BlockCache.Size, m.BlockCache.Hits, m.BlockCache.Misses
 	}
 	return s

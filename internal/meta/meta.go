@@ -123,7 +123,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 		return err
 	}
 	s.ledger, err = ledger.Open(vfs.Default, filepath.Join(holder.Node.Data, LedgerDir), ledger.Options{
-		CacheBytes: grid.Tuning.CacheBytes, JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
+		CacheBytes: grid.Tuning.Cache(), JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
 		OnSynced: func() { s.step((*replica.Replica).Synced) }, OnError: s.fail,
 	})
 	if err != nil {

@@ -164,6 +164,7 @@ func ledgerFigures(sheet monitor.Sheet, l *ledger.Ledger) {
 	sheet.Gauge("twinfs_ledger_state_bytes", "The namespace's size on disk.", float64(st.StateBytes))
 	sheet.Gauge("twinfs_ledger_unapplied_bytes", "Records held in memory until they are applied.", float64(st.UnappliedBytes))
 	sheet.Gauge("twinfs_ledger_compaction_debt_bytes", "What Pebble has yet to compact.", float64(st.CompactionDebt))
+	sheet.Counter("twinfs_ledger_compacted_bytes_total", "Bytes written by compactions.", float64(st.CompactedBytes))
 	sheet.Gauge("twinfs_ledger_cache_bytes", "The size of the block cache.", float64(st.CacheBytes))
 	sheet.Flag("twinfs_ledger_nearly_full", "1 if the disk has room only for deletions.", l.NearlyFull())
 	sheet.Counter("twinfs_ledger_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))

@@ -2,10 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
 	"slices"
+	"sync"
 
 	"github.com/twinfs/twinfs/internal/kv"
 )
@@ -14,8 +15,12 @@ import (
 // what that wrote. It stands in for journal records that are gone, and puts those that
 // remain in order of key. Everything in this file needs keepMu.
 
-// foldBytes bounds the memory for the keys that go into one table of the index.
-const foldBytes = 64 << 20
+const (
+	// foldBytes bounds the memory for the writes that go into one table of the index.
+	foldBytes = 32 << 20
+	// foldsAtOnce tables are sorted side by side, since an export may be waiting.
+	foldsAtOnce = 6
+)
 
 // An entry of the index is a record's number and then one of these, or else nothing:
 // the value is large, and must be read from the state. Small ones are repeated here
@@ -77,69 +82,114 @@ func (l *Ledger) indexThrough(ctx context.Context, after, through uint64) error 
 	if afresh {
 		span = indexSpan{after: after, through: after}
 	}
-	for span.through < through {
+	for ; span.through < through; afresh = false {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		changed, reached, err := l.changedKeys(span.through, through)
-		if err != nil {
+		var err error
+		if span, err = l.foldSome(span, through, afresh); err != nil {
 			return err
 		}
-		span.through = reached
-		if err := l.writeIndex(changed, span, afresh); err != nil {
-			return err
-		}
-		afresh = false
 	}
 	return nil
 }
 
-// changedKeys collects the entries for as many records in (after, through] as fit.
-func (l *Ledger) changedKeys(after, through uint64) (changed map[string][]byte, reached uint64, err error) {
-	const entryOverhead = 64
-	changed = make(map[string][]byte)
-	for size := 0; after < through && size < foldBytes; {
-		records, err := l.journal.Read(after+1, applyBytes)
-		if err != nil {
-			return nil, 0, err
+// foldSome extends the index towards a record, and returns its new span.
+func (l *Ledger) foldSome(span indexSpan, through uint64, afresh bool) (indexSpan, error) {
+	var folds []*fold
+	var sorters sync.WaitGroup
+	defer func() {
+		sorters.Wait()
+		for _, f := range folds {
+			f.discard()
 		}
-		for _, r := range records[:min(uint64(len(records)), through-after)] {
-			err := kv.Changes(r.Changes).Each(func(key, value []byte) {
-				entry := appendEntry(make([]byte, 0, 8+min(len(value), maxIndexedValue)), r.Seq, value)
-				changed[string(key)] = entry
-				size += len(key) + cap(entry) + entryOverhead
-			})
-			if err != nil {
-				return nil, 0, err
-			}
-			after = r.Seq
+	}()
+	for after := span.through; after < through && len(folds) < foldsAtOnce; afresh = false {
+		f := l.newFold(afresh)
+		folds = append(folds, f)
+		if err := f.read(after, through); err != nil {
+			return span, err
+		}
+		after = f.through
+		sorters.Go(f.stage)
+	}
+	sorters.Wait()
+	for _, f := range folds {
+		span.through, span.bytes = f.through, span.bytes+f.bytes
+		if err := f.install(span); err != nil {
+			return span, err
 		}
 	}
-	return changed, after, nil
+	return span, nil
 }
 
-// writeIndex adds to the index, or replaces it, in one atomic and durable step.
-func (l *Ledger) writeIndex(changed map[string][]byte, span indexSpan, afresh bool) error {
-	s := l.newStaging()
-	defer s.discard()
+// A fold turns a stretch of the journal into part of the index.
+type fold struct {
+	*staging
+	writes  []write
+	through uint64
+	bytes   uint64
+}
+
+type write struct {
+	key, value []byte
+	seq        uint64
+	order      int
+}
+
+// newFold begins a fold that adds to the index, or replaces it.
+func (l *Ledger) newFold(afresh bool) *fold {
+	f := &fold{staging: l.newStaging()}
 	if afresh {
-		s.clear(indexStart, indexKey)
+		f.clear(indexStart, indexKey)
 	}
-	indexed := bytes.Clone(indexStart)
-	for _, key := range slices.Sorted(maps.Keys(changed)) {
-		indexed = append(indexed[:len(indexStart)], key...)
-		entry := changed[key]
-		s.put(indexed, entry)
-		span.bytes += uint64(len(key) + len(entry))
+	return f
+}
+
+// read collects the writes of as many records in (after, through] as fit.
+func (f *fold) read(after, through uint64) error {
+	const perWrite = 64
+	f.through = after
+	for size := 0; f.through < through && size+perWrite*len(f.writes) < foldBytes; {
+		records, err := f.ledger.journal.Read(f.through+1, applyBytes)
+		if err != nil {
+			return err
+		}
+		for _, r := range records[:min(uint64(len(records)), through-f.through)] {
+			err := kv.Changes(r.Changes).Each(func(key, value []byte) {
+				f.writes = append(f.writes, write{key, value, r.Seq, len(f.writes)})
+			})
+			if err != nil {
+				return err
+			}
+			f.through, size = r.Seq, size+len(r.Changes)
+		}
 	}
-	s.put(indexKey, span.encode())
-	if err := s.seal(); err != nil {
+	return nil
+}
+
+// stage keeps the last write of each key.
+func (f *fold) stage() {
+	slices.SortFunc(f.writes, func(a, b write) int { return cmp.Or(bytes.Compare(a.key, b.key), b.order-a.order) })
+	key, entry := bytes.Clone(indexStart), []byte(nil)
+	for _, w := range slices.CompactFunc(f.writes, func(a, b write) bool { return bytes.Equal(a.key, b.key) }) {
+		key, entry = append(key[:len(indexStart)], w.key...), appendEntry(entry[:0], w.seq, w.value)
+		f.put(key, entry)
+		f.bytes += uint64(len(w.key) + len(entry))
+	}
+	f.writes = nil
+}
+
+// install changes the index in one atomic and durable step.
+func (f *fold) install(span indexSpan) error {
+	f.put(indexKey, span.encode())
+	if err := f.seal(); err != nil {
 		return err
 	}
-	if err := s.ingest(); err != nil {
+	if err := f.ingest(); err != nil {
 		return err
 	}
-	l.index = span
+	f.ledger.index = span
 	return nil
 }
 
@@ -162,5 +212,7 @@ func (l *Ledger) pruneIndex() error {
 		}
 		l.options.Log.Warn("too many keys have changed; absent servers will need the whole state", "index_bytes", indexBytes)
 	}
-	return l.writeIndex(nil, indexSpan{}, true)
+	empty := l.newFold(true)
+	defer empty.discard()
+	return empty.install(indexSpan{})
 }

@@ -251,6 +251,7 @@ func FuzzBookkeeping(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		_, _ = decodeEpochs(b)
 		_, _ = decodeIndexSpan(b)
+		_, _, _, _ = decodeEntry(b)
 		if p, err := decodePosition(b); err == nil {
 			if again, err := decodePosition(p.encode()); err != nil || again != p {
 				t.Fatalf("%v came back as %v, %v", p, again, err)

@@ -13,6 +13,7 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -69,6 +70,12 @@ func (i Identity) Holder() string {
 
 // Account returns the role and name, which is what a revocation applies to.
 func (i Identity) Account() string { return string(i.Role) + "/" + i.Name }
+
+// AccountOf returns the Account of the identities that have a Holder.
+func AccountOf(holder string) string {
+	account, _, _ := strings.Cut(holder, "+")
+	return account
+}
 
 func (i Identity) subject(gridID string) pkix.Name {
 	name := pkix.Name{

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -19,6 +20,9 @@ const fewHolds = 64
 // startAttending gives a request a goroutine, unless it is a quick KeepAlive. Those
 // come by the thousand, and growing a new stack costs more than the answer.
 func (s *server) startAttending(c call) {
+	if !c.beginTurn() {
+		return
+	}
 	if keep := c.GetKeepAlive(); keep != nil && len(keep.Holds) <= fewHolds {
 		s.attend(c)
 		return
@@ -28,6 +32,7 @@ func (s *server) startAttending(c call) {
 
 // attend answers a request that is neither a read nor a change.
 func (s *server) attend(c call) {
+	defer c.from.share.endTurn()
 	reply, err := s.carryOut(c)
 	if err != nil {
 		c.refuse(err)
@@ -94,9 +99,25 @@ func (o *office) upkeep(c call) (*wire.Reply, error) {
 		return nil, wire.WrongServer
 	}
 	if answer != nil {
-		answer.Now = o.grantTime()
+		answer.Now, answer.Revoked = o.grantTime(), o.revokedAmong(c.GetUpkeep().GetHeartbeat().GetVisitors())
 	}
 	return &wire.Reply{Upkeep: answer}, err
+}
+
+// revokedAmong tells a store whose grants it is to stop honouring.
+func (s *server) revokedAmong(visitors []*wire.Visitor) []*wire.Visitor {
+	if len(visitors) == 0 {
+		return nil
+	}
+	view := s.ledger.View(ledger.Committed)
+	revoked := slices.DeleteFunc(visitors, func(v *wire.Visitor) bool {
+		id := auth.Identity{Role: auth.Role(v.Role), Name: v.Name, Serial: v.Serial, TokenIssued: v.TokenIssued}
+		return !errors.Is(namespace.Admit(view, id), wire.Unauthorized)
+	})
+	if view.Close() != nil {
+		return nil
+	}
+	return revoked
 }
 
 func (s *server) switchover(peer auth.Identity, req *wire.Switchover) error {

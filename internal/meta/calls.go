@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A stream's unanswered requests may cost this much in all. A read is charged
-	// for the reply that it may bring, and a change for its own size.
+	// A stream's unanswered requests may cost this much in all. Each is charged its
+	// own size, and a read also for the reply that it may bring.
 	streamBudget = 64 << 20
 	readCost     = 128 << 10
 	changeCost   = 4 << 10
@@ -28,9 +28,6 @@ const (
 	replyBatchBytes = 1 << 20
 	// reassurance is how often a client that is kept waiting hears from the server.
 	reassurance = 200 * time.Millisecond
-
-	userStreams = 1024 // for one user's credential
-	maxStreams  = 16384
 )
 
 // A call is a request that has yet to be answered.
@@ -54,6 +51,7 @@ type caller struct {
 	ctx     context.Context
 	peer    auth.Identity
 	budget  *semaphore.Weighted
+	share   *share
 	waiting atomic.Int64 // requests without a reply
 	quiet   *time.Timer  // runs only while some are waiting
 	// office is the only one in which this stream's changes are numbered. After
@@ -69,13 +67,17 @@ type caller struct {
 	replies []*wire.Reply
 	cost    int64 // of their requests
 	pinged  bool
+	gone    bool // replies are no longer sent
 }
 
 func (c *caller) queue(reply *wire.Reply, cost int64) {
 	c.mu.Lock()
-	if reply == nil {
+	switch {
+	case reply == nil:
 		c.pinged = true
-	} else {
+	case c.gone:
+		c.share.release(cost)
+	default:
 		c.replies, c.cost = append(c.replies, reply), c.cost+cost
 	}
 	c.mu.Unlock()
@@ -83,6 +85,15 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 	case c.wake <- struct{}{}:
 	default:
 	}
+}
+
+// depart gives back what the unsent replies cost. Requests that are still being
+// worked on stay charged to the account until they end.
+func (c *caller) depart() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.share.release(c.cost)
+	c.replies, c.cost, c.gone = nil, 0, true
 }
 
 // answered stops the timer of a caller that has gone idle, as nearly all are.
@@ -102,11 +113,13 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: make(chan struct{}, 1), pinged: true}
 	c.quiet = time.NewTimer(reassurance)
 	defer c.quiet.Stop()
-	if err := s.streams.open(c.peer); err != nil {
+	var err error
+	if c.share, err = s.shares.join(c.peer); err != nil {
 		audit.Refusal(c.peer.Holder(), func() string { return "connect" }, err)
 		return transport.Error(err)
 	}
-	defer s.streams.close(c.peer)
+	defer s.shares.leave(c.share)
+	defer c.depart()
 	c.holdLeases()
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
@@ -132,25 +145,37 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		for _, req := range batch.Requests {
 			next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
 			if class != wire.Read {
-				next.cost = min(changeCost+int64(req.SizeVT()), streamBudget)
+				next.cost = changeCost
 			}
+			next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
 			if err := c.budget.Acquire(c.ctx, next.cost); err != nil {
+				return err
+			}
+			if err := c.share.reserve(c.ctx, next.cost); err != nil {
 				return err
 			}
 			if c.waiting.Add(1) == 1 {
 				c.quiet.Reset(reassurance)
 			}
-			switch class {
-			case wire.Read:
-				s.read(next, len(batch.Requests) == 1)
-			case wire.Change:
-				s.change(next)
-			case wire.ForPrimary, wire.ForServer:
-				s.startAttending(next)
-			default:
-				next.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
-			}
+			s.dispatch(next, class, len(batch.Requests) == 1)
 		}
+	}
+}
+
+func (s *server) dispatch(c call, class wire.Class, alone bool) {
+	if err := c.from.share.checkRate(c.Request); err != nil {
+		c.refuse(err)
+		return
+	}
+	switch class {
+	case wire.Read:
+		s.read(c, alone)
+	case wire.Change:
+		s.change(c)
+	case wire.ForPrimary, wire.ForServer:
+		s.startAttending(c)
+	default:
+		c.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
 	}
 }
 
@@ -181,7 +206,8 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
 		}
-		if err := sendSplit(stream, batch, replies); err != nil {
+		err := sendSplit(stream, batch, replies)
+		if c.share.release(cost); err != nil {
 			return err
 		}
 		c.budget.Release(cost)
@@ -227,38 +253,4 @@ func (s *server) describe(st *standing) *wire.Standing {
 		described.Role, described.Writable = wire.Standing_STALE, false
 	}
 	return described
-}
-
-// streamCounts limits how many streams one credential may have open.
-type streamCounts struct {
-	mu     sync.Mutex
-	counts map[string]int
-}
-
-func (n *streamCounts) open(peer auth.Identity) error {
-	if peer.Role.OnlyRedeems() {
-		return wire.Errorf(wire.Unauthorized, "%s may only ask for passes", peer.Holder())
-	}
-	limit := maxStreams
-	if peer.Role == auth.RoleUser {
-		limit = userStreams
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.counts[peer.Holder()] >= limit {
-		return wire.Errorf(wire.OverLimit, "%s has %d clients connected already", peer.Holder(), limit)
-	}
-	if n.counts == nil {
-		n.counts = map[string]int{}
-	}
-	n.counts[peer.Holder()]++
-	return nil
-}
-
-func (n *streamCounts) close(peer auth.Identity) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.counts[peer.Holder()]--; n.counts[peer.Holder()] == 0 {
-		delete(n.counts, peer.Holder())
-	}
 }

@@ -34,18 +34,19 @@ func (j leasedJournal) Synced() uint64 {
 
 func (c *caller) holdLeases() {
 	// One user's clients are penalized together, or new streams would get round it.
-	c.leases = &pathlease.Holder{Account: c.peer.Holder(), Notify: func(recall uint64) {
+	c.leases = &pathlease.Holder{Account: c.peer.Account(), Notify: func(recall uint64) {
 		c.recall.Store(recall)
 		c.queue(nil, 0)
 	}}
 	if c.peer.Role != auth.RoleUser {
-		c.leases.Account = fmt.Sprintf("%p", c)
+		c.leases.Account, c.leases.Crowd = fmt.Sprintf("%p", c), c.share.lane()
 	}
 }
 
 func (s *server) leasesReturned(c *caller, recall uint64) {
-	s.leases.Returned(s.holder.Now(), c.leases, recall)
-	s.step((*replica.Replica).Synced)
+	if s.leases.Returned(s.holder.Now(), c.leases, recall) {
+		s.step((*replica.Replica).Synced)
+	}
 }
 
 // lease adds a lease to the reply, if it is one step to a directory and the client

@@ -61,9 +61,9 @@ type server struct {
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
-	reads   chan call
-	streams streamCounts
-	stores  [2]storeNews
+	reads  chan call
+	shares shares
+	stores [2]storeNews
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary

@@ -27,13 +27,12 @@ type office struct {
 	valve    *valve
 	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
 
-	door    sync.RWMutex // held to put a job in; taken to shut the queue
-	jobs    chan *job
+	jobs    *jobQueue
 	batches chan *batch
 }
 
 func newOffice(s *server, epoch uint64) *office {
-	o := &office{server: s, epoch: epoch, jobs: make(chan *job, jobQueue), batches: make(chan *batch, batchQueue)}
+	o := &office{server: s, epoch: epoch, jobs: newJobQueue(), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
 	o.valve = newValve(s.grid.Tuning)
 	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)
@@ -94,6 +93,9 @@ func (o *office) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error)
 				failed = do(draft, env.Env)
 			}
 			if failed == nil {
+				failed = namespace.CheckSize(draft)
+			}
+			if failed == nil {
 				draft.MergeInto(tx)
 			}
 		},
@@ -134,7 +136,7 @@ func (o *office) change(c call, repairs int) {
 		from: c.from,
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.take(c.Request)
-			reply = namespace.Change(tx, env, c.Request)
+			reply = o.runChange(tx, env, c.Request)
 		},
 		done: func(err error) {
 			switch {
@@ -144,10 +146,10 @@ func (o *office) change(c call, repairs int) {
 				o.tasks.Go(func() { o.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
 			case namespace.Overtaken(c.Request, reply, o.Sites()):
 				o.tasks.Go(func() { o.copyFirst(c, reply) })
+			case c.GetOpenSession() != nil && reply.Failure == nil:
+				// The keeper may be busy with long lists of holds, and commits must not wait.
+				o.tasks.Go(func() { o.Keep(reply.Session, nil); c.answer(reply) })
 			default:
-				if c.GetOpenSession() != nil && reply.Failure == nil {
-					o.Keep(reply.Session, nil)
-				}
 				if reply.Layout != nil && (c.GetSave() != nil || c.GetCreate().GetSave() != nil) {
 					// A site that was dropped while the record was on its way may not have it.
 					reply.Layout.Sites &= uint32(o.Sites())

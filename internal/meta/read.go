@@ -34,6 +34,9 @@ func (s *server) startReaders() {
 
 // read answers a read. One that came alone is not worth handing to a reader.
 func (s *server) read(c call, alone bool) {
+	if !c.beginTurn() {
+		return
+	}
 	if alone && c.GetReadDir() == nil {
 		s.answerRead(c)
 		return
@@ -41,10 +44,13 @@ func (s *server) read(c call, alone bool) {
 	select {
 	case s.reads <- c:
 	case <-c.from.ctx.Done():
+		c.from.share.endTurn()
+		c.refuse(wire.WrongServer)
 	}
 }
 
 func (s *server) answerRead(c call) {
+	defer c.from.share.endTurn()
 	before := s.standing.Load()
 	current := before.Current(s.holder.Now())
 	if !current && (!c.AllowStale || before.Role == wire.Standing_NONE) {
@@ -61,7 +67,7 @@ func (s *server) answerRead(c call) {
 	}
 	committed := s.ledger.Committed()
 	view := s.ledger.View(horizon)
-	reply := namespace.Read(view, s.env(c.from.peer, before.Sites), c.Request)
+	reply := s.runRead(view, s.env(c.from.peer, before.Sites), c.Request)
 	if err := view.Close(); err != nil {
 		s.log.Error("a read failed", "error", err)
 		c.refuse(wire.WrongServer)

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	jobQueue   = 4096
 	batchQueue = 16384
 	// Transactions that are waiting together share a record, up to these limits.
 	batchJobs  = 64
@@ -23,6 +22,9 @@ const (
 	// recordGap is the least time between records while several are in flight. Each
 	// costs four syncs and six messages, however little it holds.
 	recordGap = time.Millisecond
+	// byteCost is what a byte of journal counts for beside the sequencer's time, since
+	// all accounts share the window too.
+	byteCost = 10 * time.Nanosecond
 )
 
 // A job is one transaction.
@@ -51,28 +53,26 @@ type batch struct {
 }
 
 func (o *office) submit(j *job) {
-	o.door.RLock()
-	defer o.door.RUnlock()
-	if o.ctx.Err() == nil {
-		select {
-		case o.jobs <- j:
-			return
-		case <-o.ctx.Done():
-		}
+	lane := ""
+	if j.from != nil {
+		lane = j.from.share.lane()
 	}
-	j.turnAway(wire.WrongServer)
+	if o.ctx.Err() != nil || !o.jobs.put(lane, j) {
+		j.turnAway(wire.WrongServer)
+	}
 }
 
 // rehearse runs a change and throws the result away, if the sequencer is behind.
 // Most of a change's time goes in looking up keys. Streams can do that side by side,
 // which leaves the sequencer to find them in the ledger's cache.
 func (o *office) rehearse(c call) {
-	if len(o.jobs) < batchJobs/2 || c.cost > batchBytes {
+	if o.jobs.length.Load() < batchJobs/2 || c.cost > batchBytes || !c.from.share.tryTurn() {
 		return
 	}
+	defer c.from.share.endTurn()
 	view := o.ledger.View(ledger.Latest)
 	defer view.Close()
-	namespace.Change(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
+	o.runChange(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
 }
 
 // sequence runs the jobs, one after another, until the office ends. It never
@@ -81,20 +81,22 @@ func (o *office) sequence() {
 	defer close(o.batches)
 	var last time.Time
 	for o.ctx.Err() == nil {
-		select {
-		case j := <-o.jobs:
-			if len(o.batches) > 0 && len(o.jobs) < batchJobs {
+		if j := o.jobs.take(); j != nil {
+			if len(o.batches) > 0 && o.jobs.length.Load() < batchJobs {
 				time.Sleep(time.Until(last.Add(recordGap)))
 			}
 			last = time.Now()
 			o.runBatch(j)
+			continue
+		}
+		select {
+		case <-o.jobs.filled:
 		case <-o.ctx.Done():
 		}
 	}
-	o.door.Lock()
-	defer o.door.Unlock()
-	for len(o.jobs) > 0 {
-		(<-o.jobs).turnAway(wire.WrongServer)
+	o.jobs.close()
+	for j := o.jobs.take(); j != nil; j = o.jobs.take() {
+		j.turnAway(wire.WrongServer)
 	}
 }
 
@@ -111,7 +113,9 @@ func (o *office) runBatch(first *job) {
 			j.done(wire.WrongServer)
 			continue
 		}
+		began, size := o.holder.Now(), tx.Size()
 		j.run(tx, env)
+		o.jobs.charge(o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0)))
 		b.jobs = append(b.jobs, j)
 	}
 	if err = b.view.Close(); err != nil {
@@ -135,11 +139,7 @@ func (o *office) runBatch(first *job) {
 
 func (o *office) nextInBatch(b *batch, tx *kv.Draft) *job {
 	if len(b.jobs) < batchJobs && tx.Size() < batchBytes {
-		select {
-		case j := <-o.jobs:
-			return j
-		default:
-		}
+		return o.jobs.take()
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinfs/twinfs/internal/audit"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -50,7 +51,11 @@ func (c call) account(failure *wire.Failure) {
 		if !c.Caller.GetGroupsLeftOut() && c.GetAccess() == nil {
 			audit.Refusal(c.from.peer.Holder(), func() string { return c.describe(t.kind, act) }, failure.Err())
 		}
-	case act != nil && outcome != monitor.Redirected:
+	case act == nil, outcome == monitor.Redirected:
+	case c.from.peer.Role != auth.RoleAdmin && outcome != monitor.OK:
+		// Whatever it failed of, it is rationed, or it could push acts out of the record.
+		audit.Refusal(c.from.peer.Holder(), func() string { return t.kind }, failure.Err())
+	default:
 		audit.Act(c.from.peer.Holder(), c.describe(t.kind, act), failure.Err())
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/namespace/acl"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -226,4 +227,13 @@ func TestOneUserCannotHaveEndlessSessions(t *testing.T) {
 	c.ada.ok(&wire.OpenSession{})
 	c.expire(c.mallory)
 	c.mallory.ok(&wire.OpenSession{})
+}
+
+func TestAChangeTooLargeToReplicateIsRefused(t *testing.T) {
+	tx := kv.NewDraft(newGrid(t).keys)
+	c := new(call)
+	err := c.atomically(tx, func() error { c.tx.Put([]byte("key"), make([]byte, maxChange)); return nil })
+	if wire.KindOf(err) != wire.TooLarge || tx.Size() != 0 {
+		t.Errorf("it gave %v, and wrote %d bytes", err, tx.Size())
+	}
 }

@@ -143,8 +143,23 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 func (c *call) atomically(tx kv.Txn, do func() error) error {
 	return quota.Transact(tx, func(books *quota.Books) error {
 		c.r, c.tx = books.Draft, books
-		return do()
+		if err := do(); err != nil {
+			return err
+		}
+		return CheckSize(books.Draft)
 	})
+}
+
+// maxChange leaves room in a message for the records that travel with this one.
+const maxChange = 27 << 19
+
+// CheckSize refuses a transaction that no follower could be sent. Once numbered, it
+// would stop every commit after it.
+func CheckSize(draft *kv.Draft) error {
+	if draft.Size() > maxChange {
+		return wire.Errorf(wire.TooLarge, "the change would write %d MiB of metadata at once", draft.Size()>>20)
+	}
+	return nil
 }
 
 // repeat answers a change that has happened already, from the present state.

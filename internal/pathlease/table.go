@@ -36,6 +36,10 @@ const (
 	prompt  = 20 * time.Millisecond
 	penalty = 30 * time.Second
 
+	// A crowd goes without as a whole once its holders have been slow on this many
+	// occasions within one penalty.
+	maxStrikes = 4
+
 	maxLeases = 1 << 18 // granted between two sweeps
 )
 
@@ -43,6 +47,9 @@ const (
 type Holder struct {
 	// Account is shared by the holders that are penalized together.
 	Account string
+	// Crowd, if set, is shared by holders that are penalized singly at first, though
+	// they could always come back under a new Account.
+	Crowd string
 	// Notify asks the client to drop its leases and then to call Returned with the
 	// number. It must not wait, nor call the Table.
 	Notify func(recall uint64)
@@ -74,6 +81,7 @@ type Table struct {
 	forgotten uint64            // changedBy may lack records through this one
 	holds     []hold
 	penalties map[string]time.Duration
+	strikes   map[string][]time.Duration // by crowd: when the latest were
 	nextSweep time.Duration
 	lastEnd   time.Duration
 	closed    bool
@@ -83,7 +91,8 @@ type Table struct {
 func New(now time.Duration) *Table {
 	return &Table{
 		leases: map[uint64]map[*Holder]lease{}, changedBy: map[uint64]uint64{}, penalties: map[string]time.Duration{},
-		holds: []hold{{seq: 1, leases: []lease{{holder: &Holder{}, end: now + Term, recall: 1}}}},
+		strikes: map[string][]time.Duration{},
+		holds:   []hold{{seq: 1, leases: []lease{{holder: &Holder{}, end: now + Term, recall: 1}}}},
 	}
 }
 
@@ -94,7 +103,7 @@ func (t *Table) Grant(now, limit time.Duration, h *Holder, committed, from, to u
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	end := min(now+Term, limit)
-	if t.closed || end <= now || now < t.penalties[h.Account] || t.granted >= maxLeases ||
+	if t.closed || end <= now || now < max(t.penalties[h.Account], t.penalties[h.Crowd]) || t.granted >= maxLeases ||
 		max(t.forgotten, t.changedBy[Everything], t.changedBy[from], t.changedBy[to]) > committed {
 		return 0
 	}
@@ -136,15 +145,30 @@ func (t *Table) Changes(now time.Duration, seq, dir uint64) {
 	}
 }
 
-// Returned says that a client has dropped the leases that a recall covers.
-func (t *Table) Returned(now time.Duration, h *Holder, recall uint64) {
+// Returned says that a client has dropped the leases that a recall covers, and
+// reports whether that is news.
+func (t *Table) Returned(now time.Duration, h *Holder, recall uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if recall > h.returned && recall <= h.recalled {
-		if now-h.recalledAt > prompt {
-			t.penalties[h.Account] = now + penalty
-		}
-		h.returned, h.recalledAt = recall, now
+	if recall <= h.returned || recall > h.recalled {
+		return false
+	}
+	if now-h.recalledAt > prompt {
+		t.penalize(now, h)
+	}
+	h.returned, h.recalledAt = recall, now
+	return true
+}
+
+func (t *Table) penalize(now time.Duration, h *Holder) {
+	t.penalties[h.Account] = now + penalty
+	strikes := t.strikes[h.Crowd]
+	if h.Crowd == "" || len(strikes) > 0 && now-strikes[len(strikes)-1] < Term {
+		return
+	}
+	strikes = append(slices.DeleteFunc(strikes, func(at time.Duration) bool { return now-at > penalty }), now)
+	if t.strikes[h.Crowd] = strikes; len(strikes) >= maxStrikes {
+		t.penalties[h.Crowd] = now + penalty
 	}
 }
 
@@ -157,7 +181,7 @@ func (t *Table) Acknowledgeable(now time.Duration, synced uint64) uint64 {
 		for _, l := range h.leases {
 			live = live || l.live(now)
 			if l.holder.returned < l.holder.recalled && now-l.holder.recalledAt > prompt {
-				t.penalties[l.holder.Account] = now + penalty
+				t.penalize(now, l.holder)
 			}
 		}
 		if live {

@@ -95,3 +95,18 @@ func TestALeaseEndsWithTheOneAboveIt(t *testing.T) {
 		t.Fatalf("granted %v", got)
 	}
 }
+
+func TestACrowdCannotEscapeItsPenaltyWithNewStreams(t *testing.T) {
+	s := newScene(t)
+	for i := range uint64(maxStrikes + 1) {
+		s.holder = &Holder{Account: string(rune('a' + i)), Crowd: "centre/harwell", Notify: func(uint64) {}}
+		if i == maxStrikes {
+			s.grants(10+i, 1, 2, 0)
+			return
+		}
+		s.grants(10+i, 1, 2, Term)
+		s.Changes(s.now, 11+i, 2)
+		s.now += Term
+		s.acknowledges(100)
+	}
+}

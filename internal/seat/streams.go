@@ -140,6 +140,9 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 		if err != nil {
 			return err
 		}
+		if from == roster.Witness && (m.Append != nil || m.Ack != nil) {
+			return transport.Error(wire.Errorf(wire.Unauthorized, "the witness may only vote"))
+		}
 		m.From = uint32(from)
 		in.deliver(m)
 	}

@@ -44,7 +44,7 @@ type answer struct {
 // Calls implements wire.StoreServer.
 func (s *server) Calls(stream wire.Store_CallsServer) error {
 	peer := transport.Peer(stream.Context())
-	shared, err := s.limits.of(peer).callBytes.join(peer.Holder())
+	shared, err := s.limits.of(peer).callBytes.join(peer.Account())
 	if err != nil {
 		return transport.Error(err)
 	}

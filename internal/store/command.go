@@ -7,9 +7,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
@@ -27,16 +24,6 @@ const (
 	itemCost      = 64 << 10
 	largeItemCost = 8 << 20
 )
-
-// screenCommands refuses anyone else's command before its message is even read.
-func screenCommands(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if call.FullMethodName == wire.Store_Command_FullMethodName {
-		if err := mayCommand(transport.Peer(ctx)); err != nil {
-			return nil, status.Error(codes.PermissionDenied, wire.FailureOf(err).Detail)
-		}
-	}
-	return ctx, nil
-}
 
 func mayCommand(peer auth.Identity) error {
 	if peer.Role != auth.RoleMeta {

@@ -37,7 +37,7 @@ func (s *server) checkGrant(peer auth.Identity, g *wire.Grant) error {
 	case s.expired(g.Expires):
 		return wire.Errorf(wire.Unauthorized, "the grant has expired")
 	}
-	return nil
+	return s.visitors.admit(peer)
 }
 
 func coversUpload(g *wire.Grant, ino uint64, blob *wire.BlobID) bool {

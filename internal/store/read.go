@@ -19,7 +19,7 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 	ctx := stream.Context()
 	peer := transport.Peer(ctx)
 	return s.attend(func(timer peerTimer) error {
-		release, err := s.limits.of(peer).reads.await(ctx, peer.Holder(), 1)
+		release, err := s.limits.of(peer).reads.await(ctx, peer.Account(), 1)
 		if err != nil {
 			return err
 		}

@@ -112,6 +112,7 @@ type server struct {
 
 	limits         limits
 	crowd          crowd
+	visitors       visitors
 	repair, urgent *semaphore.Weighted // memory for commands
 }
 
@@ -153,7 +154,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.tend, s.scrub} {
 		s.tasks.Go(func() { task(ctx) })
 	}
-	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.InTapHandle(screenCommands))
+	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true))
 	wire.RegisterStoreServer(rpc, s)
 	s.tasks.Go(func() {
 		<-ctx.Done()

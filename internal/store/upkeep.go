@@ -110,15 +110,18 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	}
 	space := s.depot.Space()
 	sent, received := transport.Crossed()
+	visitors := s.visitors.toAsk()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Life: s.identity.Load().life, Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
-		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received,
+		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Visitors: visitors,
 	}}})
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())
 	if err != nil {
 		s.Log.Debug("a heartbeat failed", "error", err)
+		return false
 	}
+	s.visitors.heard(visitors, reply.GetRevoked())
 	return reply.GetRegister()
 }
 

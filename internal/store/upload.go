@@ -67,7 +67,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	}
 	h.User = userOf(peer, h)
 	// A forwarded upload counts against the client that it came from.
-	quotas, holder := s.limits.of(peer), h.Grant.GetHolder()
+	quotas, holder := s.limits.of(peer), auth.AccountOf(h.Grant.GetHolder())
 	switch {
 	case h.Growing: // it can come back as a closed file, which may get a turn sooner
 		return quotas.growing.try(holder)
@@ -152,7 +152,7 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 		return nil, err
 	}
 	// Counted in bytes, since when a site fails thousands of small saves come at once.
-	release, err := s.limits.of(peer).topUpBytes.await(ctx, peer.Holder(), fetchCost(from.Size))
+	release, err := s.limits.of(peer).topUpBytes.await(ctx, peer.Account(), fetchCost(from.Size))
 	if err != nil {
 		return nil, err
 	}

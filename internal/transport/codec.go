@@ -48,6 +48,12 @@ func newBuffer(size int) mem.Buffer {
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	buffer := data.MaterializeToBuffer(&buffers)
 	defer buffer.Free()
+	if stream, ok := v.(*tabbedStream); ok {
+		if err := stream.admit(buffer.ReadOnlyData()); err != nil {
+			return err
+		}
+		v = stream.into
+	}
 	switch m := v.(type) {
 	case fastMessage:
 		m.Reset() // UnmarshalVT merges

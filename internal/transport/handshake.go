@@ -23,7 +23,9 @@ import (
 type handshaker struct {
 	cred *auth.Credential
 
-	turnstile *turnstile // for a server only
+	// For a server only:
+	turnstile *turnstile
+	rations   *rations
 
 	// For a dialer only:
 	to    config.Node
@@ -35,6 +37,7 @@ type handshaker struct {
 type peerInfo struct {
 	credentials.CommonAuthInfo
 	identity auth.Identity
+	intake   *intake // nil unless the peer has a ration
 }
 
 func (peerInfo) AuthType() string { return "tls" }
@@ -88,9 +91,17 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		}
 		return nil, nil, err
 	}
+	ration, err := h.rations.join(info.identity)
+	if err != nil {
+		return nil, nil, err
+	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
-	return c, info, nil
+	if ration == nil {
+		return c, info, nil
+	}
+	info.intake = newIntake(c, h.rations, ration)
+	return info.intake, info, nil
 }
 
 func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {

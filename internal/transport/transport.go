@@ -3,8 +3,8 @@
 // Both ends of every connection hold current certificates from the same grid,
 // and a dialer also knows that it reached the very node that it asked for. A
 // connection ends when its peer's certificate expires, or its peer is replaced.
-// What a peer's role lets
-// it do is for each service to decide, from Peer.
+// What a client can make a server buffer is bounded for each account. What a
+// peer's role lets it do is for each service to decide, from Peer.
 package transport
 
 import (
@@ -55,7 +55,9 @@ var reconnect = grpc.ConnectParams{
 // Options given here override the defaults.
 func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred, turnstile: newTurnstile()}),
+		grpc.Creds(&handshaker{cred: cred, turnstile: newTurnstile(), rations: &rations{of: map[string]*ration{}}}),
+		grpc.InTapHandle(admitCall),
+		grpc.StreamInterceptor(keepTab),
 		grpc.ConnectionTimeout(2 * handshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(&buffers),

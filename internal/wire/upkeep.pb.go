@@ -70,7 +70,7 @@ func (x ChangeStore_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeStore_Action.Descriptor instead.
 func (ChangeStore_Action) EnumDescriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{4, 0}
+	return file_upkeep_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Upkeep is a request about stores and copies. Reply: upkeep.
@@ -333,8 +333,9 @@ type StoreHeartbeat struct {
 	Free     uint64                 `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
 	Full     bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	// Bytes to and from the other site since the last heartbeat, for the console.
-	LinkSent      uint64 `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
-	LinkReceived  uint64 `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
+	LinkSent      uint64     `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
+	LinkReceived  uint64     `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
+	Visitors      []*Visitor `protobuf:"bytes,20,rep,name=visitors,proto3" json:"visitors,omitempty"` // the reply's revoked lists those to refuse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +412,82 @@ func (x *StoreHeartbeat) GetLinkReceived() uint64 {
 	return 0
 }
 
+func (x *StoreHeartbeat) GetVisitors() []*Visitor {
+	if x != nil {
+		return x.Visitors
+	}
+	return nil
+}
+
+// Visitor is a credential that has used a store.
+type Visitor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Serial        string                 `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
+	TokenIssued   int64                  `protobuf:"varint,4,opt,name=token_issued,json=tokenIssued,proto3" json:"token_issued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Visitor) Reset() {
+	*x = Visitor{}
+	mi := &file_upkeep_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Visitor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Visitor) ProtoMessage() {}
+
+func (x *Visitor) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Visitor.ProtoReflect.Descriptor instead.
+func (*Visitor) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Visitor) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Visitor) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Visitor) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *Visitor) GetTokenIssued() int64 {
+	if x != nil {
+		return x.TokenIssued
+	}
+	return 0
+}
+
 // ReportCopy says that a copy is damaged or missing. A store is believed about
 // its own copies; anyone else's report makes the primary ask the store.
 type ReportCopy struct {
@@ -424,7 +501,7 @@ type ReportCopy struct {
 
 func (x *ReportCopy) Reset() {
 	*x = ReportCopy{}
-	mi := &file_upkeep_proto_msgTypes[3]
+	mi := &file_upkeep_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +513,7 @@ func (x *ReportCopy) String() string {
 func (*ReportCopy) ProtoMessage() {}
 
 func (x *ReportCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[3]
+	mi := &file_upkeep_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +526,7 @@ func (x *ReportCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCopy.ProtoReflect.Descriptor instead.
 func (*ReportCopy) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{3}
+	return file_upkeep_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReportCopy) GetIno() uint64 {
@@ -485,7 +562,7 @@ type ChangeStore struct {
 
 func (x *ChangeStore) Reset() {
 	*x = ChangeStore{}
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +574,7 @@ func (x *ChangeStore) String() string {
 func (*ChangeStore) ProtoMessage() {}
 
 func (x *ChangeStore) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +587,7 @@ func (x *ChangeStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStore.ProtoReflect.Descriptor instead.
 func (*ChangeStore) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{4}
+	return file_upkeep_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeStore) GetName() string {
@@ -543,7 +620,7 @@ type SurveyStores struct {
 
 func (x *SurveyStores) Reset() {
 	*x = SurveyStores{}
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +632,7 @@ func (x *SurveyStores) String() string {
 func (*SurveyStores) ProtoMessage() {}
 
 func (x *SurveyStores) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +645,7 @@ func (x *SurveyStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyStores.ProtoReflect.Descriptor instead.
 func (*SurveyStores) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{5}
+	return file_upkeep_proto_rawDescGZIP(), []int{6}
 }
 
 // ReleaseStrays lets deletion go on at a site where a forced promotion stopped it.
@@ -581,7 +658,7 @@ type ReleaseStrays struct {
 
 func (x *ReleaseStrays) Reset() {
 	*x = ReleaseStrays{}
-	mi := &file_upkeep_proto_msgTypes[6]
+	mi := &file_upkeep_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +670,7 @@ func (x *ReleaseStrays) String() string {
 func (*ReleaseStrays) ProtoMessage() {}
 
 func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[6]
+	mi := &file_upkeep_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +683,7 @@ func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStrays.ProtoReflect.Descriptor instead.
 func (*ReleaseStrays) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{6}
+	return file_upkeep_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReleaseStrays) GetSite() uint32 {
@@ -630,7 +707,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_upkeep_proto_msgTypes[7]
+	mi := &file_upkeep_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +719,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[7]
+	mi := &file_upkeep_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +732,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{7}
+	return file_upkeep_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StoreReport) GetInfo() *StoreInfo {
@@ -702,13 +779,14 @@ type UpkeepReply struct {
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
 	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
 	Debts         *Debts                 `protobuf:"bytes,11,opt,name=debts,proto3" json:"debts,omitempty"`
+	Revoked       []*Visitor             `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpkeepReply) Reset() {
 	*x = UpkeepReply{}
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +798,7 @@ func (x *UpkeepReply) String() string {
 func (*UpkeepReply) ProtoMessage() {}
 
 func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +811,7 @@ func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpkeepReply.ProtoReflect.Descriptor instead.
 func (*UpkeepReply) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{8}
+	return file_upkeep_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpkeepReply) GetStore() uint32 {
@@ -785,6 +863,13 @@ func (x *UpkeepReply) GetDebts() *Debts {
 	return nil
 }
 
+func (x *UpkeepReply) GetRevoked() []*Visitor {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
 // Debts sums up the list of missing copies.
 type Debts struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -806,7 +891,7 @@ type Debts struct {
 
 func (x *Debts) Reset() {
 	*x = Debts{}
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +903,7 @@ func (x *Debts) String() string {
 func (*Debts) ProtoMessage() {}
 
 func (x *Debts) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +916,7 @@ func (x *Debts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debts.ProtoReflect.Descriptor instead.
 func (*Debts) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{9}
+	return file_upkeep_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Debts) GetSingleSiteFiles() uint64 {
@@ -941,7 +1026,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"lastSerial\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\x06 \x01(\bR\x04full\"\xaa\x01\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\"\xda\x01\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -949,7 +1034,13 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1b\n" +
 	"\tlink_sent\x18\n" +
 	" \x01(\x04R\blinkSent\x12#\n" +
-	"\rlink_received\x18\v \x01(\x04R\flinkReceived\"j\n" +
+	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12.\n" +
+	"\bvisitors\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\bvisitors\"l\n" +
+	"\aVisitor\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\tR\x06serial\x12!\n" +
+	"\ftoken_issued\x18\x04 \x01(\x03R\vtokenIssued\"j\n" +
 	"\n" +
 	"ReportCopy\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
@@ -974,7 +1065,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\xd3\x01\n" +
+	"moreCopies\"\x81\x02\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
@@ -983,7 +1074,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12&\n" +
-	"\x05debts\x18\v \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\"\xbf\x03\n" +
+	"\x05debts\x18\v \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\x12,\n" +
+	"\arevoked\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\arevoked\"\xbf\x03\n" +
 	"\x05Debts\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x14\n" +
@@ -1014,43 +1106,46 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 }
 
 var file_upkeep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_upkeep_proto_goTypes = []any{
 	(ChangeStore_Action)(0), // 0: twinfs.v1.ChangeStore.Action
 	(*Upkeep)(nil),          // 1: twinfs.v1.Upkeep
 	(*RegisterStore)(nil),   // 2: twinfs.v1.RegisterStore
 	(*StoreHeartbeat)(nil),  // 3: twinfs.v1.StoreHeartbeat
-	(*ReportCopy)(nil),      // 4: twinfs.v1.ReportCopy
-	(*ChangeStore)(nil),     // 5: twinfs.v1.ChangeStore
-	(*SurveyStores)(nil),    // 6: twinfs.v1.SurveyStores
-	(*ReleaseStrays)(nil),   // 7: twinfs.v1.ReleaseStrays
-	(*StoreReport)(nil),     // 8: twinfs.v1.StoreReport
-	(*UpkeepReply)(nil),     // 9: twinfs.v1.UpkeepReply
-	(*Debts)(nil),           // 10: twinfs.v1.Debts
-	(*LinkPolicy)(nil),      // 11: twinfs.v1.LinkPolicy
-	(*BlobID)(nil),          // 12: twinfs.v1.BlobID
-	(*Copy)(nil),            // 13: twinfs.v1.Copy
-	(*StoreInfo)(nil),       // 14: twinfs.v1.StoreInfo
+	(*Visitor)(nil),         // 4: twinfs.v1.Visitor
+	(*ReportCopy)(nil),      // 5: twinfs.v1.ReportCopy
+	(*ChangeStore)(nil),     // 6: twinfs.v1.ChangeStore
+	(*SurveyStores)(nil),    // 7: twinfs.v1.SurveyStores
+	(*ReleaseStrays)(nil),   // 8: twinfs.v1.ReleaseStrays
+	(*StoreReport)(nil),     // 9: twinfs.v1.StoreReport
+	(*UpkeepReply)(nil),     // 10: twinfs.v1.UpkeepReply
+	(*Debts)(nil),           // 11: twinfs.v1.Debts
+	(*LinkPolicy)(nil),      // 12: twinfs.v1.LinkPolicy
+	(*BlobID)(nil),          // 13: twinfs.v1.BlobID
+	(*Copy)(nil),            // 14: twinfs.v1.Copy
+	(*StoreInfo)(nil),       // 15: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
 	3,  // 1: twinfs.v1.Upkeep.heartbeat:type_name -> twinfs.v1.StoreHeartbeat
-	4,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
-	5,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
-	6,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
-	7,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
-	11, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
-	12, // 7: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	13, // 8: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 9: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	14, // 10: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	8,  // 11: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	10, // 12: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	5,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
+	6,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
+	7,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
+	8,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
+	12, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
+	4,  // 7: twinfs.v1.StoreHeartbeat.visitors:type_name -> twinfs.v1.Visitor
+	13, // 8: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	14, // 9: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 10: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	15, // 11: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	9,  // 12: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	11, // 13: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
+	4,  // 14: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -1075,7 +1170,7 @@ func file_upkeep_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,9 @@ recall.
   directory) first waits for the creation. `fstat` does not, since nearly every program calls it.
 - The loser of a race for a name sees its `st_ino` change. SQLite takes that for a moved file (from its
   source; not tried), so `O_RDWR` without `O_TRUNC` still commits first.
-- `O_TRUNC` is applied only if the name turns out to be taken. Applied always, it would wipe what another
-  machine had saved in the new file meanwhile.
+- `O_TRUNC` empties the file only if another writer has replaced it whole. We first applied it whenever the name
+  turned out to be taken. That lost data: a maker whose creation was overtaken wiped the range that a later opener
+  had saved. The name was free when the maker opened it, so there is nothing older to truncate.
 
 ## What is left
 

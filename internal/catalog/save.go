@@ -161,6 +161,7 @@ func (s *saving) apply(e *wire.Edit) error {
 		if s.replaced {
 			return s.apply(&wire.Edit{Kind: wire.Edit_TRUNCATE})
 		}
+		s.replaced = true // two machines may each believe that they made the file
 	case wire.Edit_ZERO:
 		if end = min(end, s.size); offset < end {
 			s.splice(offset, end)

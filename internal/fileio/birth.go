@@ -152,7 +152,7 @@ func (b *birth) announce() {
 	if !reply.Created {
 		v.moves++
 		if h := b.handle; h.flags.Truncate && h.refusal() == nil {
-			v.truncateFirst(h)
+			v.supersede(h)
 		}
 	}
 }
@@ -210,15 +210,15 @@ func (b *birth) finish(err error) {
 	b.handle.view.engine.release(b.handle.view) // never the last user: the caller is one
 }
 
-// truncateFirst puts an O_TRUNC under all the unsaved work. A save that has begun
-// cannot have sent its request, as the caller has the birth's turn.
-func (v *view) truncateFirst(h *Handle) {
+// supersede carries out the O_TRUNC of a creation that found its name taken. The
+// name was free when the program opened it, so all that the file holds was written
+// since: ranges that others filled in must survive, as they would for its maker.
+// A save that has begun cannot have sent its request, as the caller has the
+// birth's turn.
+func (v *view) supersede(h *Handle) {
 	d := v.saving
 	if d == nil {
 		d = v.draftFor(h)
 	}
-	if len(d.layers) == 0 {
-		d.top(false)
-	}
-	d.layers[0].keep, d.amended = 0, true
+	d.supersedes = true
 }

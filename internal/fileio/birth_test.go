@@ -29,7 +29,7 @@ func createEarly(t *testing.T, e *Engine, n NewFile, f Flags) *Handle {
 // taken returns a name that was vacant, and then was given contents by another client.
 func (g *grid) taken(t *testing.T, e, other *Engine, caller *wire.Caller, contents string) (NewFile, *Handle) {
 	n := g.vacant(t, e)
-	first, err := other.Create(t.Context(), caller, n, Flags{Read: true, Write: true, Exclusive: true})
+	first, err := other.Create(t.Context(), caller, n, Flags{Read: true, Write: true, Exclusive: true, Truncate: true})
 	check(t, err)
 	check(t, first.WriteAt(t.Context(), []byte(contents), 0))
 	check(t, first.Close(t.Context()))

@@ -20,13 +20,13 @@ type draft struct {
 	changed   time.Time
 	expect    *wire.Expect // the save's condition
 
-	wanted  bool          // someone waits for it to be saved
-	amended bool          // a truncation was put under it after it was frozen
-	sent    bool          // a primary may have it
-	lost    bool          // it was written under locks that have been lost
-	frozen  chan struct{} // closed when it stops taking edits
-	done    chan struct{} // closed when it has been saved, or has failed
-	err     error
+	wanted     bool          // someone waits for it to be saved
+	supersedes bool          // it begins with the O_TRUNC of one who made the file
+	sent       bool          // a primary may have it
+	lost       bool          // it was written under locks that have been lost
+	frozen     chan struct{} // closed when it stops taking edits
+	done       chan struct{} // closed when it has been saved, or has failed
+	err        error
 }
 
 // draftFor returns the open draft, with the handle noted as one of its writers.

@@ -126,8 +126,8 @@ func (v *view) freeze() *save {
 	}
 	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1]}
 	s.edits, s.logs = d.layers.edits()
-	if len(s.edits) > 0 && v.base.generation() == 0 && !d.truncates() && slices.ContainsFunc(d.writers, (*Handle).madeWithTruncate) {
-		s.edits = slices.Insert(s.edits, 0, &wire.Edit{Kind: wire.Edit_SUPERSEDE})
+	if len(s.edits) > 0 && v.base.generation() == 0 && slices.ContainsFunc(d.writers, (*Handle).madeWithTruncate) {
+		d.supersedes = true
 	}
 	return s
 }
@@ -270,13 +270,14 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 		return nil, v.birth.err
 	case v.ino != s.ino:
 		return nil, errOtherFile
-	case d.amended:
-		s.edits, _ = d.layers.edits()
 	}
 	d.sent = true
 	// Any other view can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
 	body := &wire.Save{Edits: s.edits, Change: d.change, Brief: !pinned}
+	if d.supersedes && !d.truncates() {
+		body.Edits = slices.Concat([]*wire.Edit{{Kind: wire.Edit_SUPERSEDE}}, s.edits)
+	}
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}

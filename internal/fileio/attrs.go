@@ -12,8 +12,8 @@ const setID = 0o6000 // the setuid and setgid bits, which writes and chown clear
 
 // Overlay returns a server's attributes as this client must show them: with its
 // unsaved work, and no older than its view. If they are newer than the view, the
-// next read brings that up to date. Attributes that the Engine itself has
-// returned may be passed in again.
+// next read that is out of order brings that up to date. Attributes that the
+// Engine itself has returned may be passed in again.
 func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	v := e.find(a.GetIno())
 	if v == nil {
@@ -36,15 +36,19 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 // Follow is for stat. If a server's attributes are newer than the inode's view,
 // it moves the view now and returns that one's. Left to the next read, the move
 // could go further, and the size given here would cut that generation short.
-func (e *Engine) Follow(ctx context.Context, a *wire.Attr) *wire.Attr {
+//
+// The view stays if its reader is part of the way through, or if the caller is not
+// asking through an open file. That is costly to find out, so it is asked last.
+func (e *Engine) Follow(ctx context.Context, a *wire.Attr, byDescriptor func() bool) *wire.Attr {
 	v := e.find(a.GetIno())
 	if v == nil {
 		return a
 	}
 	v.mu.Lock()
 	h, behind := v.latest, v.saving == nil && a.Generation > v.base.generation()
+	midway := h != nil && !h.closed && 0 < h.next.Load() && h.next.Load() < v.size()
 	v.mu.Unlock()
-	if h == nil || !behind || h.Refresh(ctx) != nil {
+	if h == nil || !behind || midway || !byDescriptor() || h.Refresh(ctx) != nil {
 		return a
 	}
 	return h.Attr()

@@ -23,7 +23,8 @@ func TestOnAGrid(t *testing.T) {
 		"appended records are neither lost nor torn":       concurrentAppends,
 		"O_TRUNC never shows an empty generation":          pendingTruncation,
 		"a private reader keeps its generation":            pinnedReader,
-		"a newer attribute makes a read catch up":          tailing,
+		"fstat makes a read catch up":                      tailing,
+		"a grant is renewed in mid-read":                   renewedInMidRead,
 		"a file of many blobs frees its spool as it goes":  manyBlobs,
 		"a fragmented file is saved and read in pages":     fragmented,
 		"holes are found by seeking":                       seeking,
@@ -147,10 +148,28 @@ func pinnedReader(t *testing.T, g *grid, here, _ *Engine) {
 	pinned := reopen(t, here, h, Flags{Read: true, Private: true})
 	check(t, h.WriteAt(t.Context(), []byte("second"), 0))
 	check(t, h.Flush(t.Context()))
-	check(t, pinned.relocate(t.Context(), 0))
+	check(t, pinned.relocate(t.Context(), 0, false))
 	wantContents(t, pinned, []byte("first"))
 	check(t, pinned.Refresh(t.Context()))
 	wantContents(t, pinned, []byte("second"))
+}
+
+func renewedInMidRead(t *testing.T, g *grid, here, there *Engine) {
+	old := noise(1, 200<<10)
+	h := g.create(t, here, old)
+	reader, got := reopen(t, there, h, Flags{Read: true}), make([]byte, len(old))
+	_, err := reader.ReadAt(t.Context(), got[:10], 0)
+	check(t, err)
+	check(t, h.WriteAt(t.Context(), noise(2, len(old)), 0))
+	check(t, h.Flush(t.Context()))
+	expired := reader.permit.held().CloneVT()
+	expired.Expires = 1
+	g.Dialer(g.Metas()[0].Name).Cred.Seal().SealGrant(expired)
+	reader.permit.grant = expired
+	_, err = reader.ReadAt(t.Context(), got[10:], 10)
+	if check(t, err); !slices.Equal(got, old) {
+		t.Error("the reader got parts of two generations")
+	}
 }
 
 func tailing(t *testing.T, g *grid, here, there *Engine) {
@@ -159,7 +178,7 @@ func tailing(t *testing.T, g *grid, here, there *Engine) {
 	before := h.Attr()
 	check(t, h.Append(t.Context(), []byte("two\n")))
 	check(t, h.Sync(t.Context()))
-	there.Overlay(h.Attr())
+	there.Follow(t.Context(), h.Attr(), func() bool { return true })
 	wantContents(t, tail, []byte("one\ntwo\n"))
 	if size := there.Overlay(before).Size; size != 8 {
 		t.Errorf("a late attribute took the size back to %d", size)

@@ -50,6 +50,7 @@ type Handle struct {
 	birth   *birth // if it created its file early
 	stream  stream
 	written atomic.Int64 // bytes, ever
+	next    atomic.Int64 // where its last read ended
 
 	// Guarded by view.mu.
 	last   *draft // the newest that has work of this handle's
@@ -120,6 +121,9 @@ func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply
 	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
 	h.permit.bind(opened)
 	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
+	if err == nil && !v.private && h.permit.read && !h.mayWrite() {
+		h.tryWholeLayout(ctx)
+	}
 	v.mu.Lock()
 	v.latest = h
 	v.mu.Unlock()

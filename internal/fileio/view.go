@@ -179,24 +179,49 @@ func (h *Handle) moveTo(ctx context.Context, s sighting) error {
 	return errChangingTooFast
 }
 
-// relocate asks again where the bytes from an offset on are. A shared view may
-// move forward as a result. A private one keeps its generation.
-func (h *Handle) relocate(ctx context.Context, from int64) error {
+// maxEagerPages bounds what an open fetches of a layout, beyond its first page.
+const maxEagerPages = 16
+
+// tryWholeLayout lets a shared view's reader finish its generation, should that be
+// replaced meanwhile. It gives up on a file that is changing even now, and leaves
+// any error for the reads to meet.
+func (h *Handle) tryWholeLayout(ctx context.Context) {
+	v := h.view
+	for range maxEagerPages {
+		v.mu.Lock()
+		gap, found := v.base.firstGap()
+		generation := v.base.generation()
+		v.mu.Unlock()
+		if !found {
+			return
+		}
+		s, err := h.permit.look(ctx, gap)
+		if err != nil || s.attr.GetGeneration() != generation || v.catchUp(ctx, s) != nil {
+			return
+		}
+	}
+}
+
+// relocate asks again where the bytes from an offset on are. A private view keeps
+// its generation. So does a shared one that is told to stay, if it has the layout.
+func (h *Handle) relocate(ctx context.Context, from int64, stay bool) error {
 	s, err := h.permit.look(ctx, from)
 	if err != nil {
 		return err
 	}
 	v := h.view
-	if !v.private {
+	v.mu.Lock()
+	_, known := v.base.pageAt(from)
+	if !v.private && (!stay || !known || s.attr.GetGeneration() <= v.base.generation()) {
+		v.mu.Unlock()
 		return v.catchUp(ctx, s)
 	}
-	v.mu.Lock()
 	defer v.mu.Unlock()
 	if s.attr.GetGeneration() == v.base.generation() {
 		v.adopt(s)
 		return nil
 	}
-	if _, ok := v.base.pageAt(from); !ok {
+	if !known {
 		return wire.Errorf(wire.Gone, "generation %d has been replaced", v.base.generation())
 	}
 	v.base.learnCopies(s.layout)

@@ -54,7 +54,7 @@ func joinTime(seconds uint64, nanos uint32) int64 {
 }
 
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if attr := fs.recent.take(in.Pid, in.NodeId, &fs.changes); attr != nil {
+	if attr := fs.recent.take(in.Pid, fs.inoOf(in.NodeId), &fs.changes); attr != nil {
 		fs.fillAttr(&out.Attr, attr)
 		return fuse.OK
 	}
@@ -74,9 +74,15 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	case err != nil:
 		return fs.status(err)
 	default:
-		fs.fillAttr(&out.Attr, fs.engine.Follow(c, reply.Attr))
+		fs.fillAttr(&out.Attr, fs.engine.Follow(c, reply.Attr, c.byDescriptor))
 	}
 	return fuse.OK
+}
+
+// byDescriptor reports whether the call may be on an open file. FUSE does not say
+// so of fstat.
+func (c *call) byDescriptor() bool {
+	return !c.fs.seeSyscall || !thread(c.from.Pid).systemCall().statsPath()
 }
 
 // getAttr needs no permission beyond the node's ticket, and so no groups.

@@ -40,7 +40,7 @@ type call struct {
 
 // begin starts a call, which must be ended.
 func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
-	c := &call{fs: fs, ino: header.NodeId, from: header.Caller, patience: p, interrupted: interrupted}
+	c := &call{fs: fs, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
 	c.Context, c.cancel = context.WithCancel(context.Background())
 	fs.calls.Add(1)
 	kernelCalls.Inc()

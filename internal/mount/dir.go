@@ -50,10 +50,10 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	stream := fs.streams.get(in.Fh)
 	stream.mu.Lock()
 	defer stream.mu.Unlock()
-	defer fs.scans.listed(in.Pid, in.NodeId, in.Offset == 0)
+	defer fs.scans.listed(in.Pid, c.ino, in.Offset == 0)
 
 	if in.Offset == 0 {
-		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: in.NodeId})
+		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: c.ino})
 	}
 	if in.Offset < dots {
 		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: stream.node.parent.Load()})

@@ -92,7 +92,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	}
 	attr := handle.Attr()
 	fs.recent.put(in.Pid, attr, changes)
-	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, attr), handle, in.Flags, flags)
+	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, name, attr), handle, in.Flags, flags)
 	return fuse.OK
 }
 
@@ -122,6 +122,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) 
 	forPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	if forPages {
 		f.node.paged.Store(true)
+		f.OutOfOrder()         // the kernel has the newest size that it has seen, and wants pages to match
 		patience = untilKilled // any error would be SIGBUS to a mapping
 	}
 	c := fs.begin(cancel, &in.InHeader, patience)

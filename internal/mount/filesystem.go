@@ -30,6 +30,7 @@ type fileSystem struct {
 	seeSyscall bool // it is safe to ask which system call a caller is in
 
 	nodes     nodeTable
+	places    placeTable
 	files     handleTable[openFile]
 	streams   handleTable[dirStream]
 	recent    recentAnswers
@@ -51,7 +52,7 @@ func newFileSystem(o Options) *fileSystem {
 		log:           o.Log,
 		direct:        !o.PageCache,
 	}
-	fs.nodes.remember(&wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, wire.RootIno)
+	fs.nodes.remember(wire.RootIno, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, wire.RootIno)
 	return fs
 }
 

@@ -8,13 +8,15 @@
 //     the router has a lease on it.
 //   - Reads and writes bypass the page cache where the kernel can still map such
 //     files. Pages that do exist are dropped by every open.
-//   - A node id is the inode's number, which is never used twice.
+//   - A node id is the inode's number, which is never used twice. The exception is
+//     a directory that another machine has moved: see placeTable.
 //   - A change is given up only when its caller is dying, so no program sees
 //     EINTR for something that may have happened.
 //
 // No lock is held while waiting for a server, apart from those of one directory
 // stream and of one thread's scan, which only their own caller can want. No two
-// locks are nested but these and a shard of the node table, in that order.
+// locks are nested but these, or the place table's, and a shard of the node
+// table, in that order.
 package mount
 
 import (

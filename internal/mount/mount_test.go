@@ -18,7 +18,7 @@ import (
 func TestForgetFreesANodeWithItsLastReference(t *testing.T) {
 	var table nodeTable
 	for range 3 {
-		table.remember(&wire.Attr{Ino: 7}, wire.RootIno)
+		table.remember(7, &wire.Attr{Ino: 7}, wire.RootIno)
 	}
 	if table.forget(7, 2); table.get(7) == nil {
 		t.Fatal("a node went while the kernel still knew it")
@@ -96,7 +96,7 @@ func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 			t.Errorf("%q was read as %+v", text, call)
 		}
 	}
-	open := systemCall{number: unix.SYS_OPENAT, args: [3]uint64{2: unix.O_WRONLY}}
+	open := systemCall{number: unix.SYS_OPENAT, args: [4]uint64{2: unix.O_WRONLY}}
 	if open.onlyLooks() || open.needs() != unix.W_OK {
 		t.Error("an open for writing was misread")
 	}

@@ -29,7 +29,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if scanned || attr.Mode&unix.S_IFMT != unix.S_IFDIR {
 		fs.recent.put(in.Pid, attr, changes)
 	}
-	fs.fillEntry(out, dir, attr)
+	fs.fillEntry(out, dir, name, attr)
 	return fuse.OK
 }
 
@@ -67,14 +67,12 @@ func (c *call) guardSpecialFile(a *wire.Attr) error {
 }
 
 // fillEntry hands the kernel one reference to an inode.
-func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, a *wire.Attr) *node {
-	out.NodeId = a.Ino
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, name string, a *wire.Attr) *node {
+	n := fs.remember(dir, name, a)
+	out.NodeId = n.id
 	fs.fillAttr(&out.Attr, a)
-	return fs.nodes.remember(a, dir.ino)
+	return n
 }
-
-// Forget takes references back.
-func (fs *fileSystem) Forget(ino, lookups uint64) { fs.nodes.forget(ino, lookups) }
 
 func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: unix.S_IFDIR | in.Mode&0o7777, Umask: in.Umask}, out)
@@ -96,7 +94,7 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
 	if err == nil {
-		fs.fillEntry(out, dir, reply.Attr)
+		fs.fillEntry(out, dir, name, reply.Attr)
 	}
 	return fs.dirStatus(err)
 }
@@ -109,7 +107,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		File: fs.nodes.get(in.Oldnodeid).ref(), Dir: dir.ref(), Name: []byte(name),
 	}}})
 	if err == nil {
-		fs.fillEntry(out, dir, reply.Attr)
+		fs.fillEntry(out, dir, name, reply.Attr)
 	}
 	return fs.dirStatus(err)
 }
@@ -137,12 +135,16 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.endRenaming()
+	moved := fs.places.renaming(place{in.NodeId, from}, place{in.Newdir, to}, in.Flags&unix.RENAME_EXCHANGE != 0)
 	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
 		FromDir: fs.nodes.get(in.NodeId).ref(), FromName: []byte(from),
 		ToDir: fs.nodes.get(in.Newdir).ref(), ToName: []byte(to),
 		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
 		Exchange:  in.Flags&unix.RENAME_EXCHANGE != 0,
 	}}})
+	if err == nil {
+		moved()
+	}
 	return fs.dirStatus(err)
 }
 

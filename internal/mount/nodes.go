@@ -9,7 +9,8 @@ import (
 
 // node is an inode that the kernel knows.
 type node struct {
-	ino uint64
+	id, ino uint64 // they differ only for a directory with a spare id
+	place   place  // of a directory; guarded by the placeTable's lock
 	// attr is the inode as last seen. It supplies the ticket and informs guesses,
 	// and answers a caller only once the inode is gone.
 	attr   atomic.Pointer[wire.Attr]
@@ -36,29 +37,29 @@ type nodeShard struct {
 	nodes map[uint64]*node
 }
 
-func (t *nodeTable) shard(ino uint64) *nodeShard { return &t[ino%uint64(len(t))] }
+func (t *nodeTable) shard(id uint64) *nodeShard { return &t[id%uint64(len(t))] }
 
 // get returns the node that a request names, which the kernel cannot have
 // forgotten while the request lasts.
-func (t *nodeTable) get(ino uint64) *node {
-	s := t.shard(ino)
+func (t *nodeTable) get(id uint64) *node {
+	s := t.shard(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.nodes[ino]
+	return s.nodes[id]
 }
 
 // remember counts one more reference by the kernel.
-func (t *nodeTable) remember(a *wire.Attr, parent uint64) *node {
-	s := t.shard(a.Ino)
+func (t *nodeTable) remember(id uint64, a *wire.Attr, parent uint64) *node {
+	s := t.shard(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := s.nodes[a.Ino]
+	n := s.nodes[id]
 	if n == nil {
 		if s.nodes == nil {
 			s.nodes = make(map[uint64]*node)
 		}
-		n = &node{ino: a.Ino}
-		s.nodes[a.Ino] = n
+		n = &node{id: id, ino: a.Ino}
+		s.nodes[id] = n
 	}
 	n.lookups++
 	n.attr.Store(a)
@@ -66,20 +67,22 @@ func (t *nodeTable) remember(a *wire.Attr, parent uint64) *node {
 	return n
 }
 
-func (t *nodeTable) forget(ino, lookups uint64) {
-	s := t.shard(ino)
+// forget returns the node if those were its last references.
+func (t *nodeTable) forget(id, lookups uint64) *node {
+	s := t.shard(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := s.nodes[ino]
-	if n == nil || ino == wire.RootIno {
-		return
+	n := s.nodes[id]
+	if n == nil || id == wire.RootIno {
+		return nil
 	}
-	if n.lookups -= min(lookups, n.lookups); n.lookups == 0 {
-		delete(s.nodes, ino)
+	if n.lookups -= min(lookups, n.lookups); n.lookups > 0 {
+		return nil
 	}
-	if len(s.nodes) == 0 {
+	if delete(s.nodes, id); len(s.nodes) == 0 {
 		s.nodes = nil // a map keeps the room that it once needed
 	}
+	return n
 }
 
 // handleTable numbers open files or directories for the kernel.

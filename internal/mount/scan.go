@@ -29,6 +29,10 @@ const (
 // attributes, and only while each call follows the last within a moment. Any
 // other use of a path, and any change through this mount, empties it. So no open
 // is ever led by it, and nobody else sees it.
+//
+// A program that can hear of another machine's close between two calls must see it
+// in the second, however soon that comes. Nothing shows whether it has heard. So
+// only those that are known to listen to nobody get a scan; others ask each time.
 type scan struct {
 	thread uint32
 	dir    uint64
@@ -37,6 +41,7 @@ type scan struct {
 	last    string // the entry that the thread examined last
 	streak  int    // entries examined in rising order
 	repeats int
+	barred  bool // the program is not one of those
 	used    time.Time
 	began   time.Time // of the streak
 	changes uint64    // the changeClock at that time
@@ -80,6 +85,9 @@ func (s *scan) lookup(c *call, dir *node, name string) (attr *wire.Attr, ok bool
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.barred {
+		return nil, false, nil
+	}
 	scanning := s.streak > scanAfter
 	if scanning && (time.Since(s.used) > moment || time.Since(s.began) > scanLife ||
 		s.changes != c.fs.changes.now() || !thread(s.thread).systemCall().onlyLooks()) {
@@ -124,7 +132,7 @@ func (s *scan) entry(c *call, dir *node, name string) *wire.Attr {
 		return nil
 	}
 	if s.path == nil {
-		if !thread(s.thread).systemCall().onlyLooks() {
+		if s.barred = !thread(s.thread).onlyLists(); s.barred || !thread(s.thread).systemCall().onlyLooks() {
 			s.reset()
 			return nil
 		}

@@ -95,7 +95,7 @@ func (s signals) askToStop() bool { return s.pending&signalMask(unix.SIGINT, uni
 // systemCall is the call that a thread is blocked in.
 type systemCall struct {
 	number int // negative if unknown
-	args   [3]uint64
+	args   [4]uint64
 }
 
 func (t thread) systemCall() systemCall {
@@ -130,6 +130,27 @@ func (c systemCall) onlyLooks() bool {
 	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_GETXATTR, unix.SYS_LGETXATTR,
 		unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR:
 		return true
+	}
+	return false
+}
+
+// statsPath reports whether the call is stat or lstat, and surely not fstat.
+func (c systemCall) statsPath() bool {
+	return c.number == unix.SYS_STATX && c.args[2]&unix.AT_EMPTY_PATH == 0 ||
+		c.number == unix.SYS_NEWFSTATAT && c.args[3]&unix.AT_EMPTY_PATH == 0
+}
+
+// onlyLists reports whether the thread is of a program that reports on files, and
+// hears from nobody while it runs.
+func (t thread) onlyLists() bool {
+	switch string(bytes.TrimSpace(t.read("comm"))) {
+	case "ls", "du", "tree":
+		return true
+	case "find":
+		line := t.read("cmdline")
+		return len(line) > 0 && !slices.ContainsFunc([]string{"\x00-exec", "\x00-ok", "\x00-files0-from"}, func(option string) bool {
+			return bytes.Contains(line, []byte(option))
+		})
 	}
 	return false
 }

@@ -43,7 +43,7 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 
 // hasNoXattrs reports whether the look-up that led to a request showed none.
 func (fs *fileSystem) hasNoXattrs(in *fuse.InHeader) bool {
-	attr := fs.recent.take(in.Pid, in.NodeId, &fs.changes)
+	attr := fs.recent.take(in.Pid, fs.inoOf(in.NodeId), &fs.changes)
 	return attr != nil && !attr.HasXattrs
 }
 

@@ -21,6 +21,8 @@ var cacheTests = []twinTest{
 	{"an absent name appears", absentNameAppears},
 	{"a name follows a rename", nameFollowsRename},
 	{"a path follows an exchange of directories", pathFollowsExchange},
+	{"a moved directory is found while its old parent is busy", movedDirectoryIsFound},
+	{"a stat in a scan sees a close that it has waited for", scanSeesClose},
 	{"size and pages follow a close", sizeAndPagesFollowClose},
 	{"reads in flight bring no old pages back", readsInFlightBringNothingBack},
 	{"a mapping follows the next open", mappingFollowsNextOpen},
@@ -76,6 +78,78 @@ func pathFollowsExchange(t *testing.T, dir twins) {
 	}
 	stop()
 	must(t, readers.Wait())
+}
+
+// The kernel will not move a directory in its cache while a rename has its lock.
+func movedDirectoryIsFound(t *testing.T, dir twins) {
+	for _, name := range []string{"0", "1", "2", "3", "0/moving", "2/busy"} {
+		must(t, os.Mkdir(dir.join(name).there, 0o755))
+	}
+	save(t, dir.join("0/moving/file").there, "contents")
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var renames errgroup.Group
+	renames.Go(func() (err error) {
+		for from, to := "2/busy", "3/busy"; ctx.Err() == nil && err == nil; from, to = to, from {
+			err = os.Rename(dir.join(from).here, dir.join(to).here)
+		}
+		return err
+	})
+	for round := range 10 {
+		from, to := dir.join(fmt.Sprint(round%2, "/moving")), dir.join(fmt.Sprint(1-round%2, "/moving"))
+		open(t, from.here, os.O_RDONLY) // the kernel keeps it where it was
+		must(t, os.Rename(from.there, to.there))
+		wantContents(t, to.join("file").here, "contents")
+	}
+	stop()
+	must(t, renames.Wait())
+}
+
+func scanSeesClose(t *testing.T, dir twins) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	files := make([]*os.File, 40)
+	for i := range files {
+		files[i] = open(t, dir.join(fmt.Sprintf("%02d", i)).there, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		write(t, files[i], "new")
+	}
+	entries, err := os.ReadDir(dir.here)
+	must(t, err)
+	for i, f := range files {
+		must(t, f.Close())
+		info, err := entries[i].Info()
+		if must(t, err); info.Size() != 3 {
+			t.Fatalf("%s has %d bytes after its close", info.Name(), info.Size())
+		}
+	}
+}
+
+// Without the page cache only: there the kernel cuts reads to the last size that it saw.
+func statsDoNotMoveAReader(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, "the first generation")
+	reader := open(t, file.here, os.O_RDONLY)
+	var got []byte
+	for round := 0; ; round++ {
+		newest := fmt.Sprint("another, which is longer ", strings.Repeat("!", round))
+		save(t, file.there, newest)
+		info, err := os.Stat(file.here)
+		if must(t, err); info.Size() != int64(len(newest)) {
+			t.Fatalf("stat gave an old size, %d", info.Size())
+		}
+		if round == 2 {
+			_, err = reader.Stat()
+			must(t, err)
+		}
+		var part [5]byte
+		n, err := reader.Read(part[:])
+		if got = append(got, part[:n]...); err != nil || len(got) > 20 {
+			break
+		}
+	}
+	if string(got) != "the first generation" {
+		t.Errorf("read %q", got)
+	}
 }
 
 func sizeAndPagesFollowClose(t *testing.T, dir twins) {

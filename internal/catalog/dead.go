@@ -56,9 +56,18 @@ func EachDead(r kv.Reader, store uint32, span Span, visit func(d Dead, free bool
 	return k.close()
 }
 
-// Deleted forgets dead copies that their store has deleted.
-func Deleted(tx kv.Txn, store uint32, copies []Dead) error {
-	k := writing(tx)
+// Deleted forgets dead copies that their store has deleted, by the given write to
+// its disk. If the store has restarted since it was asked, it may be on an older
+// disk, and must be asked again.
+func Deleted(tx kv.Txn, asked *Store, write uint64, copies []Dead) error {
+	k, store := writing(tx), asked.ID
+	s := k.store(store)
+	if s == nil || s.Life != asked.Life {
+		return k.close()
+	}
+	if write > s.erased {
+		k.alter(s, func() { s.erased = write })
+	}
 	for _, d := range copies {
 		if key := deadKey(store, d.Place); k.has(key) {
 			tx.Delete(key)

@@ -257,4 +257,7 @@ func TestInlineBytesAreNotSaidToBeAtASiteThatHasBeenDropped(t *testing.T) {
 	if sites := wire.Sites(w.layout(ino, 0).Sites); sites != wire.SiteSet(0) {
 		t.Errorf("they are said to be at sites %02b", sites)
 	}
+	if debts, err := DebtsFor(w.keys, w.env.Sites); err != nil || debts.SingleSiteFiles != 1 {
+		t.Errorf("the file is not counted as it is marked: %v, %v", debts, err)
+	}
 }

@@ -29,6 +29,7 @@ type Store struct {
 	Swept uint64
 
 	boot   uint64
+	erased uint64 // a disk that has made fewer writes than this has copies that were deleted
 	lost   []Span // serials that it came back without
 	survey Span   // serials whose blobs have yet to learn of a change in its state
 }
@@ -77,7 +78,7 @@ func (s *Store) Info() *wire.StoreInfo {
 
 func (s *Store) encode() []byte {
 	v := appendUints(newValue(128), uint64(s.ID), uint64(s.Site), s.Life, s.boot, s.Capacity, s.Free,
-		s.Floor, s.Swept, s.survey.After, s.survey.Through,
+		s.Floor, s.Swept, s.erased, s.survey.After, s.survey.Through,
 		packBits(s.Full, s.Down, s.Gone, s.Draining, s.Removed), uint64(len(s.lost)))
 	for _, l := range s.lost {
 		v = appendUints(v, l.After, l.Through)
@@ -87,7 +88,7 @@ func (s *Store) encode() []byte {
 
 func (d *decoder) store() *Store {
 	s := &Store{ID: uint32(d.upTo(math.MaxUint32)), Site: int(d.upTo(1))}
-	d.uints(&s.Life, &s.boot, &s.Capacity, &s.Free, &s.Floor, &s.Swept, &s.survey.After, &s.survey.Through)
+	d.uints(&s.Life, &s.boot, &s.Capacity, &s.Free, &s.Floor, &s.Swept, &s.erased, &s.survey.After, &s.survey.Through)
 	d.bits(&s.Full, &s.Down, &s.Gone, &s.Draining, &s.Removed)
 	for range d.count() {
 		s.lost = append(s.lost, Span{d.uint(), d.uint()})
@@ -243,6 +244,9 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 		if s.boot != req.Boot || s.Life == 0 {
 			s.boot, s.Life = req.Boot, life
 			k.lose(s, Span{req.LastSerial, life << lifeShift})
+			if req.LastWrite < s.erased {
+				s.Swept = 0
+			}
 		}
 	})
 	return s, k.close()

@@ -271,7 +271,7 @@ func (w *world) deleteDead(id uint32) int {
 		}
 		return true
 	}))
-	w.update(func(tx kv.Txn) error { return Deleted(tx, id, doomed) })
+	w.update(func(tx kv.Txn) error { return Deleted(tx, w.store(id), 0, doomed) })
 	return len(doomed)
 }
 

@@ -178,6 +178,10 @@ func (d *Depot) Accepting(size int64) error {
 // LastSerial returns the highest serial that was ever made durable.
 func (d *Depot) LastSerial() uint64 { return d.checkpoint().lastSerial }
 
+// LastWrite returns how many writes were ever made durable. Only a disk that is put
+// back from a backup, or damaged, makes it fall.
+func (d *Depot) LastWrite() uint64 { return d.checkpoint().frame }
+
 func (d *Depot) checkpoint() checkpoint {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -209,6 +209,7 @@ func (k *keeper) delete(ctx context.Context, s *catalog.Store, doomed []catalog.
 	if len(doomed) == 0 {
 		return nil
 	}
+	var write uint64
 	if !s.Removed {
 		names := make([]*wire.CopyName, len(doomed))
 		for i, d := range doomed {
@@ -226,7 +227,12 @@ func (k *keeper) delete(ctx context.Context, s *catalog.Store, doomed []catalog.
 				k.dead.skip(d.Place)
 			}
 		}
-		doomed = deleted
+		doomed, write = deleted, reply.LastWrite
 	}
-	return k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.Deleted(tx, k.id, doomed) })
+	return k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
+		if now, err := catalog.StoreByID(tx, k.id); err == nil && now.Life != s.Life {
+			return wire.Errorf(wire.Unreachable, "store %s restarted during a deletion", s.Name)
+		}
+		return catalog.Deleted(tx, s, write, doomed)
+	})
 }

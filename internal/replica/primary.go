@@ -13,10 +13,6 @@ const (
 	// far journal can be behind.
 	windowBytes   = 16 << 20
 	windowRecords = 16384
-
-	// stall is how long a server that still answers may take to sync a record
-	// which another has synced.
-	stall = 8 * time.Second
 )
 
 type phase int
@@ -44,6 +40,7 @@ type primary struct {
 	drafting bool // the next record is between Begin and Propose
 	waitFor  roster.Seats
 	peers    [roster.Witness]*follower
+	diskWatch
 }
 
 // numbered is a record of this epoch that is not committed.
@@ -87,11 +84,12 @@ func (p *primary) review(now time.Duration) {
 	if p.phase == comparing && !p.compare(now) {
 		return
 	}
+	p.watchDisks(now)
 	p.reviewMembers(now)
 	p.advanceCommit(now)
 	if p.phase == serving && p.ownDiskStalls(now) {
 		p.Log.Warn("this server's disk is holding up commits")
-		p.candidacy.restUntil = now + 2*stall
+		p.candidacy.restUntil, p.candidacy.hungOn = now+2*stall, p.journal.Synced()+1
 		p.resign(now, 0)
 	}
 	if now >= p.nextBeat {
@@ -209,16 +207,6 @@ func (p *primary) waited(now time.Duration, seq uint64) time.Duration {
 		return 0
 	}
 	return now - p.window[max(seq+1, p.window[0].seq)-p.window[0].seq].at
-}
-
-func (p *primary) ownDiskStalls(now time.Duration) bool {
-	own := p.journal.Synced()
-	for seat := range p.waitFor.Without(p.Seat).All() {
-		if p.peers[seat].synced <= own {
-			return false
-		}
-	}
-	return p.waited(now, own) > stall
 }
 
 // resign starts an orderly end to the epoch.

@@ -24,6 +24,7 @@ type follower struct {
 	last   *wire.Position // nil until it has answered
 	whole  bool
 	full   bool
+	hung   bool
 	synced uint64
 	asked  int64 // its clock in the last Ack
 	lacks  bool  // it has turned out to lack committed records
@@ -63,7 +64,7 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	if ack.Epoch != p.epoch || f == nil || f.boot != p.voter.BootOf(from) || ack.Sent < f.asked {
 		return
 	}
-	f.last, f.whole, f.full, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Sent
+	f.last, f.whole, f.full, f.hung, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Hung, ack.Sent
 	if ack.Revoked {
 		f.revoked, f.leaseEnd = true, 0
 	}
@@ -190,7 +191,9 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 	if beat && p.phase == serving && p.waitFor.Has(f.seat) && f.synced >= m.Commit {
 		m.Level = true
 		// One lease for each ask, or a silent follower's would never be known to end.
-		if end := p.voter.LeaseEnd(); now < end && f.asked > f.granted && !f.leaving && !f.revoked && roster.InSync(p.Roster()).Has(f.seat) {
+		// A laggard gets none, so that there is little left to wait out if it is dropped.
+		staying := !f.leaving && !p.laggard.Has(f.seat)
+		if end := p.voter.LeaseEnd(); now < end && f.asked > f.granted && staying && !f.revoked && roster.InSync(p.Roster()).Has(f.seat) {
 			m.LeaseFrom, m.LeaseNanos = f.asked, int64(end-now)
 			f.granted, f.leaseEnd = f.asked, max(f.leaseEnd, end)
 		}

@@ -114,9 +114,7 @@ func (r *referee) owing() (what string) {
 	})
 	for _, s := range r.world.stores {
 		for _, c := range s.copies {
-			// A backup can bring deleted copies back. The catalog notices only if it
-			// knows of newer ones there, and otherwise their space stays in use.
-			if what == "" && !used[[2]uint64{uint64(s.id), c.serial}] && !c.revived {
+			if what == "" && !used[[2]uint64{uint64(s.id), c.serial}] {
 				what = fmt.Sprintf("%s keeps %+v, which no file uses", s.name(), c)
 			}
 		}

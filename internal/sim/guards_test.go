@@ -60,6 +60,50 @@ func TestAPrimaryWhoseDiskStallsHandsOver(t *testing.T) {
 	})
 }
 
+func TestADiskThatHangsAloneCostsAShortPause(t *testing.T) {
+	for _, seat := range []roster.Seat{N1, N2, S1, S2} {
+		t.Run(names[seat], func(t *testing.T) {
+			tell(t, func(s story) {
+				s.StallDisks(true, seat)
+				s.saves(south, server, wire.BothSites)
+				s.StallDisks(false, seat)
+				s.recovers()
+			})
+		})
+	}
+}
+
+func TestDisksThatAreBusyTogetherCauseNoFailover(t *testing.T) {
+	tell(t, func(s story) {
+		version := s.Roster().Version
+		for _, first := range []roster.Seat{N1, N2, S1, S2} {
+			// One is caught first, as the others finish a sync, and is let go last.
+			s.StallDisks(true, first)
+			s.Run(100 * time.Millisecond)
+			s.StallDisks(true, N1, N2, S1, S2)
+			s.Run(3 * time.Second)
+			for seat := range roster.Servers.Without(first).All() {
+				s.StallDisks(false, seat)
+			}
+			s.Run(2 * time.Second)
+			s.StallDisks(false, first)
+			s.Run(6 * time.Second)
+		}
+		s.expect(s.Roster().Version == version, "the same roster")
+	})
+}
+
+func TestASitesLastServerIsGivenLongerForItsDisk(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(S2)
+		s.saves(north, server, wire.BothSites)
+		s.Run(6 * time.Second)
+		s.StallDisks(true, S1)
+		s.keepsRoster(6 * time.Second)
+		s.saves(north, site, northOnly)
+	})
+}
+
 func TestAFollowerRefusesADeposedPrimary(t *testing.T) {
 	tell(t, func(s story) {
 		// The old primary's last record is held up until the new one has committed.

@@ -35,6 +35,7 @@ type store struct {
 type shelf struct {
 	copies []storedCopy // in order of serial
 	last   uint64       // the highest serial that it has ever had
+	writes uint64       // of deletions; other writes would only add to it
 	epoch  uint64
 }
 
@@ -43,7 +44,6 @@ type storedCopy struct {
 	serial, size uint64
 	checksum     uint32
 	rotten       bool
-	revived      bool // it had gone, and a backup brought it back
 }
 
 func (s shelf) image() shelf {
@@ -65,7 +65,7 @@ func (s *store) room() catalog.Room {
 }
 
 func (s *store) registration() *wire.RegisterStore {
-	return &wire.RegisterStore{Boot: s.boot, Address: "store:1", LastSerial: s.last, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
+	return &wire.RegisterStore{Boot: s.boot, Address: "store:1", LastSerial: s.last, LastWrite: s.writes, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
 }
 
 // restart has the store register for a new life.
@@ -124,6 +124,7 @@ func (s *store) list(after, through uint64) (listed []*wire.ListedCopy) {
 
 func (s *store) delete(d catalog.Dead) {
 	s.copies = slices.DeleteFunc(s.copies, func(c storedCopy) bool { return c.serial == d.Serial })
+	s.writes++
 	s.world.referee.deleted(s, d)
 }
 
@@ -215,8 +216,7 @@ func (w *World) BackupStores(indexes ...int) {
 func (w *World) RollBackStores(indexes ...int) {
 	w.eachStore("roll back", indexes, func(s *store) {
 		old := s.backup.image()
-		for i, c := range old.copies {
-			old.copies[i].revived = !slices.Contains(s.copies, c) || c.revived
+		for _, c := range old.copies {
 			delete(w.referee.deletions, [2]uint64{uint64(s.id), c.serial}) // the sweep may take it back
 		}
 		s.boot, s.life, s.shelf = 0, 0, old

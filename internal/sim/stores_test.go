@@ -29,6 +29,22 @@ func TestAStoreDiesFillsRotsOrLosesItsDisk(t *testing.T) {
 	})
 }
 
+func TestABackupThatLacksOnlyDeletionsIsSweptAgain(t *testing.T) {
+	tell(t, func(s story) {
+		s.Run(3 * time.Second)
+		s.FillStores(true, 0) // it takes no more copies, so its last serial stays
+		s.Run(time.Second)
+		s.BackupStores(0)
+		before := len(s.stores[0].copies)
+		s.Run(10 * time.Second)
+		s.Quiesce()
+		s.expect(len(s.stores[0].copies) < before, "some deletions")
+		s.RollBackStores(0)
+		s.StartStores(0)
+		s.Quiesce()
+	})
+}
+
 func TestASiteIsDestroyedAndRebuilt(t *testing.T) {
 	tell(t, func(s story) {
 		s.Run(3 * time.Second)

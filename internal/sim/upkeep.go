@@ -213,8 +213,9 @@ func (u *upkeep) deleteDead(row *catalog.Store) {
 		for _, d := range doomed {
 			s.delete(d)
 		}
+		write := s.writes
 		return func() {
-			u.commit(func(tx kv.Txn, _ catalog.Env) error { return catalog.Deleted(tx, row.ID, doomed) })
+			u.commit(func(tx kv.Txn, _ catalog.Env) error { return catalog.Deleted(tx, row, write, doomed) })
 		}
 	})
 }

@@ -74,6 +74,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 		})
 	case len(cmd.Delete) > 0:
 		reply.Results, err = s.delete(cmd)
+		reply.LastWrite = s.depot.LastWrite()
 	case cmd.List != nil:
 		reply.Copies, reply.More, err = s.list(cmd.List)
 	}

@@ -103,9 +103,10 @@ type server struct {
 	others *blobio.Client
 	tasks  sync.WaitGroup
 
-	identity atomic.Pointer[identity] // nil until the first registration
-	clock    atomic.Pointer[primaryClock]
-	damage   chan depot.Name
+	identity   atomic.Pointer[identity] // nil until the first registration
+	clock      atomic.Pointer[primaryClock]
+	damage     chan depot.Name
+	unreported unreported
 
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
@@ -138,6 +139,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
+	s.unreported.names = map[depot.Name]bool{}
 	var err error
 	if s.depot, err = depot.Open(o.FS, o.Dir, depot.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
 		return err
@@ -151,7 +153,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	defer s.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.tend, s.scrub} {
+	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.keepUnreported, s.tend, s.scrub} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true))

@@ -82,7 +82,7 @@ func (s *server) register(ctx context.Context) bool {
 	for complaint := ""; ctx.Err() == nil; sleep(ctx, retryEvery) {
 		space := s.depot.Space()
 		reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{
-			Boot: boot, Address: s.Address, LastSerial: last,
+			Boot: boot, Address: s.Address, LastSerial: last, LastWrite: s.depot.LastWrite(),
 			Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		}}})
 		if err == nil {
@@ -127,6 +127,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 
 // noteDamage drops what does not fit: the next read or scrub finds it again.
 func (s *server) noteDamage(name depot.Name) {
+	s.unreported.add(name)
 	select {
 	case s.damage <- name:
 	default:
@@ -155,8 +156,12 @@ func (s *server) reportDamage(ctx context.Context) {
 			damagedCopies.Inc()
 			s.Log.Warn("a copy is damaged", "inode", name.Ino, "serial", name.Serial)
 			reports.Go(func() error {
-				for !s.reportOwn(ctx, name) && sleep(ctx, heartbeatEvery) {
+				for !s.reportOwn(ctx, name) {
+					if !sleep(ctx, heartbeatEvery) {
+						return nil
+					}
 				}
+				s.unreported.remove(name)
 				return nil
 			})
 		}

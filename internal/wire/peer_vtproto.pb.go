@@ -248,6 +248,7 @@ func (m *Ack) CloneVT() *Ack {
 	r.Whole = m.Whole
 	r.Revoked = m.Revoked
 	r.NearlyFull = m.NearlyFull
+	r.Hung = m.Hung
 	r.Refused = m.Refused
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
@@ -689,6 +690,9 @@ func (this *Ack) EqualVT(that *Ack) bool {
 		}
 	}
 	if this.NearlyFull != that.NearlyFull {
+		return false
+	}
+	if this.Hung != that.Hung {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1453,6 +1457,16 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Hung {
+		i--
+		if m.Hung {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.NearlyFull {
 		i--
 		if m.NearlyFull {
@@ -1896,6 +1910,9 @@ func (m *Ack) SizeVT() (n int) {
 		}
 	}
 	if m.NearlyFull {
+		n += 2
+	}
+	if m.Hung {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3952,6 +3969,26 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NearlyFull = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hung", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Hung = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1231,6 +1231,7 @@ type StoreCommandReply struct {
 	Copies        []*ListedCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	More          bool          `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	LastSerial    uint64        `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest durable before the command began
+	LastWrite     uint64        `protobuf:"varint,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`    // after a delete: how many writes the disk has ever made durable
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1296,6 +1297,13 @@ func (x *StoreCommandReply) GetMore() bool {
 func (x *StoreCommandReply) GetLastSerial() uint64 {
 	if x != nil {
 		return x.LastSerial
+	}
+	return 0
+}
+
+func (x *StoreCommandReply) GetLastWrite() uint64 {
+	if x != nil {
+		return x.LastWrite
 	}
 	return 0
 }
@@ -1393,14 +1401,16 @@ const file_store_proto_rawDesc = "" +
 	"ListedCopy\x12'\n" +
 	"\x04name\x18\x01 \x01(\v2\x13.twinfs.v1.CopyNameR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xd5\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xf4\x01\n" +
 	"\x11StoreCommandReply\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.twinfs.v1.PlacedR\aresults\x12/\n" +
 	"\tforwarded\x18\x02 \x03(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12-\n" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
-	"lastSerial2\xe0\x02\n" +
+	"lastSerial\x12\x1d\n" +
+	"\n" +
+	"last_write\x18\x06 \x01(\x04R\tlastWrite2\xe0\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
 	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12;\n" +

@@ -455,6 +455,7 @@ func (m *StoreCommandReply) CloneVT() *StoreCommandReply {
 	r := new(StoreCommandReply)
 	r.More = m.More
 	r.LastSerial = m.LastSerial
+	r.LastWrite = m.LastWrite
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Placed, len(rhs))
 		for k, v := range rhs {
@@ -1150,6 +1151,9 @@ func (this *StoreCommandReply) EqualVT(that *StoreCommandReply) bool {
 		return false
 	}
 	if this.LastSerial != that.LastSerial {
+		return false
+	}
+	if this.LastWrite != that.LastWrite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2342,6 +2346,11 @@ func (m *StoreCommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastWrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWrite))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LastSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSerial))
 		i--
@@ -2852,6 +2861,9 @@ func (m *StoreCommandReply) SizeVT() (n int) {
 	}
 	if m.LastSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSerial))
+	}
+	if m.LastWrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWrite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5725,6 +5737,25 @@ func (m *StoreCommandReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSerial |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWrite", wireType)
+			}
+			m.LastWrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWrite |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -248,6 +248,7 @@ type RegisterStore struct {
 	Capacity      uint64                 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	Free          uint64                 `protobuf:"varint,5,opt,name=free,proto3" json:"free,omitempty"`
 	Full          bool                   `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	LastWrite     uint64                 `protobuf:"varint,7,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"` // as in StoreCommandReply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +323,13 @@ func (x *RegisterStore) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *RegisterStore) GetLastWrite() uint64 {
+	if x != nil {
+		return x.LastWrite
+	}
+	return 0
 }
 
 // StoreHeartbeat's reply has epoch and now, and register if the store must
@@ -1018,7 +1026,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12A\n" +
 	"\x0erelease_strays\x18\f \x01(\v2\x18.twinfs.v1.ReleaseStraysH\x00R\rreleaseStrays\x12?\n" +
 	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicyB\x04\n" +
-	"\x02op\"\xa2\x01\n" +
+	"\x02op\"\xc1\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -1026,7 +1034,9 @@ const file_upkeep_proto_rawDesc = "" +
 	"lastSerial\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\x06 \x01(\bR\x04full\"\xda\x01\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\x12\x1d\n" +
+	"\n" +
+	"last_write\x18\a \x01(\x04R\tlastWrite\"\xda\x01\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +

@@ -114,6 +114,7 @@ func (m *RegisterStore) CloneVT() *RegisterStore {
 	r.Capacity = m.Capacity
 	r.Free = m.Free
 	r.Full = m.Full
+	r.LastWrite = m.LastWrite
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -553,6 +554,9 @@ func (this *RegisterStore) EqualVT(that *RegisterStore) bool {
 		return false
 	}
 	if this.Full != that.Full {
+		return false
+	}
+	if this.LastWrite != that.LastWrite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1116,6 +1120,11 @@ func (m *RegisterStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastWrite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWrite))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Full {
 		i--
@@ -1891,6 +1900,9 @@ func (m *RegisterStore) SizeVT() (n int) {
 	if m.Full {
 		n += 2
 	}
+	if m.LastWrite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWrite))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2617,6 +2629,25 @@ func (m *RegisterStore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWrite", wireType)
+			}
+			m.LastWrite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWrite |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

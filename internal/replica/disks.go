@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/roster"
+)
+
+// A disk that hangs must cost a short pause, and disks that are all busy must cost
+// no failover. At first the two look alike: one server has not synced a record, and
+// the writers are waiting for it. So the primary then numbers empty records. If the
+// others keep syncing those promptly, the fault is that one server's.
+const (
+	// stall is how long a server that still answers may take to sync a record
+	// which another has synced.
+	stall = 8 * time.Second
+	// hang takes its place for a server that is slow alone, and that its site can spare.
+	hang = roster.Lease
+	// prompt is how soon a server that is not slow syncs a record.
+	prompt = 500 * time.Millisecond
+	// calm is how long after several servers were slow together none counts as alone.
+	calm = 5 * time.Second
+)
+
+// diskWatch is what a primary knows of slow disks.
+type diskWatch struct {
+	laggard   roster.Seats // the one server that is slow alone, if any
+	busyUntil time.Duration
+}
+
+func (p *primary) syncedAt(seat roster.Seat) uint64 {
+	if seat == p.Seat {
+		return p.journal.Synced()
+	}
+	return p.peers[seat].synced
+}
+
+// watchDisks finds the laggard, and keeps the other disks at work to be sure of it.
+func (p *primary) watchDisks(now time.Duration) {
+	p.laggard = 0
+	if p.phase != serving {
+		return
+	}
+	var slow roster.Seats
+	var seat roster.Seat
+	for s := range p.waitFor.All() {
+		if p.waited(now, p.syncedAt(s)) > prompt {
+			slow, seat = slow.With(s), s
+		}
+	}
+	if slow.Count() > 1 {
+		p.busyUntil = now + calm
+	}
+	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(seat^1) {
+		return
+	}
+	if f := p.peers[seat]; seat != p.Seat && f.last.GetSeq() <= f.synced {
+		return // the record has not reached it, so this is no news of its disk
+	}
+	p.laggard = slow
+	if !p.drafting && p.waited(now, p.lastSeq()-1) >= roster.Beat && p.waited(now, p.syncedAt(seat)) < stall {
+		p.number(now, nil)
+		p.stream(now)
+	}
+}
+
+// hangs reports whether a server's disk alone has held up commits for too long.
+func (p *primary) hangs(now time.Duration, seat roster.Seat) bool {
+	return p.laggard.Has(seat) && p.waited(now, p.syncedAt(seat)) > hang
+}
+
+func (p *primary) ownDiskStalls(now time.Duration) bool {
+	own := p.journal.Synced()
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		if p.peers[seat].synced <= own {
+			return false
+		}
+	}
+	return p.waited(now, own) > stall || p.hangs(now, p.Seat)
+}
+
+// stillHung reports whether the record that made this server resign is not synced yet.
+// Its successor then need not wait to find out for itself.
+func (r *Replica) stillHung() bool {
+	return r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
+}

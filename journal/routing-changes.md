@@ -35,3 +35,5 @@ more than 2 s before its loss was noticed. Otherwise a client that had itself be
 suspended would wake and refuse writes at once, with nothing wrong in the grid.
 It was 8 s at first. But a primary that is cut off with its clients goes on saying that it
 is writable until its lease ends, so they waited 9.6 s, too near the promised 10.
+Even 7 s gave 8.6 s there, and on separate machines one call that was queued behind a lock took 10.7 s. So when the primary
+itself says that it has stopped, the 2 s count as gone already. That leaves a failover 5 s, and refuses after 6.6 s.

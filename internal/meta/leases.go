@@ -12,6 +12,9 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
+// A primary that resigns for its disk is dropped unasked, so its leases must be over.
+const _ = uint64(replica.LetGo - pathlease.Term)
+
 // leasedJournal is the ledger as the replica sees it: a record does not count as
 // synced while a client may be relying on a directory that it changes.
 type leasedJournal struct {

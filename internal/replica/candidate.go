@@ -25,7 +25,8 @@ type candidacy struct {
 	restUntil   time.Duration // after failing in office, let the others go first
 	forceUntil  time.Duration
 	hungOn      uint64 // the record that its disk had not synced when it resigned
-	retired     bool   // it is shutting down
+	hungFrom    time.Duration
+	retired     bool // it is shutting down
 
 	// The epoch that this process has proposed for itself. A roster from before
 	// its start may name the same seat, and must not be taken for its own.

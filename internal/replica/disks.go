@@ -20,6 +20,9 @@ const (
 	prompt = 500 * time.Millisecond
 	// calm is how long after several servers were slow together none counts as alone.
 	calm = 5 * time.Second
+	// LetGo is how long a primary that has resigned waits before it asks to be dropped.
+	// Whatever it has promised to clients under its lease must end sooner.
+	LetGo = 300 * time.Millisecond
 )
 
 // diskWatch is what a primary knows of slow disks.
@@ -81,6 +84,6 @@ func (p *primary) ownDiskStalls(now time.Duration) bool {
 
 // stillHung reports whether the record that made this server resign is not synced yet.
 // Its successor then need not wait to find out for itself.
-func (r *Replica) stillHung() bool {
-	return r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
+func (r *Replica) stillHung(now time.Duration) bool {
+	return now >= r.candidacy.hungFrom && r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
 }

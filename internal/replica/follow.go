@@ -35,6 +35,9 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	if lastEpoch, _ := r.journal.Last(); m.Epoch < max(f.epoch, lastEpoch, r.Roster().Epoch) {
 		return
 	}
+	if m.Epoch/forcedEpochs > r.Roster().Epoch/forcedEpochs {
+		return // it may have been forced: until the roster says, givenUp cannot tell what to keep
+	}
 	if r.primary != nil {
 		r.primary.stepDown(now, "a later primary has spoken")
 	}
@@ -158,7 +161,7 @@ func (r *Replica) ack(now time.Duration, refused bool) {
 	ack := &wire.Ack{
 		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
 		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused, NearlyFull: r.journal.NearlyFull(),
-		Hung: r.stillHung(),
+		Hung: r.stillHung(now),
 	}
 	if refused {
 		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()

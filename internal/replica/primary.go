@@ -89,7 +89,8 @@ func (p *primary) review(now time.Duration) {
 	p.advanceCommit(now)
 	if p.phase == serving && p.ownDiskStalls(now) {
 		p.Log.Warn("this server's disk is holding up commits")
-		p.candidacy.restUntil, p.candidacy.hungOn = now+2*stall, p.journal.Synced()+1
+		p.candidacy.restUntil = now + 2*stall
+		p.candidacy.hungOn, p.candidacy.hungFrom = p.journal.Synced()+1, now+LetGo
 		p.resign(now, 0)
 	}
 	if now >= p.nextBeat {

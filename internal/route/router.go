@@ -112,7 +112,7 @@ func start(o Options, links []*link) *Router {
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
-		writable: outage{limit: readOnlyAfter, hindsight: hindsight, since: now.Add(-hindsight)},
+		writable: outage{limit: readOnlyAfter, hindsight: hindsight, announced: true, since: now.Add(-hindsight)},
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},
 	}
 	r.sites.Store(uint32(wire.BothSites))

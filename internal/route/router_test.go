@@ -155,6 +155,20 @@ func TestAnIdleClientThatIsCutOffBecomesReadOnly(t *testing.T) {
 	})
 }
 
+// Such a primary goes on saying that it is writable until its lease runs out.
+func TestAClientThatIsCutOffWithThePrimaryIsReadOnlyWithTimeToSpare(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.warmUp(t, r)
+		g.pause(south1, south2)
+		within(t, 6500*time.Millisecond, 7*time.Second, func() {
+			time.Sleep(1600 * time.Millisecond)
+			g.stand(stale(1), north1, north2)
+			_, err := r.Do(t.Context(), change("a"))
+			wantKind(t, err, wire.ReadOnly)
+		})
+	})
+}
+
 func TestACutIsNoticedWithoutAnyCall(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		time.Sleep(time.Minute)

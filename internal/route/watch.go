@@ -13,6 +13,7 @@ import (
 type outage struct {
 	limit     time.Duration // for how long callers wait for a failover
 	hindsight time.Duration // the most of it that can pass unnoticed
+	announced bool          // a server says that it has stopped only a lease after the fault
 	last      *link         // the server that offered it most recently
 	since     time.Time     // zero while one does
 }
@@ -22,6 +23,8 @@ func (o *outage) note(l *link, now time.Time) {
 	switch {
 	case l != nil:
 		o.last, o.since = l, time.Time{}
+	case o.since.IsZero() && o.announced && o.last.live():
+		o.since = now.Add(-o.hindsight)
 	case o.since.IsZero():
 		// An idle client, or one that was itself suspended, may have heard from the
 		// server long before the fault. It still gives the failover most of the limit.

@@ -104,6 +104,21 @@ func TestASitesLastServerIsGivenLongerForItsDisk(t *testing.T) {
 	})
 }
 
+func TestNothingIsCutForAForcedPrimaryBeforeTheRosterNamesIt(t *testing.T) {
+	tell(t, func(s story) {
+		s.Cut(Northgate, Southmere|Witness)
+		s.Run(100 * time.Millisecond)
+		follower, d := s.nodes[N2].process, s.nodes[N2].disk
+		s.expect(d.end() > d.committed, "a record that is not known to be committed")
+		tail, seq := d.records[d.committed], d.committed+1
+		early := &wire.Append{Epoch: 2000, Prev: &wire.Position{Epoch: tail.Epoch, Seq: seq - 1}, Records: []*wire.Record{{Epoch: 2000, Seq: seq}}}
+		follower.run(func() {
+			follower.step(&wire.PeerMessage{From: uint32(S1), Boot: s.nodes[S1].process.replica.Boot, ToBoot: follower.replica.Boot, Append: early})
+		})
+		s.expect(d.has(tail.Epoch, seq), "the record to be kept")
+	})
+}
+
 func TestAFollowerRefusesADeposedPrimary(t *testing.T) {
 	tell(t, func(s story) {
 		// The old primary's last record is held up until the new one has committed.

@@ -1,0 +1,30 @@
+package meta
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/seat"
+	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// Stores judge grants by the primary's clock, whatever a follower's own says.
+func TestAFollowerDatesGrantsByThePrimarysClock(t *testing.T) {
+	dialer := testgrid.New(t).Dialer(config.Admin)
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{holder: &seat.Holder{Dialer: dialer}}
+		s.standing.Store(&standing{Standing: replica.Standing{Epoch: 2}})
+		primary := time.Now().Add(3 * time.Hour)
+		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 2, GrantTime: primary.UnixNano()}})
+		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 1, GrantTime: 1}}) // from one that is deposed
+		env := s.env(auth.Identity{}, wire.BothSites)
+		if got := time.Unix(0, env.Now+env.GrantSkew); !got.Equal(primary) {
+			t.Errorf("grants are dated %v, when the primary's clock says %v", got, primary)
+		}
+	})
+}

@@ -1,0 +1,15 @@
+# Telling a disk that hangs from disks that are busy
+
+A server whose disk hung, while its process answered, paused writes for 8 s. For the primary it was about twice that,
+since its successor then waited for it too. The goal is 3 s. A storm on a shared disk must cause no failover.
+
+- *A shorter limit.* A shared disk that freezes can catch one server just after the others have synced. Writers then
+  wait, so nothing shows that the others are stuck too. Reasoned, not measured.
+- *Empty records.* Chosen. When one server is 0.5 s late, the primary numbers an empty record each beat. If the others
+  all sync those promptly, the one is dropped at 1.6 s. If two are ever late together, the 8 s apply for the next 5 s.
+
+A site's last server always gets 8 s, as dropping it lowers the promise. A late follower gets no new read lease, or the
+wait for that would add 1.6 s. A primary that resigns tells its successor that its disk still hangs, but only after 0.3 s:
+its clients may hold leases on directories for 0.25 s, and nobody waits for those once it is dropped.
+
+The stories are in `internal/sim/guards_test.go`.

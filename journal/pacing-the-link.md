@@ -1,6 +1,6 @@
 # One budget for each site, against each store by itself
 
-A storm filled the link's queue. A bystander's small save went from 14 ms to 45, and on a link that drops packets its
+A storm filled the link's queue. A bystander's small save took 45 ms, five round trips, and on a link that drops packets its
 p99 reached 2.3 s. A user with 2 streams beside one with 64 got 4% of the link. Priority inside a process cannot help,
 since the queue is in the network and is fed by many processes.
 

@@ -12,4 +12,8 @@ A site's last server always gets 8 s, as dropping it lowers the promise. A late 
 wait for that would add 1.6 s. A primary that resigns tells its successor that its disk still hangs, but only after 0.3 s:
 its clients may hold leases on directories for 0.25 s, and nobody waits for those once it is dropped.
 
+With `strace` holding up a real server's syncs, a `mkdir` took 1.8 s for a follower and 3.3 s for the primary, in one trial
+each. It seems that the primary then blocks on writing the roster, and its silence is waited out. A limit under 1.6 s
+would meet the goal, but leave too little time to try the other disks.
+
 The stories are in `internal/sim/guards_test.go`.

@@ -53,5 +53,6 @@ against the time again.
   caused 65 `EACCES` in eight seconds. Grants now expire by a clock that never steps, which each primary
   passes on.
 - **A restored site could forget a newer journal:** see [promotion.md](promotion.md).
-- **A store's backup can bring back deleted copies unnoticed,** if the catalog knows of nothing newer there.
-  Only space is lost. It is left so: the cure is to list every store at every restart.
+- **A store's backup could bring back deleted copies unnoticed,** if the catalog knew of nothing newer there.
+  Listing every store at every restart would cure that, at a cost that follows the namespace. Instead the catalog
+  keeps the number of the write that made a store's last deletion, and sweeps a disk that has made fewer.

@@ -47,6 +47,17 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	return nil
 }
 
+// Straddled records that a file's last save may have reached only the sites that are
+// in sync now.
+func Straddled(tx kv.Txn, env Env, ino uint64) error {
+	f, found := writing(tx).open(ino)
+	if found && f.savedAt&^env.Sites != 0 {
+		f.savedAt &= env.Sites
+		f.flush()
+	}
+	return f.close()
+}
+
 // saving is a save in progress. Nothing is written until it has passed every check.
 type saving struct {
 	*file

@@ -75,6 +75,14 @@ func (o *office) View(ctx context.Context, do func(kv.Reader) error) error {
 	return err
 }
 
+// settled is leased, once the step that is under way has published what it did. A
+// drop is made known only after the commits that it lets through.
+func (o *office) settled() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.leased()
+}
+
 func (o *office) leased() bool {
 	now, s := o.holder.Now(), o.standing.Load()
 	return s.Role == wire.Standing_PRIMARY && s.Epoch == o.epoch && s.Current(now)
@@ -149,11 +157,9 @@ func (o *office) change(c call, repairs int) {
 			case c.GetOpenSession() != nil && reply.Failure == nil:
 				// The keeper may be busy with long lists of holds, and commits must not wait.
 				o.tasks.Go(func() { o.Keep(reply.Session, nil); c.answer(reply) })
+			case wire.Sites(reply.Layout.GetSites())&^o.Sites() != 0 && (c.GetSave() != nil || c.GetCreate().GetSave() != nil):
+				o.tasks.Go(func() { o.markFirst(c, reply) })
 			default:
-				if reply.Layout != nil && (c.GetSave() != nil || c.GetCreate().GetSave() != nil) {
-					// A site that was dropped while the record was on its way may not have it.
-					reply.Layout.Sites &= uint32(o.Sites())
-				}
 				c.answer(reply)
 			}
 		},
@@ -194,6 +200,21 @@ func (o *office) copyFirst(c call, reply *wire.Reply) {
 		c.from.turnedAway.Store(true)
 		c.refuse(wire.Deposed)
 	}
+}
+
+// markFirst confirms a save once it is marked single-site. A site that was dropped
+// while its record was on its way may have the contents, but not know what they are.
+func (o *office) markFirst(c call, reply *wire.Reply) {
+	reply.Layout.Sites &= uint32(o.Sites())
+	if len(c.GetSave().GetEdits())+len(c.GetCreate().GetSave().GetEdits()) > 0 {
+		mark := func(tx kv.Txn, env catalog.Env) error { return catalog.Straddled(tx, env, reply.Attr.GetIno()) }
+		if o.Update(o.ctx, mark) != nil {
+			c.from.turnedAway.Store(true)
+			c.refuse(wire.Deposed) // it will be sent again, and get its outcome
+			return
+		}
+	}
+	c.answer(reply)
 }
 
 // during returns a context that ends with ctx or with the office.

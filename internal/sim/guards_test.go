@@ -78,8 +78,9 @@ func TestDisksThatAreBusyTogetherCauseNoFailover(t *testing.T) {
 		version := s.Roster().Version
 		for _, first := range []roster.Seat{N1, N2, S1, S2} {
 			// One is caught first, as the others finish a sync, and is let go last.
+			// By then every writer is waiting, so only the primary can try the others.
 			s.StallDisks(true, first)
-			s.Run(100 * time.Millisecond)
+			s.Run(700 * time.Millisecond)
 			s.StallDisks(true, N1, N2, S1, S2)
 			s.Run(3 * time.Second)
 			for seat := range roster.Servers.Without(first).All() {

@@ -52,9 +52,10 @@ func (c call) account(failure *wire.Failure) {
 			audit.Refusal(c.from.peer.Holder(), func() string { return c.describe(t.kind, act) }, failure.Err())
 		}
 	case act == nil, outcome == monitor.Redirected:
-	case c.from.peer.Role != auth.RoleAdmin && outcome != monitor.OK:
-		// Whatever it failed of, it is rationed, or it could push acts out of the record.
-		audit.Refusal(c.from.peer.Holder(), func() string { return t.kind }, failure.Err())
+	case c.from.peer.Role != auth.RoleAdmin:
+		// It did not happen, even if it borrowed the id, and so the outcome, of a change
+		// that did. As an act it would forge the record, or push true acts out of it.
+		audit.Refusal(c.from.peer.Holder(), func() string { return t.kind }, wire.Unauthorized)
 	default:
 		audit.Act(c.from.peer.Holder(), c.describe(t.kind, act), failure.Err())
 	}

@@ -113,7 +113,7 @@ func (g *target) administer(t *testing.T, credential string) {
 	m := g.connect(t, credential)
 	removal := &wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: "ada"}}
 	for _, op := range []operation{
-		removal, &wire.Switchover{Site: 1}, &wire.Promote{LoseSite: gridtest.South},
+		removal, &wire.QuotaChange{Id: 2001, MaxFiles: new(int64(1))}, &wire.Switchover{Site: 1}, &wire.Promote{LoseSite: gridtest.South},
 		&wire.AccountQuery{Table: wire.AccountQuery_HOLDERS},
 		&wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{Address: "elsewhere:1"}}},
 		&wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Full: true}}},
@@ -125,8 +125,9 @@ func (g *target) administer(t *testing.T, credential string) {
 		refused(t, fmt.Sprintf("%T{%[1]v}", op), err)
 	}
 
-	// With no session it fails for another reason, which must not make it an act.
-	m.session = 0
+	// Under the id of an earlier change it seems to succeed, which must not make it an act.
+	m.must(&wire.Create{Dir: root, Name: []byte("cover-" + credential), Ino: m.session<<32 | 1})
+	m.id--
 	m.do(removal)
 	g.Run("group", "add", "after-"+credential)
 	if acts := g.recorded(t, audit.ActsFile, "after-"+credential); strings.Contains(acts, "remove_user") {

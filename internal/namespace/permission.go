@@ -7,7 +7,7 @@ import (
 )
 
 // GrantLife is how long stores honour a grant. It is also how long a revoked
-// credential can go on using contents that it had already opened.
+// credential can go on using a store that cannot reach the primary.
 const GrantLife = 5 * time.Minute
 
 // rights is a set of permissions, numbered as in a mode.

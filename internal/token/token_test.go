@@ -108,3 +108,12 @@ func FuzzScopesStayUnderTheBasePath(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAStrangersTokenIsRefused(f *testing.F) {
+	f.Add("e30." + base64.RawURLEncoding.EncodeToString([]byte(`{"iss":"https://issuer.example","exp":1e99}`)) + ".")
+	f.Fuzz(func(t *testing.T, raw string) {
+		if _, err := new(Verifier).Verify(t.Context(), &config.Grid{}, raw); !errors.Is(err, wire.Unauthorized) {
+			t.Errorf("it gave %v", err)
+		}
+	})
+}

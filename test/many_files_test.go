@@ -53,8 +53,8 @@ func BenchmarkManyFiles(b *testing.B) {
 	}
 	g.reportMemory()
 	g.measureRestarts()
-	g.measureRebuild()
 	g.measureOutage()
+	g.measureRebuild()
 	g.reportMemory()
 }
 

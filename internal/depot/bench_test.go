@@ -1,17 +1,25 @@
 package depot
 
 import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// BenchmarkFillAndRestart puts b.N tiny copies on the real disk, and times a restart.
+// BenchmarkFillAndRestart puts b.N tiny copies on the real disk, and times a restart
+// with none of them in the kernel's cache.
 func BenchmarkFillAndRestart(b *testing.B) {
 	check := func(err error) {
 		if err != nil {
@@ -35,6 +43,7 @@ func BenchmarkFillAndRestart(b *testing.B) {
 	workers.Wait()
 	check(d.Close())
 	b.StopTimer()
+	check(filepath.WalkDir(dir, evict))
 
 	began := time.Now()
 	d, err = Open(vfs.Default, dir, Options{})
@@ -43,5 +52,20 @@ func BenchmarkFillAndRestart(b *testing.B) {
 	check(err)
 	check(d.Verify(b.Context(), first[0].Name))
 	b.ReportMetric(time.Since(began).Seconds(), "restart-s")
+	debug.FreeOSMemory()
+	pages, err := os.ReadFile("/proc/self/statm")
+	check(err)
+	var size, resident int
+	_, err = fmt.Sscan(string(pages), &size, &resident)
+	check(err)
+	b.ReportMetric(float64(resident*os.Getpagesize()>>20), "resident-MiB")
 	check(d.Close())
+}
+
+func evict(path string, _ fs.DirEntry, _ error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 }

@@ -250,16 +250,22 @@ func (n *nemesis) mend() {
 func (n *nemesis) awaitHealth() {
 	healthy := func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles+r.UnreachableFiles == 0 }
 	n.awaitStatus("a healthy grid", healthy)
-	n.await("every copy to be made", func() error {
+	n.awaitDebts("every copy to be made", func(d *wire.Debts) bool {
+		return d.GetFiles() == d.GetUnsettledFiles() && d.GetStoresInSurvey() == 0
+	})
+	r := n.awaitStatus("a healthy grid", healthy)
+	n.primary, n.home, n.away, n.epoch = r.Primary, r.LeaseSite, n.other(r.LeaseSite), r.Epoch
+}
+
+func (n *nemesis) awaitDebts(what string, paid func(*wire.Debts) bool) {
+	n.await(what, func() error {
 		survey := &wire.Upkeep{Op: &wire.Upkeep_SurveyStores{SurveyStores: &wire.SurveyStores{}}}
 		reply, err := n.router.Do(n.ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: survey}})
-		if debts := reply.GetUpkeep().GetDebts(); debts.GetFiles() > debts.GetUnsettledFiles() || debts.GetStoresInSurvey() > 0 {
+		if debts := reply.GetUpkeep().GetDebts(); !paid(debts) {
 			return fmt.Errorf("the debts are %v", debts)
 		}
 		return err
 	})
-	r := n.awaitStatus("a healthy grid", healthy)
-	n.primary, n.home, n.away, n.epoch = r.Primary, r.LeaseSite, n.other(r.LeaseSite), r.Epoch
 }
 
 // inflict runs one fault, from health to health.

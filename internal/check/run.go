@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/lab"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // Options say how to check a lab grid.
@@ -185,6 +186,8 @@ func (r *run) readEachSiteAlone(stopLoad func()) {
 	}
 	r.mend()
 	<-stopped
+	// Under load there are always some that have not.
+	r.awaitDebts("every small save to settle", func(d *wire.Debts) bool { return d.GetFiles() == 0 })
 	episode.End = r.recorder.now()
 	r.recorder.add(entry{Episode: &episode})
 }

@@ -30,11 +30,12 @@ type referee struct {
 	state     kv.Reader                 // after the newest commit
 	deletions map[[2]uint64]bool        // by store and serial
 	storedOn  map[catalog.BlobName]uint // the stores that replies have named or it settled on, a bit each
+	succeeded map[[2]uint64]bool        // changes, by session and id
 	harmed    *store                    // the last to lose copies
 }
 
 func newReferee(w *World) referee {
-	return referee{world: w, digest: fnv.New64a(), state: &kv.Memory{}, deletions: map[[2]uint64]bool{}, storedOn: map[catalog.BlobName]uint{}}
+	return referee{world: w, digest: fnv.New64a(), state: &kv.Memory{}, deletions: map[[2]uint64]bool{}, succeeded: map[[2]uint64]bool{}, storedOn: map[catalog.BlobName]uint{}}
 }
 
 func (r *referee) failf(format string, args ...any) {
@@ -95,6 +96,27 @@ func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
 		}
 		if count := bits.OnesCount(stores); blob.Inline == nil && (count < 2 || sites == wire.BothSites && copies != sites) {
 			r.failf("record %d was confirmed with %d copies of %v at sites %02b, with sites %02b in sync", seq, count, blob, copies, sites)
+		}
+	}
+}
+
+// ran checks a save when the rules first accept it. Then, unlike in a replay, the
+// copies that the catalog still counts on must be enough by themselves.
+func (r *referee) ran(req *wire.Request, reply *wire.Reply, sites wire.Sites) {
+	id := [2]uint64{req.Session, req.Id}
+	if reply.Failure != nil || r.succeeded[id] {
+		return
+	}
+	r.succeeded[id] = true
+	for _, blob := range reply.Layout.GetBlobs() {
+		var at [2]int
+		for _, c := range blob.Copies {
+			at[r.world.stores[c.Store-1].site()]++
+		}
+		for site, copies := range at {
+			if blob.Inline == nil && sites.Has(site) && copies < 2/sites.Count() {
+				r.failf("a save for sites %02b was accepted with only %v", sites, blob)
+			}
 		}
 	}
 }

@@ -58,6 +58,7 @@ func (p *process) change(req *wire.Request, answer func(*wire.Reply)) {
 	accepted := p.update(func(tx kv.Txn, env namespace.Env) {
 		reply = namespace.Change(tx, env, req)
 		p.world.referee.noteCopies(reply)
+		p.world.referee.ran(req, reply, env.Sites)
 	}, func(epoch, seq uint64) {
 		if errors.Is(reply.Failure.Err(), wire.NeedsRepair) || namespace.Overtaken(req, reply, p.standing().Sites) {
 			p.upkeep.urge(reply.Attr.Ino) // the client will ask again

@@ -1,0 +1,203 @@
+#!/usr/bin/env python3
+"""Runs the rows of docs/benchmarks.md, each on a new grid, and prints a line for each.
+
+usage: scripts/benchmarks.py TWINFS [ROW...]
+
+TWINFS is the binary to measure. To compare two builds, run this for each in turn.
+Set TMPDIR to choose the disk.
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+twinfs = None
+
+
+def run(*command):
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def timed(*command):
+    began = time.monotonic()
+    run(*command)
+    return time.monotonic() - began
+
+
+def load(workload, on, read_from, **flags):
+    """Runs a workload through mounts. Returns the phases' rates, and the latencies."""
+    options = [f"--{name}={value}" for name, value in flags.items()]
+    result = json.loads(run(twinfs, "bench", workload, "--json", "--on", on, "--from", read_from, *options))
+    return [(p["per_s"], p["mb_per_s"]) for p in result["phases"]], result["ms"]
+
+
+class Grid:
+    def __init__(self, folder):
+        self.folder = folder
+        self.near, self.far = f"{folder}/mnt/northgate", f"{folder}/mnt/southmere"
+        self.all_near, self.all_far = (",".join([m, m + "-2", m + "-3", m + "-4"]) for m in (self.near, self.far))
+
+    def command(self, *words):
+        return twinfs, "--config", f"{self.folder}/cluster.toml", *words
+
+    def process(self, name):
+        """Returns the words of a node's line in `twinfs lab ps`."""
+        return next(line.split() for line in run(*self.command("lab", "ps")).splitlines() if line.split()[0] == name)
+
+    def pid(self, name):
+        return next(word for word in self.process(name) if word.isdigit())
+
+    def late_acks(self):
+        """Returns the share of the far servers' acknowledgements that took over 50 ms."""
+        url = self.process("northgate-meta1")[-1]
+        if not url.startswith("http"):
+            return "-"
+        text = urllib.request.urlopen(url + "/metrics").read().decode()
+        count = lambda le: sum(map(float, re.findall(rf'journal_ack_seconds_bucket{{follower="south.*le="{le}"}} (\S+)', text)))
+        return f"{100 * (1 - count('0.05') / count('.Inf')):.2f}%"
+
+
+@contextlib.contextmanager
+def grid(*flags, under=None):
+    folder = tempfile.mkdtemp(dir=under)
+    up = subprocess.Popen([twinfs, "up", "--dir", folder, "--mounts", "4", *flags], stdout=subprocess.PIPE, text=True)
+    try:
+        next(line for line in up.stdout if line.startswith("ready"))
+        time.sleep(1)
+        yield Grid(folder)
+    finally:
+        up.terminate()
+        up.communicate()
+        shutil.rmtree(folder)
+
+
+CENSUS = {"census": "true", "size": 65536}
+
+
+def steady(g, rate, seconds, **flags):
+    phases, ms = load("save", g.all_near, g.all_far, workers=512, dirs=64, files=rate * seconds, rate=rate, **CENSUS, **flags)
+    return phases[0][0], ms["save"]
+
+
+def main_number(under=None, rates=(2000, 4000, 6000, 8000, 10000)):
+    for rate in rates:
+        with grid(under=under) as g:
+            saved, ms = steady(g, rate, 5, limit="5s")
+            yield f"{rate}:{saved:.0f}/s,{ms['p50']:.1f},{ms['p99']:.1f}"
+
+
+def in_memory():
+    return main_number("/dev/shm", (6000, 10000))
+
+
+def one_writer():
+    with grid() as g:
+        for on, read_from in (g.near, g.far), (g.far, g.near):
+            _, ms = load("save", on, read_from, workers=1, dirs=1, files=100, settle="1s", **CENSUS)
+            yield f"save {ms['save']['p50']:.1f} read {ms['read']['p50']:.2f}"
+
+
+def burst():
+    with grid() as g:
+        phases, _ = load("save", g.all_near, g.all_far, workers=512, dirs=64, files=200000, size=4096, limit="15s")
+        peak = re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{g.pid('northgate-mount')}/status").read())[1]
+        yield f"{phases[0][0]:.0f}/s late {g.late_acks()} mount {int(peak) >> 10}MiB"
+
+
+def one_directory():
+    with grid() as g:
+        for on, read_from in (g.near, g.far), (g.far, g.near):
+            phases, _ = load("save", on, read_from, workers=512, dirs=1, files=200000, size=4096, limit="2s")
+            yield f"{phases[0][0]:.0f}/s"
+
+
+def append():
+    with grid() as g:
+        for size in 1 << 20, 1 << 30:
+            _, ms = load("append", g.near, g.far, workers=1, dirs=1, files=100, size=size)
+            yield f"{ms['append']['p50']:.1f}"
+
+
+def large_file():
+    for flags, size in ((), 2 << 30), (("--mbit", "2000"), 1 << 30):
+        with grid(*flags) as g:
+            phases, _ = load("save", g.near, g.far, workers=1, dirs=1, files=1, size=size)
+            yield f"write {phases[0][1]:.0f} read {phases[1][1]:.0f}"
+    with tempfile.NamedTemporaryFile() as f:
+        yield f"disk {2147 / timed('dd', 'if=/dev/zero', 'of=' + f.name, 'bs=1M', 'count=2048', 'conv=fsync', 'status=none'):.0f}"
+
+
+def make_tree(root, dirs, files):
+    for d in range(dirs):
+        os.makedirs(f"{root}/d{d}")
+        for n in range(files):
+            with open(f"{root}/d{d}/f{n}", "wb") as f:
+                f.write(os.urandom(4096))
+
+
+def unix_tools():
+    with grid() as g, tempfile.TemporaryDirectory() as local:
+        make_tree(f"{local}/tree", 5, 20)
+        run("tar", "cf", f"{local}/tar", "-C", local, "tree")
+        for command in (
+            ("cp", "-r", f"{local}/tree", f"{g.near}/cp"),
+            ("tar", "xf", f"{local}/tar", "-C", g.near),
+            ("rsync", "-a", f"{local}/tree/", f"{g.near}/rsync"),
+        ):
+            yield f"{command[0]} {1000 * timed(*command) / 106:.1f}"
+        for copy in "cp", "tree", "rsync":
+            run("diff", "-r", f"{local}/tree", f"{g.far}/{copy}")
+
+
+def own_tools():
+    with grid() as g, tempfile.TemporaryDirectory(dir="/dev/shm") as local:
+        make_tree(local, 100, 1000)
+        yield f"cp {100000 / timed(*g.command('cp', '-r', local, 'twinfs:/tree')):.0f}/s"
+        run("diff", "-r", f"{local}/d99", f"{g.far}/tree/d99")
+        yield f"rm {100000 / timed(*g.command('rm', '-r', '/tree')):.0f}/s"
+
+
+def metadata():
+    with grid() as g:
+        flags = "bench", "meta", "--json", "--keep", "--limit=3s", "--files=50000"
+        yield f"four {json.loads(run(*g.command(*flags, '--workers=2048')))['operations_per_s']}"
+        run("taskset", "-apc", "0-7", g.pid("northgate-meta1"))
+        alone = g.command(*flags, "--site=northgate", "--server=northgate-meta1")
+        yield f"alone {json.loads(run('taskset', '-c', f'8-{os.cpu_count() - 1}', *alone))['operations_per_s']}"
+
+
+def faults(rate=5000):
+    """A fault strikes 1 s into a load. A second load is timed from 10 s after it."""
+    for target in "northgate-store1", "northgate-meta1", "northgate":
+        with grid() as g, ThreadPoolExecutor() as pool:
+            through = pool.submit(steady, g, rate, 10, limit="10s", settle="5s")
+            time.sleep(1.7)  # making the directories takes 0.7 s
+            run(*g.command("lab", "kill", target))
+            time.sleep(9.3)
+            _, after = steady(g, rate, 3)
+            yield f"max {through.result()[1]['max']:.0f} then {after['p99']:.1f}"
+
+
+ROWS = [main_number, in_memory, one_writer, burst, one_directory, append, large_file, unix_tools, own_tools, metadata, faults]
+
+
+def main(binary, *names):
+    global twinfs
+    twinfs = os.path.abspath(binary)
+    for row in ROWS:
+        if not names or row.__name__ in names:
+            print(row.__name__, " | ".join(row()), flush=True)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2:
+        sys.exit(__doc__)
+    main(*sys.argv[1:])

@@ -37,9 +37,14 @@ recall.
   turned out to be taken. That lost data: a maker whose creation was overtaken wiped the range that a later opener
   had saved. The name was free when the maker opened it, so there is nothing older to truncate.
 
-## What is left
+## Delegating a directory's names
 
-One directory stops near 1,300 files a second, not the 3,000 wanted. The look-up is still a question to a
-server under the directory's lock, and each file holds that lock for 0.8 ms. A delegation of the
-directory's names would remove the question. It was not built. The way to it is a key that names a
-directory's only author, leased like a step of a path.
+With that, one directory stopped near 1,300 files a second: the look-up was still a question to a server
+under the directory's lock. So a directory is now delegated to the mount that made it, for as long as nobody else
+has given a name there. That mount knows every name that it has given, and under the lease of
+[leases-on-paths.md](leases-on-paths.md) answers for all others by itself. The first name from anyone else clears a
+flag in the directory's inode, which recalls the lease, once and for good. So mounts that share a directory lose
+nothing, and gain nothing.
+
+Delegating a directory that another made would need its whole listing, and a way to hand it back and forth. That
+was not built: a job nearly always makes its own output directory.

@@ -52,12 +52,19 @@ func (s *server) leasesReturned(c *caller, recall uint64) {
 	}
 }
 
-// lease adds a lease to the reply, if it is one step to a directory and the client
-// wants one. The read began under the standing, with the given record committed.
+// lease adds a lease to the reply, if the client wants one and has found a directory,
+// or a vacancy in a directory of its own. The read began under the standing, with
+// the given record committed.
 func (s *server) lease(c call, reply *wire.Reply, under *standing, committed uint64) {
 	op := c.GetLookup()
-	if !op.GetLease() || len(op.Names) != 1 || reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR {
+	from, to := op.GetDir().GetIno(), reply.Attr.GetIno()
+	switch {
+	case !op.GetLease() || len(op.Names) != 1:
+		return
+	case reply.Vacancy.GetDelegated():
+		to = from
+	case reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR:
 		return
 	}
-	reply.LeaseNanos = int64(s.leases.Grant(s.holder.Now(), under.Until, c.from.leases, committed, op.Dir.GetIno(), reply.Attr.Ino))
+	reply.LeaseNanos = int64(s.leases.Grant(s.holder.Now(), under.Until, c.from.leases, committed, from, to))
 }

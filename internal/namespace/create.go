@@ -78,7 +78,7 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	case typeFile, typeFIFO, typeSocket:
 	case typeDir:
 		n.mode = n.mode&^(setuid|setgid) | dir.mode&setgid
-		n.defaults = dir.defaults
+		n.defaults, n.oneAuthor = dir.defaults, c.naming
 	case typeSymlink:
 		if err := checkTarget(op.Target); err != nil {
 			return nil, err
@@ -122,6 +122,7 @@ func (c *call) vacancy(dir *inode) *wire.Vacancy {
 		return nil
 	}
 	v := &wire.Vacancy{Uid: charge.UID, Gid: charge.GID, HasAcl: dir.defaults.Extended()}
+	v.Delegated = dir.oneAuthor && dir.links > 0 && c.session == wire.SessionOf(dir.ino)
 	if dir.defaults != nil {
 		v.DefaultMode = new(dir.defaults.Mode())
 	}

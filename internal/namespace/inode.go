@@ -57,6 +57,8 @@ type inode struct {
 	rdev     uint32           // of a device
 	defaults acl.List         // of a directory
 	revision uint64           // of a directory: see activity
+	// oneAuthor marks a directory in which only the session that made it has given names.
+	oneAuthor bool
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -70,6 +72,7 @@ const (
 	hasProject
 	isTrashed
 	isInUse
+	hasOneAuthor
 	endOfFlags
 )
 
@@ -87,7 +90,8 @@ func flag(bit uint64, set bool) uint64 {
 func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
-		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse)
+		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) |
+		flag(hasOneAuthor, n.oneAuthor)
 	w := compact.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -127,6 +131,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	n := &inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
+		oneAuthor: flags&hasOneAuthor != 0,
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()

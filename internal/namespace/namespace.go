@@ -92,11 +92,14 @@ type call struct {
 	session uint64 // as claimed; a change has checked it
 	reply   *wire.Reply
 	brief   bool // layouts are to be mere summaries
+	naming  bool // the request itself says which name it gives
 	guessed bool // some decision turned on groups that the caller left out
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 	c := &call{r: r, env: env, holder: env.Peer.Holder(), session: req.GetSession(), reply: new(wire.Reply)}
+	_, name := req.Names()
+	c.naming = name != nil
 	switch env.Peer.Role {
 	case auth.RoleAdmin, auth.RoleCentre, auth.RoleUser:
 	default:

@@ -4,6 +4,7 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // ChangedDirectories visits the directories through which a path may no longer
@@ -23,4 +24,18 @@ func ChangedDirectories(changes kv.Changes, visit func(ino uint64)) error {
 			}
 		}
 	})
+}
+
+// noteAuthor ends a directory's delegation when a name is given there that its maker
+// does not know of. That writes the inode, and so recalls the maker's lease.
+func (c *call) noteAuthor(dir *inode) error {
+	if !dir.oneAuthor || c.naming && c.session == wire.SessionOf(dir.ino) {
+		return nil
+	}
+	stored, err := loadInode(c.r, dir.ino) // the caller's copy may not be the only one
+	if err == nil {
+		dir.oneAuthor, stored.oneAuthor = false, false
+		stored.store(c.tx)
+	}
+	return err
 }

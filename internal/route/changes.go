@@ -38,6 +38,7 @@ func (r *Router) startChange(ctx context.Context, c *Call) {
 		c.complete(nil, err)
 		return
 	}
+	r.authored.note(c.req)
 	select {
 	case r.window <- struct{}{}:
 	case <-ctx.Done():

@@ -74,6 +74,7 @@ type Router struct {
 	stop        context.CancelFunc
 	workers     sync.WaitGroup
 	steps       steps
+	authored    authored
 
 	mu       sync.Mutex
 	closed   bool

@@ -1372,12 +1372,15 @@ func (x *Lookup) GetOpen() bool {
 // Vacancy comes with the NotFound for a Lookup's last name, if the caller may
 // create a file there. It says what that file would get. It reserves nothing.
 type Vacancy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
-	DefaultMode   *uint32                `protobuf:"varint,3,opt,name=default_mode,json=defaultMode,proto3,oneof" json:"default_mode,omitempty"` // of the directory's default ACL, in place of the umask
-	HasAcl        bool                   `protobuf:"varint,4,opt,name=has_acl,json=hasAcl,proto3" json:"has_acl,omitempty"`
-	Caller        *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"` // for whom this holds
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Uid         uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid         uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
+	DefaultMode *uint32                `protobuf:"varint,3,opt,name=default_mode,json=defaultMode,proto3,oneof" json:"default_mode,omitempty"` // of the directory's default ACL, in place of the umask
+	HasAcl      bool                   `protobuf:"varint,4,opt,name=has_acl,json=hasAcl,proto3" json:"has_acl,omitempty"`
+	Caller      *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"` // for whom this holds
+	// Only the request's session has given names in the directory. While a lease lasts,
+	// the vacancy holds for every name that the session has not given.
+	Delegated     bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1448,13 @@ func (x *Vacancy) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Vacancy) GetDelegated() bool {
+	if x != nil {
+		return x.Delegated
+	}
+	return false
 }
 
 // GetAttr's reply: attr. With sites, also a layout that has only its sites.
@@ -3382,13 +3392,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
 	"\x05lease\x18\n" +
 	" \x01(\bR\x05lease\x12\x12\n" +
-	"\x04open\x18\v \x01(\bR\x04open\"\xaa\x01\n" +
+	"\x04open\x18\v \x01(\bR\x04open\"\xc8\x01\n" +
 	"\aVacancy\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12&\n" +
 	"\fdefault_mode\x18\x03 \x01(\rH\x00R\vdefaultMode\x88\x01\x01\x12\x17\n" +
 	"\ahas_acl\x18\x04 \x01(\bR\x06hasAcl\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.twinfs.v1.CallerR\x06callerB\x0f\n" +
+	"\x06caller\x18\x05 \x01(\v2\x11.twinfs.v1.CallerR\x06caller\x12\x1c\n" +
+	"\tdelegated\x18\x06 \x01(\bR\tdelegatedB\x0f\n" +
 	"\r_default_mode\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +

@@ -522,6 +522,7 @@ func (m *Vacancy) CloneVT() *Vacancy {
 	r.Gid = m.Gid
 	r.HasAcl = m.HasAcl
 	r.Caller = m.Caller.CloneVT()
+	r.Delegated = m.Delegated
 	if rhs := m.DefaultMode; rhs != nil {
 		tmpVal := *rhs
 		r.DefaultMode = &tmpVal
@@ -2317,6 +2318,9 @@ func (this *Vacancy) EqualVT(that *Vacancy) bool {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if this.Delegated != that.Delegated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4653,6 +4657,16 @@ func (m *Vacancy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Delegated {
+		i--
+		if m.Delegated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -7119,6 +7133,9 @@ func (m *Vacancy) SizeVT() (n int) {
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Delegated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10912,6 +10929,26 @@ func (m *Vacancy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Delegated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

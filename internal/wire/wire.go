@@ -83,3 +83,16 @@ func (r *Request) Class() Class {
 	}
 	return Malformed
 }
+
+// Names returns the name that a request would give, and its directory, or nil.
+func (r *Request) Names() (dir *Ref, name []byte) {
+	switch op := r.GetOp().(type) {
+	case *Request_Create:
+		return op.Create.GetDir(), op.Create.GetName()
+	case *Request_Link:
+		return op.Link.GetDir(), op.Link.GetName()
+	case *Request_Rename:
+		return op.Rename.GetToDir(), op.Rename.GetToName()
+	}
+	return nil, nil
+}

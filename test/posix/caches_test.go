@@ -19,6 +19,7 @@ import (
 // An open sees the last close, whatever its own mount has just seen.
 var cacheTests = []twinTest{
 	{"an absent name appears", absentNameAppears},
+	{"a name appears in a directory that this mount made", nameAppearsInOwnDirectory},
 	{"a name follows a rename", nameFollowsRename},
 	{"a path follows an exchange of directories", pathFollowsExchange},
 	{"a moved directory is found while its old parent is busy", movedDirectoryIsFound},
@@ -39,6 +40,32 @@ func absentNameAppears(t *testing.T, dir twins) {
 		save(t, file.there, "now")
 		wantContents(t, file.here, "now")
 		must(t, os.Remove(file.there))
+	}
+}
+
+// The maker answers for such a directory's names by itself, until another gives one.
+func nameAppearsInOwnDirectory(t *testing.T, dir twins) {
+	for how, give := range map[string]func(from, to string) error{
+		"create": func(_, to string) error { return os.WriteFile(to, []byte("now"), 0o644) },
+		"link":   os.Link,
+		"rename": os.Rename,
+	} {
+		for _, who := range []string{"here", "there"} {
+			own, source := dir.join(how+who), dir.join(how+who+"/source")
+			must(t, os.Mkdir(own.here, 0o755))
+			save(t, source.here, "now")
+			file := own.join("file")
+			for range 2 {
+				_, err := os.Open(file.here)
+				wantError(t, err, fs.ErrNotExist)
+			}
+			if who == "here" {
+				must(t, give(source.here, file.here))
+			} else {
+				must(t, give(source.there, file.there))
+			}
+			wantContents(t, file.here, "now")
+		}
 	}
 }
 

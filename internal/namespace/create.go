@@ -122,7 +122,8 @@ func (c *call) vacancy(dir *inode) *wire.Vacancy {
 		return nil
 	}
 	v := &wire.Vacancy{Uid: charge.UID, Gid: charge.GID, HasAcl: dir.defaults.Extended()}
-	v.Delegated = dir.oneAuthor && dir.links > 0 && c.session == wire.SessionOf(dir.ino)
+	// Under a limit on files, each open must ask, so that it is the call that fails.
+	v.Delegated = dir.oneAuthor && dir.links > 0 && c.session == wire.SessionOf(dir.ino) && !charge.Counted(c.r)
 	if dir.defaults != nil {
 		v.DefaultMode = new(dir.defaults.Mode())
 	}

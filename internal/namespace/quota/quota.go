@@ -163,6 +163,17 @@ func (c Charge) Exhausted(r kv.Reader) bool {
 	return false
 }
 
+// Counted reports whether one of the charge's subjects has a limit on files. It does
+// not wait for the accounts' latest changes.
+func (c Charge) Counted(r kv.Reader) bool {
+	for s := range c.subjects {
+		if a, err := Load(r.Peek, s); err != nil || a.MaxFiles != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Fits fails with wire.OverQuota if the charge could not be added.
 func (c Charge) Fits(get func([]byte) ([]byte, bool)) error {
 	for s := range c.subjects {

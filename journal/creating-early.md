@@ -33,9 +33,10 @@ recall.
   directory) first waits for the creation. `fstat` does not, since nearly every program calls it.
 - The loser of a race for a name sees its `st_ino` change. SQLite takes that for a moved file (from its
   source; not tried), so `O_RDWR` without `O_TRUNC` still commits first.
-- `O_TRUNC` empties the file only if another writer has replaced it whole. We first applied it whenever the name
+- `O_TRUNC` must not always empty a file that won the race. We first applied it whenever the name
   turned out to be taken. That lost data: a maker whose creation was overtaken wiped the range that a later opener
-  had saved. The name was free when the maker opened it, so there is nothing older to truncate.
+  had saved. Never applying it was wrong too: a file renamed into place kept its tail. So it is withheld only from a
+  *joinable* file, which was made under that name with neither `O_EXCL` nor `O_TRUNC`.
 
 ## Delegating a directory's names
 

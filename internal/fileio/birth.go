@@ -44,8 +44,8 @@ type early struct {
 // request is exclusive even if the caller is not, because the uploads were made
 // for this inode and no other.
 func (b *birth) request(ino uint64, body *wire.Save) *wire.Create {
-	create := b.NewFile.request(Flags{Read: b.handle.flags.Read, Write: true, Exclusive: true})
-	create.Ino, create.Save = ino, body
+	create := b.NewFile.request(b.handle.flags)
+	create.Ino, create.Exclusive, create.Save = ino, true, body
 	return create
 }
 
@@ -152,7 +152,7 @@ func (b *birth) announce() {
 	if !reply.Created {
 		v.moves++
 		if h := b.handle; h.flags.Truncate && h.refusal() == nil {
-			v.supersede(h)
+			v.truncateFirst(h, reply.Attr.Joinable)
 		}
 	}
 }
@@ -210,15 +210,22 @@ func (b *birth) finish(err error) {
 	b.handle.view.engine.release(b.handle.view) // never the last user: the caller is one
 }
 
-// supersede carries out the O_TRUNC of a creation that found its name taken. The
-// name was free when the program opened it, so all that the file holds was written
-// since: ranges that others filled in must survive, as they would for its maker.
-// A save that has begun cannot have sent its request, as the caller has the
-// birth's turn.
-func (v *view) supersede(h *Handle) {
+// truncateFirst carries out the O_TRUNC of a creation that found its name taken,
+// under all the unsaved work. A joinable file may have been opened after this one
+// was, so the ranges saved in it must survive, as they would for its maker. Any
+// other, such as one renamed into place, is emptied. A save that has begun cannot
+// have sent its request, as the caller has the birth's turn.
+func (v *view) truncateFirst(h *Handle, joinable bool) {
 	d := v.saving
 	if d == nil {
 		d = v.draftFor(h)
 	}
-	d.supersedes = true
+	if joinable {
+		d.supersedes = true
+		return
+	}
+	if len(d.layers) == 0 {
+		d.top(false)
+	}
+	d.layers[0].keep, d.amended = 0, true
 }

@@ -29,7 +29,7 @@ func createEarly(t *testing.T, e *Engine, n NewFile, f Flags) *Handle {
 // taken returns a name that was vacant, and then was given contents by another client.
 func (g *grid) taken(t *testing.T, e, other *Engine, caller *wire.Caller, contents string) (NewFile, *Handle) {
 	n := g.vacant(t, e)
-	first, err := other.Create(t.Context(), caller, n, Flags{Read: true, Write: true, Exclusive: true, Truncate: true})
+	first, err := other.Create(t.Context(), caller, n, Flags{Read: true, Write: true, Exclusive: true})
 	check(t, err)
 	check(t, first.WriteAt(t.Context(), []byte(contents), 0))
 	check(t, first.Close(t.Context()))
@@ -83,6 +83,21 @@ func TestEarlyCreation(t *testing.T) {
 		check(t, h.Append(ctx, []byte("second")))
 		check(t, h.Flush(ctx))
 		wantSaved(t, other, first, []byte("first second"))
+	})
+	t.Run("a rival's disjoint range survives O_TRUNC", func(t *testing.T) {
+		n := g.vacant(t, e)
+		rival := createEarly(t, other, n, Flags{Write: true})
+		check(t, rival.WriteAt(ctx, []byte("right"), 4))
+		check(t, rival.Flush(ctx))
+		h := createEarly(t, e, n, rewrite)
+		check(t, h.WriteAt(ctx, []byte("left"), 0))
+		check(t, h.Flush(ctx))
+		wantSaved(t, other, rival, []byte("leftright"))
+
+		last := createEarly(t, g.engine(t), n, rewrite)
+		check(t, last.WriteAt(ctx, []byte("whole"), 0))
+		check(t, last.Flush(ctx))
+		wantSaved(t, other, rival, []byte("whole"))
 	})
 	t.Run("the creator truncates nothing", func(t *testing.T) {
 		h := createEarly(t, e, g.vacant(t, e), rewrite)

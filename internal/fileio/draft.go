@@ -22,6 +22,7 @@ type draft struct {
 
 	wanted     bool          // someone waits for it to be saved
 	supersedes bool          // it begins with the O_TRUNC of one who made the file
+	amended    bool          // a truncation was put under it, perhaps after it was frozen
 	sent       bool          // a primary may have it
 	lost       bool          // it was written under locks that have been lost
 	frozen     chan struct{} // closed when it stops taking edits

@@ -37,7 +37,7 @@ type NewFile struct {
 func (n NewFile) request(f Flags) *wire.Create {
 	return &wire.Create{
 		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
-		Exclusive: f.Exclusive, Read: f.Read, Write: f.Write || f.Truncate,
+		Exclusive: f.Exclusive, Read: f.Read, Write: f.Write || f.Truncate, Joinable: !f.Exclusive && !f.Truncate,
 	}
 }
 

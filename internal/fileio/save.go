@@ -270,6 +270,8 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 		return nil, v.birth.err
 	case v.ino != s.ino:
 		return nil, errOtherFile
+	case d.amended:
+		s.edits, _ = d.layers.edits()
 	}
 	d.sent = true
 	// Any other view can fetch the layout when it comes to read.

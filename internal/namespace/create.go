@@ -32,6 +32,7 @@ func (c *call) create(op *wire.Create) (result, error) {
 	if err := c.attach(n, p.dir, p.name); err != nil {
 		return result{}, err
 	}
+	n.joinable = op.Joinable
 	// Whoever makes a file may open it for anything, whatever its mode.
 	res := result{n, showAttr | showCreated, rightsOf(op.Read, op.Write)}
 	if kind == typeFile {

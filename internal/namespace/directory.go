@@ -185,6 +185,7 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 		return err
 	}
 	c.tx.Put(entryKey(dir.ino, name), compact.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
+	n.joinable = false
 	if n.links++; n.links == 1 {
 		n.parent, n.name = dir.ino, name
 	} else {

@@ -50,6 +50,7 @@ type inode struct {
 
 	access     acl.List // nil unless it says more than the mode
 	hasXattrs  bool
+	joinable   bool // see wire.Attr
 	reclaiming bool // its contents are partly dropped, so it counts as gone
 
 	contents catalog.Contents // of a regular file
@@ -73,6 +74,7 @@ const (
 	isTrashed
 	isInUse
 	hasOneAuthor
+	isJoinable
 	endOfFlags
 )
 
@@ -91,7 +93,7 @@ func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) |
-		flag(hasOneAuthor, n.oneAuthor)
+		flag(hasOneAuthor, n.oneAuthor) | flag(isJoinable, n.joinable)
 	w := compact.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -132,6 +134,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
 		oneAuthor: flags&hasOneAuthor != 0,
+		joinable:  flags&isJoinable != 0,
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()
@@ -242,6 +245,7 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil,
+		Joinable:  n.joinable && !n.contents.Replaced,
 	}
 	switch n.kind() {
 	case typeSymlink:

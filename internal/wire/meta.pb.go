@@ -2152,6 +2152,7 @@ type Create struct {
 	// If set, it is applied in the same transaction to the file that the name then
 	// has. Its file and grant are not used.
 	Save          *Save `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
+	Joinable      bool  `protobuf:"varint,20,opt,name=joinable,proto3" json:"joinable,omitempty"` // the program asked for neither O_EXCL nor O_TRUNC
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2261,6 +2262,13 @@ func (x *Create) GetSave() *Save {
 		return x.Save
 	}
 	return nil
+}
+
+func (x *Create) GetJoinable() bool {
+	if x != nil {
+		return x.Joinable
+	}
+	return false
 }
 
 // Link's reply: attr.
@@ -3438,7 +3446,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"2\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x93\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xaf\x02\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -3451,7 +3459,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04read\x18\t \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\n" +
 	" \x01(\bR\x05write\x12#\n" +
-	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\"`\n" +
+	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x12\x1a\n" +
+	"\bjoinable\x18\x14 \x01(\bR\bjoinable\"`\n" +
 	"\x04Link\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

@@ -802,6 +802,7 @@ func (m *Create) CloneVT() *Create {
 	r.Read = m.Read
 	r.Write = m.Write
 	r.Save = m.Save.CloneVT()
+	r.Joinable = m.Joinable
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2664,6 +2665,9 @@ func (this *Create) EqualVT(that *Create) bool {
 		return false
 	}
 	if !this.Save.EqualVT(that.Save) {
+		return false
+	}
+	if this.Joinable != that.Joinable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5373,6 +5377,18 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Joinable {
+		i--
+		if m.Joinable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Save != nil {
 		size, err := m.Save.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7401,6 +7417,9 @@ func (m *Create) SizeVT() (n int) {
 	if m.Save != nil {
 		l = m.Save.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Joinable {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12630,6 +12649,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joinable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Joinable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -207,8 +207,7 @@ func racingRewritesTruncate(t *testing.T, dir twins) {
 		must(t, opened[0].Close())
 		write(t, opened[1], "short")
 		must(t, opened[1].Close())
-		// As on a local disk, the open that made the file truncates nothing.
-		wantEither(t, file, "short", "shortonger one")
+		wantEither(t, file, "short", "short")
 	})
 }
 

@@ -19,8 +19,8 @@ import (
 
 	"github.com/twinfs/twinfs/internal/bulk"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/fsck"
 	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/wire"
 	"github.com/twinfs/twinfs/test/gridtest"

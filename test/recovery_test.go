@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/fsck"
-	"github.com/twinfs/twinfs/internal/ports"
+	"github.com/twinfs/twinfs/internal/provision/ports"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/ports"
+	"github.com/twinfs/twinfs/internal/provision/ports"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/fsck"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/backup"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/human"
 	"github.com/twinfs/twinfs/internal/meta"
+	"github.com/twinfs/twinfs/internal/recovery/backup"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/transport"

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/bench"
-	"github.com/twinfs/twinfs/internal/pauses"
+	"github.com/twinfs/twinfs/internal/bench/pauses"
 	"github.com/twinfs/twinfs/internal/route"
 )
 

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/console"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/status/console"
 )
 
 func init() { register(groupGrid, consoleCommand) }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/fsck"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/link"
+	"github.com/twinfs/twinfs/internal/lab/link"
 )
 
 func init() { register(groupLab, labCommand) }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/login"
+	"github.com/twinfs/twinfs/internal/token/login"
 )
 
 func init() {

@@ -18,9 +18,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/login"
+	"github.com/twinfs/twinfs/internal/monitor/audit"
+	"github.com/twinfs/twinfs/internal/token/login"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/fsck"
 	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/salvage"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
+	"github.com/twinfs/twinfs/internal/recovery/salvage"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/link"
+	"github.com/twinfs/twinfs/internal/lab/link"
 )
 
 func init() { register(groupLab, upCommand) }

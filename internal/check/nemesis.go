@@ -12,7 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/link"
+	"github.com/twinfs/twinfs/internal/lab/link"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/internal/wire"

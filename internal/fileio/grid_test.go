@@ -12,9 +12,9 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/meta"
+	"github.com/twinfs/twinfs/internal/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/store"
-	"github.com/twinfs/twinfs/internal/testgrid"
 	"github.com/twinfs/twinfs/internal/wire"
 	"github.com/twinfs/twinfs/internal/witness"
 )

@@ -14,7 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/monitor"
-	"github.com/twinfs/twinfs/internal/pass"
+	"github.com/twinfs/twinfs/internal/token/pass"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

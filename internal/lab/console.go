@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/twinfs/twinfs/internal/console"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/status/console"
 )
 
 func (l *lab) serveConsole(ctx context.Context, listener net.Listener) {

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/twinfs/twinfs/internal/link"
+	"github.com/twinfs/twinfs/internal/lab/link"
 )
 
 const (

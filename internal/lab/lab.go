@@ -35,8 +35,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/link"
-	"github.com/twinfs/twinfs/internal/ports"
+	"github.com/twinfs/twinfs/internal/lab/link"
+	"github.com/twinfs/twinfs/internal/provision/ports"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
 )

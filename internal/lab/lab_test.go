@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/ports"
+	"github.com/twinfs/twinfs/internal/provision/ports"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 

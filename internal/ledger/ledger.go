@@ -31,7 +31,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/twinfs/twinfs/internal/journal"
+	"github.com/twinfs/twinfs/internal/ledger/journal"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

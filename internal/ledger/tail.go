@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/twinfs/twinfs/internal/journal"
+	"github.com/twinfs/twinfs/internal/ledger/journal"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

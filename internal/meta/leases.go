@@ -6,8 +6,8 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/pathlease"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/wire"
 )

@@ -29,14 +29,14 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
-	"github.com/twinfs/twinfs/internal/pass"
-	"github.com/twinfs/twinfs/internal/pathlease"
+	"github.com/twinfs/twinfs/internal/recovery/salvage"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/salvage"
-	"github.com/twinfs/twinfs/internal/seat"
+	"github.com/twinfs/twinfs/internal/roster/seat"
+	"github.com/twinfs/twinfs/internal/token/pass"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

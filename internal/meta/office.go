@@ -9,10 +9,10 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/meta/tenancy"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/repair"
 	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/tenancy"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/replica"
-	"github.com/twinfs/twinfs/internal/seat"
-	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/roster/seat"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -5,13 +5,13 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/backup"
-	"github.com/twinfs/twinfs/internal/fsck"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/salvage"
+	"github.com/twinfs/twinfs/internal/recovery/backup"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
+	"github.com/twinfs/twinfs/internal/recovery/salvage"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

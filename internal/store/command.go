@@ -10,7 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

@@ -31,10 +31,10 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/depot"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

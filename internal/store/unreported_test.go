@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/depot"
+	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

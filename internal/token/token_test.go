@@ -11,7 +11,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/testissuer"
+	"github.com/twinfs/twinfs/internal/token/testissuer"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

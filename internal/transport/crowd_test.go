@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/link"
-	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/lab/link"
+	"github.com/twinfs/twinfs/internal/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -13,9 +13,9 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
-	"github.com/twinfs/twinfs/internal/audit"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -17,8 +17,8 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/link"
-	"github.com/twinfs/twinfs/internal/testgrid"
+	"github.com/twinfs/twinfs/internal/lab/link"
+	"github.com/twinfs/twinfs/internal/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/seat"
+	"github.com/twinfs/twinfs/internal/roster/seat"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

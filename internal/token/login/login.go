@@ -17,8 +17,8 @@ import (
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/pass"
 	"github.com/twinfs/twinfs/internal/token"
+	"github.com/twinfs/twinfs/internal/token/pass"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )

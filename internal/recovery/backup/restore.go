@@ -20,7 +20,7 @@ import (
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/seat"
+	"github.com/twinfs/twinfs/internal/roster/seat"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

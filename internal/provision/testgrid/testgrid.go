@@ -8,8 +8,8 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/ports"
 	"github.com/twinfs/twinfs/internal/provision"
+	"github.com/twinfs/twinfs/internal/provision/ports"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 

@@ -49,6 +49,7 @@ func register(group string, build func(*app) *cobra.Command) {
 
 func main() {
 	paceCollector()
+	allowThreads()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end. A second one is not caught.
 	context.AfterFunc(ctx, stop)

@@ -85,8 +85,14 @@ func newRig(t testing.TB, sites ...uint32) *rig {
 	r.user = r.grid.Dialer("ada")
 	r.client = r.newClient(r.user, time.Minute)
 	r.primary = r.newClient(r.grid.Dialer(r.grid.Metas()[0].Name), time.Minute)
+	// As in a real grid, a store listens before anyone is told of it. Otherwise the
+	// first to start could find the last one dead, and pass it over for a moment.
+	var listeners []net.Listener
 	for _, n := range r.nodes {
-		n.start()
+		listeners = append(listeners, n.listen())
+	}
+	for i, n := range r.nodes {
+		n.serve(listeners[i])
 		t.Cleanup(func() { n.stop() })
 	}
 	return r
@@ -151,10 +157,16 @@ func (n *node) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	return &wire.Reply{Upkeep: reply, Stores: r.stores()}, nil
 }
 
-func (n *node) start() {
-	r := n.rig
+func (n *node) start() { n.serve(n.listen()) }
+
+func (n *node) listen() net.Listener {
 	l, err := net.Listen("tcp", n.info.Address)
-	r.check(err)
+	n.rig.check(err)
+	return l
+}
+
+func (n *node) serve(l net.Listener) {
+	r := n.rig
 	ctx, cancel := context.WithCancel(context.Background())
 	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: n.fs, Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
 	if b, ok := r.t.(*testing.B); ok {

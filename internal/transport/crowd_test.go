@@ -8,10 +8,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/lab/link"
 	"github.com/twinfs/twinfs/internal/provision/testgrid"
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -45,6 +49,22 @@ func TestHandshakesThatStallKeepNobodyOut(t *testing.T) {
 		tls.Client(&stalled{Conn: raw}, &tls.Config{InsecureSkipVerify: true}).Handshake()
 	}
 	must(call(open(t, dial(t, g.Dialer(config.Admin), node)), nil))
+}
+
+func TestStoppingDoesNotWaitOutAStalledHandshake(t *testing.T) {
+	g := testgrid.New(t)
+	node := g.Metas()[0]
+	// Were it to wait, the test would never end.
+	server := transport.NewServer(g.Dialer(node.Name).Cred, grpc.ConnectionTimeout(time.Hour))
+	served, listener := make(chan error), must(transport.Listen(node))
+	go func() { served <- server.Serve(listener) }()
+	raw := must(net.Dial("tcp", node.Address))
+	defer raw.Close()
+	tls.Client(&stalled{Conn: raw}, &tls.Config{InsecureSkipVerify: true}).Handshake()
+	server.Stop()
+	if err := <-served; err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRestingConnectionIsGivenUpOnceItIsWaitedOn(t *testing.T) {

@@ -24,6 +24,7 @@ type handshaker struct {
 	cred *auth.Credential
 
 	// For a server only:
+	serving   context.Context
 	turnstile *turnstile
 	rations   *rations
 
@@ -73,7 +74,13 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 	}
 }
 
-func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.AuthInfo, err error) {
+	forget := context.AfterFunc(h.serving, func() { raw.Close() })
+	defer func() {
+		if err != nil {
+			forget()
+		}
+	}()
 	var info peerInfo
 	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, h.admit)
 	socket := newSocket(raw)
@@ -96,6 +103,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthIn
 		return nil, nil, err
 	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	context.AfterFunc(c.open, func() { forget() })
 	c.screen(h.cred, info.identity)
 	if ration == nil {
 		return c, info, nil

@@ -51,11 +51,25 @@ var reconnect = grpc.ConnectParams{
 	MinConnectTimeout: handshakeTimeout,
 }
 
+// Server is a gRPC server whose Stop waits for no peer.
+type Server struct {
+	*grpc.Server
+	hangUp context.CancelFunc
+}
+
+// Stop closes every connection. By itself, gRPC would first wait out the
+// handshakes of peers that have fallen silent.
+func (s *Server) Stop() {
+	s.hangUp()
+	s.Server.Stop()
+}
+
 // NewServer returns a server that admits any current credential of cred's grid.
 // Options given here override the defaults.
-func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *grpc.Server {
-	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred, turnstile: newTurnstile(), rations: &rations{of: map[string]*ration{}}}),
+func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
+	serving, hangUp := context.WithCancel(context.Background())
+	return &Server{hangUp: hangUp, Server: grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(&handshaker{cred: cred, serving: serving, turnstile: newTurnstile(), rations: &rations{of: map[string]*ration{}}}),
 		grpc.InTapHandle(admitCall),
 		grpc.StreamInterceptor(keepTab),
 		grpc.ConnectionTimeout(2 * handshakeTimeout),
@@ -70,7 +84,7 @@ func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *grpc.Server {
 		grpc.MaxSendMsgSize(MaxMessage),
 		// This only frees what a vanished client held, so it can be patient.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 5 * time.Second, Timeout: 15 * time.Second}),
-	}, opts...)...)
+	}, opts...)...)}
 }
 
 // Crowded is the option for a server that every client stays connected to. It

@@ -48,7 +48,7 @@ func (echo) Calls(s wire.Meta_CallsServer) error {
 	}
 }
 
-func serve(t testing.TB, node config.Node, cred *auth.Credential) *grpc.Server {
+func serve(t testing.TB, node config.Node, cred *auth.Credential) *transport.Server {
 	server, listener := transport.NewServer(cred), must(transport.Listen(node))
 	wire.RegisterMetaServer(server, echo{})
 	var serving sync.WaitGroup

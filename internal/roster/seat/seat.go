@@ -31,7 +31,7 @@ type Holder struct {
 	// Boot tells this process from every other that has held the seat.
 	Boot uint64
 	// Server takes further services until Run is called.
-	Server *grpc.Server
+	Server *transport.Server
 
 	voters   [roster.Voters]config.Node
 	started  time.Time

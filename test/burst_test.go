@@ -18,11 +18,11 @@ import (
 // A burst's files are created early, and saved in the journal or through the
 // stores by turns. A fault in the middle must fail no call and lose no file.
 func TestABurstOfNewFilesSurvivesAFault(t *testing.T) {
-	for i, victim := range []string{gridtest.North, gridtest.South, "northgate-meta1", "southmere-store1"} {
+	gridtest.Long(t)
+	t.Parallel()
+	for _, victim := range []string{gridtest.North, gridtest.South, "northgate-meta1", "southmere-store1"} {
 		t.Run(victim+" is killed", func(t *testing.T) {
-			if i > 0 {
-				gridtest.Long(t)
-			}
+			t.Parallel()
 			g := gridtest.Start(t, "--set=inline_bytes=4KiB")
 			survivor := gridtest.South
 			if victim == gridtest.South {

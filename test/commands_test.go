@@ -20,6 +20,7 @@ import (
 )
 
 func TestFileCommands(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
 	t.Run("a killed copy leaves only whole files, and is finished by another", func(t *testing.T) { killAndResumeCopy(t, g) })
 	testscript.Run(t, testscript.Params{Dir: "testdata/commands", Setup: func(env *testscript.Env) error {
@@ -84,6 +85,8 @@ func wantPhrases(t *testing.T, text string, phrases ...string) {
 }
 
 func TestCommandsFlagOrRefuseAnswersAtACutOffSite(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
 	north, south := g.Client(gridtest.North), g.Client(gridtest.South)
 	if err := north.WriteFile(t.Context(), "/f", []byte("old"), 0o644); err != nil {
@@ -117,6 +120,7 @@ func TestCommandsFlagOrRefuseAnswersAtACutOffSite(t *testing.T) {
 }
 
 func TestOperatorMovesTheLeaseAndAcceptsALossOnlyByName(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
 	g.Run("mkdir", "/shared")
 	wantPhrases(t, g.Run("switchover", gridtest.South), "southmere holds the lease")
@@ -144,6 +148,8 @@ func TestOperatorMovesTheLeaseAndAcceptsALossOnlyByName(t *testing.T) {
 }
 
 func TestBenchFindsTheMountsAndLeavesNothing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms")
 	var result bench.Result
 	if err := json.Unmarshal([]byte(g.Run("bench", "--json", "--files=200", "--dirs=4", "--census", "--size=64KiB")), &result); err != nil {

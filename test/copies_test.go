@@ -172,10 +172,29 @@ func (g *copyGrid) waitForOneCopyAtEachSite(absent ...string) {
 			held[c.store.Site] += c.Size
 		}
 		if err == nil && (held != [2]uint64{want, want} || debts.Files+debts.UntidyBlobs+uint64(debts.StoresInSurvey) > 0) {
-			return fmt.Errorf("the sites hold %v bytes, and the files have %d; debts: %v", held, want, debts)
+			return fmt.Errorf("the sites hold %v bytes, and the files have %d; debts: %v; copies of no file's size: %v",
+				held, want, debts, g.strays(copies))
 		}
 		return err
 	})
+}
+
+// strays describes a few of the copies whose size no file accounts for.
+func (g *copyGrid) strays(copies []storedCopy) (found []string) {
+	unmatched := [2]map[uint64]int{{}, {}}
+	for _, data := range g.files {
+		unmatched[0][uint64(len(data))]++
+		unmatched[1][uint64(len(data))]++
+	}
+	for _, c := range copies {
+		unmatched[c.store.Site][c.Size]--
+	}
+	for _, c := range copies {
+		if unmatched[c.store.Site][c.Size] < 0 && len(found) < 12 {
+			found = append(found, fmt.Sprintf("\n%s: %v", c.store.Name, c.ListedCopy))
+		}
+	}
+	return found
 }
 
 // readFromOnly kills the other site's stores, so that no read can fall back on them.

@@ -129,6 +129,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestRecordsMadeApartAreJudgedTogether(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, dir := gridtest.Start(t), t.TempDir()
 	north, south, audit := filepath.Join(dir, gridtest.North), filepath.Join(dir, gridtest.South), filepath.Join(dir, "audit")

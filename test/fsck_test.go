@@ -87,6 +87,7 @@ func (g *copyGrid) churn(site string) (stop func()) {
 }
 
 func TestFsckComparesAllServersUnderLoadAndTakesNoChangeForDamage(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 50)
 	g.must(errors.Join(g.north.MkdirAll(g.ctx, "a/b", 0o755), g.north.Link(g.ctx, "f3", "a/b/link"), g.north.Symlink(g.ctx, "f4", "a/symlink")))
@@ -105,6 +106,7 @@ func TestFsckComparesAllServersUnderLoadAndTakesNoChangeForDamage(t *testing.T) 
 }
 
 func TestFsckListsByPathWhatIsDamagedOrAtRisk(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 2)
 	g.waitForOneCopyAtEachSite()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheLinksPolicySurvivesAFailover(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0")
 	g.Run("link", "--repair-percent=40")
 	g.Run("link", "--ceiling-mbit=80")

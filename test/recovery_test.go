@@ -64,9 +64,10 @@ func (g *copyGrid) outlastTheSweep(site string) {
 }
 
 func TestWhatAForcedPromotionGaveUpIsSalvaged(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
 	t.Run("from the journal", func(t *testing.T) { promoteAndSalvage(startCopyGrid(t), 30) })
 	t.Run("from the index of changed keys", func(t *testing.T) {
-		gridtest.Long(t)
 		promoteAndSalvage(startCopyGrid(t, "--set=journal_bytes=64KiB"), 1000)
 	})
 }
@@ -140,6 +141,7 @@ func promoteAndSalvage(g *copyGrid, newFiles int) {
 }
 
 func TestABackupRestoresAGridThatHasLostAllItsMetadata(t *testing.T) {
+	t.Parallel()
 	for name, witnessLost := range map[string]bool{"the witness survives": false, "the witness is lost too": true} {
 		t.Run(name, func(t *testing.T) {
 			gridtest.Long(t)
@@ -243,6 +245,7 @@ func (g *copyGrid) oldMachine(name string) *config.Grid {
 }
 
 func TestTrap3TheSoleSitesServerIsReplacedAndTheOldMachineIsShutOut(t *testing.T) {
+	gridtest.Long(t)
 	const victim = "northgate-meta1"
 	g := startCopyGrid(t)
 	g.fill("before", 10)

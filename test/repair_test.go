@@ -32,6 +32,7 @@ func TestADeadStoresCopiesAreMadeAgainAndItIsTakenBack(t *testing.T) {
 }
 
 func TestAWipedOrRolledBackStoreIsRebuilt(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t, "--stores=2")
 	g.fill("old", 60)
 	victim := g.busiest(0)
@@ -114,6 +115,7 @@ func TestSingleSiteFilesAreCopiedWhenTheSiteReturns(t *testing.T) {
 }
 
 func TestTrap7AnAppendToASingleSiteFileTakesItsBaseAlong(t *testing.T) {
+	gridtest.Long(t)
 	// The link is so slow that repair cannot have reached most files by itself.
 	g := startCopyGrid(t, "--mbit=40")
 	g.Kill(gridtest.South)
@@ -161,6 +163,7 @@ func TestTrap8AStoreWipedBeforeTheCommitDoesNotCount(t *testing.T) {
 }
 
 func TestTrap9AnOpenFileOutlastsItsReplacementAndThenSpaceComesBack(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 50)
 	south := g.Client(gridtest.South)
@@ -199,6 +202,7 @@ func TestTrap9AnOpenFileOutlastsItsReplacementAndThenSpaceComesBack(t *testing.T
 }
 
 func TestManyAppendsAreMergedIntoFewCopies(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("log", 1)
 	for range 200 {
@@ -216,6 +220,7 @@ func TestManyAppendsAreMergedIntoFewCopies(t *testing.T) {
 }
 
 func TestAStoreIsAddedAndAnotherDrainedAndRemovedOnALiveGrid(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t, "--stores=2")
 	g.fill("f", 60)
 	old := g.busiest(1)

@@ -78,6 +78,7 @@ func (a *appender) verify(ctx context.Context, e *fileio.Engine) error {
 }
 
 func TestSavesInFlightHappenExactlyOnceThroughAFault(t *testing.T) {
+	t.Parallel()
 	kill, pause := (*gridtest.Grid).Kill, (*gridtest.Grid).Pause
 	for _, fault := range []struct {
 		name    string
@@ -98,6 +99,7 @@ func TestSavesInFlightHappenExactlyOnceThroughAFault(t *testing.T) {
 			if fault.long {
 				gridtest.Long(t)
 			}
+			t.Parallel()
 			g := gridtest.Start(t, "--mounts=0")
 			appendThrough(t, g, func() { fault.do(g, fault.targets...) })
 		})
@@ -145,12 +147,14 @@ func appendThrough(t *testing.T, g *gridtest.Grid, fault func()) {
 
 func TestASaveThatIsCutOffFailsAndIsNeverAppliedLater(t *testing.T) {
 	gridtest.Long(t)
+	t.Parallel()
 	t.Run("on its way to the stores", func(t *testing.T) { cutOffASave(t, "--set=inline_bytes=0", wire.ReadOnly) })
 	// The client cannot know that the record never crossed the link.
 	t.Run("in the journal", func(t *testing.T) { cutOffASave(t, "--set=inline_bytes=64KiB", wire.Unknown) })
 }
 
 func cutOffASave(t *testing.T, tuning string, want wire.Kind) {
+	t.Parallel()
 	g, ctx := gridtest.Start(t, "--mounts=0", tuning), t.Context()
 	north := engineAt(t, g, gridtest.North)
 	h, err := openInRoot(ctx, north, "file")
@@ -181,6 +185,7 @@ func cutOffASave(t *testing.T, tuning string, want wire.Kind) {
 
 func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
 	gridtest.Long(t)
+	t.Parallel()
 	g, ctx := gridtest.Start(t, "--mounts=0", "--set=grace=3s"), t.Context()
 	north, south := engineAt(t, g, gridtest.North), engineAt(t, g, gridtest.South)
 	old := bytes.Repeat([]byte("old "), 1<<18)
@@ -213,6 +218,7 @@ func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
 
 func TestASaveThatAFullSiteRefusesStaysFailed(t *testing.T) {
 	gridtest.Long(t)
+	t.Parallel()
 	g, ctx := gridtest.Start(t, "--mounts=0", "--stores=2"), t.Context()
 	north := engineAt(t, g, gridtest.North)
 	for _, store := range []string{"southmere-store1", "southmere-store2"} {

@@ -34,6 +34,7 @@ func (g *copyGrid) rewrite(c *client.Client, name string, data []byte) error {
 }
 
 func TestScenario1SimultaneousTruncatingOpensLeaveOneWholeVersion(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	versions := [][]byte{noise(300_000), noise(300_000), noise(300_000), noise(300_000)}
 	clients := []*client.Client{g.north, g.Client(gridtest.South)}
@@ -141,6 +142,7 @@ func TestScenario4WritersThatAreOpenAcrossAFailoverKeepAllThatTheySynced(t *test
 }
 
 func TestScenario5ARewriteOfTheSameSizeAndTimeReachesEveryCopy(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	south := g.Client(gridtest.South)
 	g.save("f", noise(4096))
@@ -235,6 +237,7 @@ func TestScenario8AFileWhoseHoldersAreAllDownGivesAnErrorAndNotNothing(t *testin
 }
 
 func TestScenario8AFullStoreIsPassedOverAndAFullSiteRefusesUntilFilesAreDeleted(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]int{"large files": 1 << 20, "small files": 20_000} {
 		t.Run(name, func(t *testing.T) {
 			gridtest.Long(t)

@@ -24,8 +24,13 @@ func TestChaos(t *testing.T) {
 	}
 	count := *seeds
 	if count == 0 {
-		if count = 100; os.Getenv("TWINFS_TEST_LONG") != "" && !raceDetector {
+		switch {
+		case raceDetector:
+			count = 100
+		case os.Getenv("TWINFS_TEST_LONG") != "":
 			count = 5000
+		default:
+			count = 30
 		}
 	}
 	var next, failures atomic.Uint64

@@ -209,6 +209,7 @@ func (v *visitor) eventually(status int, request string, headers ...string) (r r
 }
 
 func TestACutOffGatewayFlagsReadsAndRefusesWrites(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t, time.Hour)
 	north, south := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.South, "ada")

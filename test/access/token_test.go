@@ -196,6 +196,7 @@ func saveFor(t *testing.T, dir string, d time.Duration, between func()) {
 const shortLife = 5 * time.Second
 
 func TestALoginOutlivesItsTokens(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	w := newWorld(t, shortLife)
 	s := w.shell(t)
@@ -218,6 +219,7 @@ func TestALoginOutlivesItsTokens(t *testing.T) {
 }
 
 func TestAMountFollowsItsTokenFile(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.NeedFUSE(t)
 	w := newWorld(t, time.Hour)

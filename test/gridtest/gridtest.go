@@ -7,12 +7,15 @@ package gridtest
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -38,6 +41,12 @@ func Main(m *testing.M) {
 	if scratch, err = os.MkdirTemp("", "twinfs-test-"); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
+	}
+	flag.Parse()
+	if parallel := flag.Lookup("test.parallel"); parallel.Value.String() == parallel.DefValue {
+		// A grid mostly waits, so two processors can carry more than two. But each
+		// has 16 processes, and all share one disk.
+		parallel.Value.Set(strconv.Itoa(min(max(runtime.GOMAXPROCS(0), 4), 12)))
 	}
 	code := m.Run()
 	os.RemoveAll(scratch)

@@ -16,6 +16,7 @@ import (
 
 // TestMountsUnderFaults runs on one grid what kills, stops or cuts off a process.
 func TestMountsUnderFaults(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms", "--set=session_timeout=8s")
 	mounts := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	for _, test := range []struct {

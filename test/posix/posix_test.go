@@ -30,6 +30,7 @@ type twinTest struct {
 
 // TestMounts runs on one grid everything that breaks nothing.
 func TestMounts(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, "--rtt=1ms")
 	direct := twins{g.Mount(gridtest.South), g.Mount(gridtest.North)}
 	// Kernels before 6.6 always go through the page cache.
@@ -37,7 +38,10 @@ func TestMounts(t *testing.T) {
 
 	t.Run("posixtest", func(t *testing.T) { runPosixtest(t, direct) })
 	t.Run("caches", func(t *testing.T) { runEach(t, direct, cacheTests) })
-	t.Run("caches with --page-cache", func(t *testing.T) { runEach(t, cached, cacheTests) })
+	t.Run("caches with --page-cache", func(t *testing.T) {
+		gridtest.Long(t)
+		runEach(t, cached, cacheTests)
+	})
 	t.Run("sharing", func(t *testing.T) { runEach(t, direct, sharingTests) })
 	t.Run("sharing with --page-cache", func(t *testing.T) { runEach(t, cached, sharingTests) })
 	t.Run("a listing is exact under change", func(t *testing.T) { listingIsExactUnderChange(t, direct.fresh(t)) })

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/provision/ports"
 	"github.com/twinfs/twinfs/internal/recovery/fsck"
@@ -68,7 +70,15 @@ func TestWhatAForcedPromotionGaveUpIsSalvaged(t *testing.T) {
 	t.Parallel()
 	t.Run("from the journal", func(t *testing.T) { promoteAndSalvage(startCopyGrid(t), 30) })
 	t.Run("from the index of changed keys", func(t *testing.T) {
-		promoteAndSalvage(startCopyGrid(t, "--set=journal_bytes=64KiB"), 1000)
+		g := startCopyGrid(t, "--set=journal_bytes=64KiB")
+		// The index is kept only while it is smaller than the namespace.
+		var links errgroup.Group
+		links.SetLimit(64)
+		for i := range 1000 {
+			links.Go(func() error { return g.north.Symlink(g.ctx, fmt.Sprintf("%x", noise(2000)), fmt.Sprint("ballast", i)) })
+		}
+		g.must(links.Wait())
+		promoteAndSalvage(g, 1000)
 	})
 }
 

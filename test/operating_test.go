@@ -152,7 +152,7 @@ func TestMountingFromFstab(t *testing.T) {
 	t.Parallel()
 	gridtest.NeedFUSE(t)
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil {
-		t.Skipf("it needs a mount namespace, and so root: %v", err)
+		gridtest.Skip(t, "it needs a mount namespace, and so root: %v", err)
 	}
 	g, dir := gridtest.Start(t, "--mounts=0"), t.TempDir()
 	for _, folder := range []string{"sbin", "grid"} {

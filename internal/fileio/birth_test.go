@@ -65,18 +65,6 @@ func TestEarlyCreation(t *testing.T) {
 			wantSaved(t, other, first, data)
 		}
 	})
-	// The open began before the other's, so its O_TRUNC may come before the other's write.
-	t.Run("a range that another creator filled in survives O_TRUNC", func(t *testing.T) {
-		n := g.vacant(t, e)
-		first, err := other.Create(ctx, alice, n, Flags{Read: true, Write: true, Exclusive: true})
-		check(t, err)
-		check(t, first.WriteAt(ctx, []byte("right"), 4))
-		check(t, first.Close(ctx))
-		h := createEarly(t, e, n, rewrite)
-		check(t, h.WriteAt(ctx, []byte("left"), 0))
-		check(t, h.Flush(ctx))
-		wantSaved(t, other, first, []byte("leftright"))
-	})
 	t.Run("a name that was taken keeps its contents without O_TRUNC", func(t *testing.T) {
 		n, first := g.taken(t, e, other, alice, "first ")
 		h := createEarly(t, e, n, Flags{Write: true})

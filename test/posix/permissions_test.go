@@ -23,7 +23,7 @@ var (
 // the mount. The rules themselves are tested with the namespace.
 func runPermissionTests(t *testing.T, mounts twins) {
 	if os.Geteuid() != 0 {
-		t.Skip("only root can act as other users")
+		gridtest.Skip(t, "acting as several users needs root")
 	}
 	runEach(t, mounts, []twinTest{
 		{"supplementary groups allow and forbid", supplementaryGroups},

@@ -16,6 +16,9 @@ const (
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
+	// redialledAfter covers this back-off, the transport's, and a handshake. Until a read is that
+	// old, a server that was back before it began may just not have been tried.
+	redialledAfter = 3 * maxBackoff
 )
 
 // link is what a Router knows of one metadata server. All but the first four

@@ -122,7 +122,7 @@ func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
 		}
 	}
 	switch {
-	case !found && !r.readable.overdue(now):
+	case !found && (!r.readable.overdue(now) || now.Sub(c.started) < redialledAfter):
 		return nil, nil
 	case !found:
 		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.survey())

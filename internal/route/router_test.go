@@ -294,6 +294,17 @@ func TestFlaggedReadsWaitOutARestartOfTheLastServer(t *testing.T) {
 	})
 }
 
+func TestAReadFindsAServerThatHasJustReturnedFromALongOutage(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.kill(north1, north2, south2)
+		g.stand(stale(1), south1)
+		g.kill(south1)
+		time.Sleep(time.Minute)
+		g.set(func() { g.servers[south1].down = false })
+		answerer(t, r)
+	})
+}
+
 func TestOnlyACurrentServerCanSayThatAFileIsGone(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		open := &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{}}}

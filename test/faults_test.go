@@ -42,8 +42,9 @@ func row(t *testing.T, names ...string) {
 	survives(t, names...)
 }
 
+// This one limits how long calls may pause, so it does not share a small machine
+// with the other grids here.
 func TestThePromisesHoldThroughAFailoverAndTheLossOfASite(t *testing.T) {
-	t.Parallel()
 	survives(t, "meta-dies", "site-dies")
 }
 

@@ -90,7 +90,6 @@ func TestEveryMetricThatAnAlertOrTheManualNamesIsServed(t *testing.T) {
 }
 
 func TestActsAndRefusalsAreAudited(t *testing.T) {
-	t.Parallel()
 	t.Setenv("TWINFS_LOG_FORMAT", "json")
 	g := gridtest.Start(t, "--mounts=0")
 	credential := filepath.Join(t.TempDir(), "ada.pem")

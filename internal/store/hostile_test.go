@@ -68,9 +68,14 @@ func TestClientCannotCommandOrForgeAReceipt(t *testing.T) {
 
 func TestBadStreamsGetNoReceipt(t *testing.T) {
 	r := newRig(t, 0)
-	r.nodes[0].timeout = 500 * time.Millisecond
-	r.nodes[0].powerCycle()
-	store, data := r.raw(0), random(large)
+	var store wire.StoreClient
+	restartWith := func(timeout time.Duration) {
+		r.nodes[0].timeout = timeout
+		r.nodes[0].powerCycle()
+		store = r.raw(0)
+	}
+	partsAreGone := func() bool { return len(r.nodes[0].files("/data/blobs")) == 0 }
+	data := random(large)
 	header := &wire.UploadHeader{Grant: r.grant(nil), Ino: ino, Blob: &wire.BlobID{Session: session}, Forward: new(uint32(99))}
 	upload := func(closed bool, parts ...*wire.UploadPart) (reply *wire.UploadReply, err error) {
 		stream, err := store.Upload(t.Context())
@@ -88,15 +93,19 @@ func TestBadStreamsGetNoReceipt(t *testing.T) {
 	}
 	head := &wire.UploadPart{Header: header}
 
-	_, err := upload(true, &wire.UploadPart{Data: data})
+	restartWith(500 * time.Millisecond)
+	_, err := upload(false, head, &wire.UploadPart{Data: data})
+	r.expectError("silence", err, wire.Unreachable)
+	r.eventually("the partial copy is gone", partsAreGone)
+
+	restartWith(defaultPeerTimeout) // so that a busy machine does not pass for silence
+	_, err = upload(true, &wire.UploadPart{Data: data})
 	r.expectError("no header", err, wire.Invalid)
 	_, err = upload(true, head, &wire.UploadPart{Data: data})
 	r.expectError("no last part", err, wire.Invalid)
 	_, err = upload(true, head, &wire.UploadPart{Data: data, Last: true, Size: large})
 	r.expectError("the wrong checksum", err, wire.Damaged)
-	_, err = upload(false, head, &wire.UploadPart{Data: data})
-	r.expectError("silence", err, wire.Unreachable)
-	r.eventually("the partial copies are gone", func() bool { return len(r.nodes[0].files("/data/blobs")) == 0 })
+	r.eventually("the partial copies are gone", partsAreGone)
 
 	reply, err := upload(true, head, &wire.UploadPart{Last: true})
 	r.check(err)

@@ -87,7 +87,7 @@ def steady(g, rate, seconds, **flags):
     return phases[0][0], ms["save"]
 
 
-def main_number(under=None, rates=(2000, 4000, 6000, 8000, 10000)):
+def main_number(under=None, rates=(1000, 2000, 3000, 5000, 10000)):
     for rate in rates:
         with grid(under=under) as g:
             saved, ms = steady(g, rate, 5, limit="5s")
@@ -95,7 +95,7 @@ def main_number(under=None, rates=(2000, 4000, 6000, 8000, 10000)):
 
 
 def in_memory():
-    return main_number("/dev/shm", (6000, 10000))
+    return main_number("/dev/shm", (5000, 10000))
 
 
 def one_writer():

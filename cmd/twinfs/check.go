@@ -19,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/check"
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 func init() { register(groupLab, checkCommand) }
@@ -182,10 +183,7 @@ run audit, and give all the records to judge. Ctrl-C ends it early, in good orde
 				return err
 			}
 			defer stop()
-			select {
-			case <-time.After(*duration):
-			case <-cmd.Context().Done():
-			}
+			wait.Sleep(cmd.Context(), *duration)
 			return nil
 		})
 		return err

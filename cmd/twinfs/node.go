@@ -16,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/human"
 	"github.com/twinfs/twinfs/internal/provision"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -146,9 +147,9 @@ each old one until that has been replaced. Draining goes on if this is interrupt
 		Example: "  twinfs node drain northgate-store1",
 		Args:    argCount(1, 1),
 	}
-	wait := cmd.Flags().Bool("wait", true, "wait until it is empty")
+	untilEmpty := cmd.Flags().Bool("wait", true, "wait until it is empty")
 	return a.registryCommand(cmd, func(r *registry, args []string) error {
-		if _, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_DRAIN}); err != nil || !*wait {
+		if _, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_DRAIN}); err != nil || !*untilEmpty {
 			return err
 		}
 		for said := ""; ; {
@@ -166,9 +167,7 @@ each old one until that has been replaced. Draining goes on if this is interrupt
 				fmt.Fprintf(cmd.ErrOrStderr(), "copies left: %s\n", left)
 				said = left
 			}
-			select {
-			case <-time.After(time.Second):
-			case <-r.ctx.Done():
+			if !wait.Sleep(r.ctx, time.Second) {
 				return fmt.Errorf("%s goes on draining: %w", args[0], context.Cause(r.ctx))
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/human"
 	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -244,10 +245,8 @@ func awaitCount(cmd *cobra.Command, c *client.Client, dir string) error {
 		if looks%25 == 0 {
 			cmd.PrintErrf("counted %s so far\n", human.Count(projects[i].Files, "file"))
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 200*time.Millisecond) {
 			return ctx.Err()
-		case <-time.After(200 * time.Millisecond):
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 const (
@@ -169,13 +171,8 @@ func (r *run) appendLog(ctx context.Context) error {
 }
 
 func sleep(ctx context.Context, d time.Duration) error {
-	if d <= 0 {
-		return nil
-	}
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
+	if d > 0 && !wait.Sleep(ctx, d) {
 		return context.Cause(ctx)
 	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -31,7 +32,7 @@ type listing struct {
 type directory struct {
 	list    func(context.Context) ([]*wire.StoreInfo, error)
 	current atomic.Pointer[listing]
-	wanted  chan struct{}
+	wanted  wait.Bell
 
 	mu   sync.Mutex
 	next *refresh // the one that has not begun yet
@@ -43,7 +44,7 @@ type refresh struct {
 }
 
 func newDirectory(list func(context.Context) ([]*wire.StoreInfo, error)) *directory {
-	return &directory{list: list, wanted: make(chan struct{}, 1), next: &refresh{done: make(chan struct{})}}
+	return &directory{list: list, wanted: wait.NewBell(), next: &refresh{done: make(chan struct{})}}
 }
 
 func (d *directory) run(ctx context.Context) {
@@ -59,10 +60,7 @@ func (d *directory) run(ctx context.Context) {
 		d.mu.Unlock()
 		r.err = d.fetch(ctx)
 		close(r.done)
-		select {
-		case <-time.After(listingGap + time.Duration(d.size())*time.Millisecond):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, listingGap+time.Duration(d.size())*time.Millisecond)
 	}
 }
 
@@ -99,10 +97,7 @@ func (d *directory) fetch(ctx context.Context) error {
 
 // want asks for a refresh, without waiting for it.
 func (d *directory) want() {
-	select {
-	case d.wanted <- struct{}{}:
-	default:
-	}
+	d.wanted.Ring()
 }
 
 // listing returns the cached listing, unless there is none or it lacks all of the

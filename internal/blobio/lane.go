@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -18,7 +19,7 @@ const (
 // send goes out together in the next, so batching adds no wait to an idle lane.
 type lane struct {
 	lifetime
-	wake chan struct{}
+	wake wait.Bell
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -44,10 +45,7 @@ func (c *Client) call(ctx context.Context, store *wire.StoreInfo, req *wire.Stor
 	req.Id = l.lastID
 	l.queue, l.waiting[req.Id] = append(l.queue, req), answer
 	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	l.wake.Ring()
 
 	select {
 	case reply := <-answer:
@@ -71,7 +69,7 @@ func (p *peer) lane(bulk bool) (*lane, error) {
 		slot, store = &p.lanes[1], p.bulk
 	}
 	if *slot == nil || (*slot).Err() != nil {
-		l := &lane{lifetime: newLifetime(p.alive), wake: make(chan struct{}, 1), waiting: map[uint64]chan *wire.StoreReply{}}
+		l := &lane{lifetime: newLifetime(p.alive), wake: wait.NewBell(), waiting: map[uint64]chan *wire.StoreReply{}}
 		p.client.tasks.Go(func() { l.run(p, store) })
 		*slot = l
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 const (
@@ -86,12 +88,12 @@ type worker struct {
 }
 
 func (w *worker) run(ctx context.Context) {
-	linger := func() { sleep(ctx, time.Duration(w.random.Int64N(int64(3*time.Second)))) }
+	linger := func() { wait.Sleep(ctx, time.Duration(w.random.Int64N(int64(3*time.Second)))) }
 	for ctx.Err() == nil {
 		began := time.Now()
 		w.step(linger)
 		// Refusals come at once, and would otherwise flood the record.
-		sleep(ctx, 10*time.Millisecond-time.Since(began))
+		wait.Sleep(ctx, 10*time.Millisecond-time.Since(began))
 	}
 	w.closeLog()
 }
@@ -264,18 +266,11 @@ func (k caller) readBack(ctx context.Context, name string, changedBy Op) {
 	case Append:
 		k.readLog(name)
 	case Count:
-		for began := time.Now(); k.isMount() && ctx.Err() == nil && k.count(name).Negative; sleep(ctx, 100*time.Millisecond) {
+		for began := time.Now(); k.isMount() && ctx.Err() == nil && k.count(name).Negative; wait.Sleep(ctx, 100*time.Millisecond) {
 			if time.Since(began) > patience {
 				k.recorder.failf("%s is still locked, and nobody has it open", name)
 				return
 			}
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

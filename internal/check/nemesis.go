@@ -15,6 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/lab/link"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -144,7 +145,7 @@ func (n *nemesis) anyMeta() string {
 // wait passes a random time between two bounds.
 func (n *nemesis) wait(least, most time.Duration) {
 	if d := least + time.Duration(n.random.Int64N(int64(most-least))); n.err == nil {
-		sleep(n.ctx, d)
+		wait.Sleep(n.ctx, d)
 	}
 }
 
@@ -154,7 +155,7 @@ func (n *nemesis) linger() { n.wait(0, 2*time.Second) }
 func (n *nemesis) midFailover() { n.wait(1400*time.Millisecond, 2000*time.Millisecond) }
 
 func (n *nemesis) await(what string, check func() error) {
-	for began := time.Now(); n.err == nil; sleep(n.ctx, 50*time.Millisecond) {
+	for began := time.Now(); n.err == nil; wait.Sleep(n.ctx, 50*time.Millisecond) {
 		err := check()
 		if err == nil {
 			return
@@ -284,7 +285,7 @@ func (n *nemesis) awaitClients() {
 	n.await("every client to save again", func() error {
 		since := n.recorder.now()
 		n.awaitSaves(n.home, n.away)
-		sleep(n.ctx, 200*time.Millisecond)
+		wait.Sleep(n.ctx, 200*time.Millisecond)
 		if failed := n.recorder.count(since, func(c *Call) bool { return c.Errno != "" || c.Stale }); failed > 0 {
 			return fmt.Errorf("%d calls failed or were flagged", failed)
 		}

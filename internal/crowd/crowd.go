@@ -23,6 +23,7 @@ import (
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/store"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -123,9 +124,7 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 		case errors.Is(err, wire.Unauthorized):
 			return err
 		}
-		select {
-		case <-time.After(retryPause):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, retryPause) {
 			return nil
 		}
 	}

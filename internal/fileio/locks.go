@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func (v *view) forfeitLocks() {
 
 // Lock takes, changes or releases a lock. Taking one brings the view up to date;
 // releasing or weakening one saves the view first.
-func (h *Handle) Lock(ctx context.Context, l *wire.Lock, wait bool) error {
+func (h *Handle) Lock(ctx context.Context, l *wire.Lock, block bool) error {
 	if l.Kind == wire.Lock_UNLOCK {
 		// Writes that went with a lost lock must not pass for published.
 		return cmp.Or(h.unlock(ctx, l), h.failure())
@@ -86,7 +87,7 @@ func (h *Handle) Lock(ctx context.Context, l *wire.Lock, wait bool) error {
 		if errors.Is(err, wire.SessionExpired) && held == nil && pause < lastLockPoll {
 			continue // nothing was lost with it
 		}
-		if !errors.Is(err, wire.Locked) || !wait {
+		if !errors.Is(err, wire.Locked) || !block {
 			return err
 		}
 		if l.Flock && held != nil {
@@ -96,7 +97,7 @@ func (h *Handle) Lock(ctx context.Context, l *wire.Lock, wait bool) error {
 				return err
 			}
 		}
-		if !sleep(ctx, pause/2+rand.N(pause)) {
+		if !wait.Sleep(ctx, pause/2+rand.N(pause)) {
 			return interrupted(ctx)
 		}
 	}
@@ -221,7 +222,7 @@ func (h *Handle) startUnlock(l *wire.Lock, saveFirst bool) <-chan error {
 		}
 		err := h.sendUnlock(held, l, false)
 		result <- cmp.Or(saveErr, err)
-		for retryable(err) && sleep(e.ctx, time.Second) {
+		for retryable(err) && wait.Sleep(e.ctx, time.Second) {
 			err = h.sendUnlock(held, l, true)
 		}
 	})

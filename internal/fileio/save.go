@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -168,7 +169,7 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 			s.refused = true
 		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
 			// The pause also lets news of a change of mode arrive.
-			if !sleep(ctx, 10*time.Millisecond<<round) {
+			if !wait.Sleep(ctx, 10*time.Millisecond<<round) {
 				return nil, interrupted(ctx)
 			}
 			if errors.Is(err, wire.NeedsCopy) {
@@ -308,14 +309,5 @@ func (s *save) topUp(uploads []*upload) {
 		if !some || outdated(u) {
 			e.topUp(s.logs[i], t, u)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/token/pass"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -191,13 +192,8 @@ func longestIdle(visitors []*visitor) (found *visitor) {
 
 // tidy closes idle clients, until ctx ends.
 func (p *pool) tidy(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(idleLimit / 4):
-			p.dismiss(func(v *visitor) bool { return v.requests == 0 && time.Since(v.used) > idleLimit })
-		}
+	for wait.Sleep(ctx, idleLimit/4) {
+		p.dismiss(func(v *visitor) bool { return v.requests == 0 && time.Since(v.used) > idleLimit })
 	}
 }
 

@@ -105,7 +105,7 @@ func (l *Ledger) install(s *staging, p position, history epochs) error {
 	l.servePins()
 	l.mu.Unlock()
 	l.release(previous)
-	l.wakeKeeper.raise()
+	l.wakeKeeper.Ring()
 	return nil
 }
 

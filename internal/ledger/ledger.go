@@ -32,6 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/ledger/journal"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -62,7 +63,7 @@ type Ledger struct {
 	db      *pebble.DB
 	tuning  *pebble.Options
 
-	wakeWriter, wakeApplier, wakeKeeper signal
+	wakeWriter, wakeApplier, wakeKeeper wait.Bell
 	workers                             sync.WaitGroup
 	stopped                             chan struct{}  // closed when err is set
 	users                               sync.WaitGroup // snapshots and calls that need db open
@@ -90,16 +91,6 @@ type Ledger struct {
 	unkeptBytes int // written since the keeper was last woken
 	pins        []*pin
 	applied     chan struct{} // closed when base changes; nil unless someone waits
-}
-
-// A signal wakes one goroutine, and is not lost if that is busy.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // Last returns the end of the history, synced or not.
@@ -147,7 +138,7 @@ func (l *Ledger) Append(records []*wire.Record) {
 			return
 		}
 	}
-	l.wakeWriter.raise()
+	l.wakeWriter.Ring()
 }
 
 func (l *Ledger) add(r *wire.Record) error {
@@ -185,8 +176,8 @@ func (l *Ledger) Commit(seq uint64) {
 	l.tail.settle(l.committed, seq)
 	l.committed = seq
 	l.servePins()
-	l.wakeWriter.raise()
-	l.wakeApplier.raise()
+	l.wakeWriter.Ring()
+	l.wakeApplier.Ring()
 }
 
 // Cut durably drops the records after the given one, none of which may be

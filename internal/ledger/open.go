@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/ledger/journal"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Ledger, error) {
 	l.workers.Go(func() { l.work(l.wakeApplier, nil, l.applyBatch) })
 	l.workers.Go(func() { l.work(l.wakeKeeper, time.Tick(time.Second), l.keep) })
 	l.workers.Go(l.report)
-	l.wakeKeeper.raise()
+	l.wakeKeeper.Ring()
 	return l, nil
 }
 
@@ -82,7 +83,7 @@ func OpenReadOnly(fs vfs.FS, dir string) (*Ledger, error) {
 func open(fs vfs.FS, dir string, o Options) (*Ledger, error) {
 	l := &Ledger{
 		fs: fs, dir: dir, options: o, stopped: make(chan struct{}),
-		wakeWriter: make(signal, 1), wakeApplier: make(signal, 1), wakeKeeper: make(signal, 1),
+		wakeWriter: wait.NewBell(), wakeApplier: wait.NewBell(), wakeKeeper: wait.NewBell(),
 	}
 	if err := l.load(); err != nil {
 		l.stop(ErrClosed)

@@ -38,7 +38,7 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				l.stop(fmt.Errorf("%w: %w", errStateDamaged, info.Details))
 			},
-			FlushEnd: func(pebble.FlushInfo) { l.wakeKeeper.raise() },
+			FlushEnd: func(pebble.FlushInfo) { l.wakeKeeper.Ring() },
 		},
 	}
 	for i := range o.Levels {

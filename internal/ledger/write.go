@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const (
 )
 
 // work repeats a step while it finds something to do, each time that it is woken.
-func (l *Ledger) work(wake signal, tick <-chan time.Time, step func() (more bool, err error)) {
+func (l *Ledger) work(wake wait.Bell, tick <-chan time.Time, step func() (more bool, err error)) {
 	for {
 		select {
 		case <-l.stopped:
@@ -31,7 +32,7 @@ func (l *Ledger) work(wake signal, tick <-chan time.Time, step func() (more bool
 			return
 		}
 		if more {
-			wake.raise()
+			wake.Ring()
 		}
 	}
 }
@@ -57,7 +58,7 @@ func (l *Ledger) writeBatch() (more bool, err error) {
 // writeAll makes every record durable without waiting for the writer, which may
 // be in OnSynced, waiting for a lock that the caller holds.
 func (l *Ledger) writeAll() (err error) {
-	defer l.wakeWriter.raise()
+	defer l.wakeWriter.Ring()
 	for more := true; more && err == nil; {
 		more, err = l.write()
 	}
@@ -95,11 +96,11 @@ func (l *Ledger) write() (more bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.committed > l.durable {
-		l.wakeApplier.raise()
+		l.wakeApplier.Ring()
 	}
 	if l.unkeptBytes += l.tail.bytes(l.durable, end); l.unkeptBytes > int(l.options.segmentBytes()/2) {
 		l.unkeptBytes = 0
-		l.wakeKeeper.raise()
+		l.wakeKeeper.Ring()
 	}
 	l.durable = end
 	return more, nil
@@ -155,7 +156,7 @@ func (l *Ledger) apply(records []*wire.Record) error {
 	l.overlay = l.overlay.without(p.seq)
 	l.tail.trim(p.seq, int(min(recentBytes, l.options.CacheBytes/16)))
 	if l.synced < l.durable {
-		l.wakeWriter.raise()
+		l.wakeWriter.Ring()
 	}
 	l.mu.Unlock()
 	l.release(previous)

@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -62,7 +63,7 @@ type caller struct {
 	leases *pathlease.Holder
 	recall atomic.Uint64 // to be sent
 
-	wake    chan struct{}
+	wake    wait.Bell
 	mu      sync.Mutex
 	replies []*wire.Reply
 	cost    int64 // of their requests
@@ -81,10 +82,7 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 		c.replies, c.cost = append(c.replies, reply), c.cost+cost
 	}
 	c.mu.Unlock()
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Ring()
 }
 
 // depart gives back what the unsent replies cost. Requests that are still being
@@ -110,7 +108,7 @@ func (c *caller) answered(replies int) {
 func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
-	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: make(chan struct{}, 1), pinged: true}
+	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: wait.NewBell(), pinged: true}
 	c.quiet = time.NewTimer(reassurance)
 	defer c.quiet.Stop()
 	var err error

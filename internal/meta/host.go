@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -126,10 +127,7 @@ func (h *host) Restore(from roster.Seat) {
 		began := time.Now()
 		if err := s.importFrom(from, since); err != nil {
 			s.log.Warn("fetching the state failed", "error", err)
-			select {
-			case <-time.After(roster.Lease / 4):
-			case <-s.ctx.Done():
-			}
+			wait.Sleep(s.ctx, roster.Lease/4)
 		} else {
 			s.log.Info("fetched the state", "since", since, "seq", s.ledger.Committed(), "took", time.Since(began))
 		}

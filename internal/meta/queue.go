@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 // laneJobs is how many jobs one account may have waiting before its streams do.
@@ -17,7 +19,7 @@ const laneJobs = 4096
 // Only the sequencer may take and charge.
 type jobQueue struct {
 	length atomic.Int64
-	filled chan struct{}
+	filled wait.Bell
 	cost   time.Duration // not yet added to the serving lane's
 
 	mu      sync.Mutex
@@ -35,7 +37,7 @@ type lane struct {
 }
 
 func newJobQueue() *jobQueue {
-	return &jobQueue{filled: make(chan struct{}, 1), lanes: map[string]*lane{}}
+	return &jobQueue{filled: wait.NewBell(), lanes: map[string]*lane{}}
 }
 
 // put reports false if the queue is closed.
@@ -59,10 +61,7 @@ func (q *jobQueue) put(account string, j *job) bool {
 		heap.Push(&q.waiting, l)
 	}
 	q.length.Add(1)
-	select {
-	case q.filled <- struct{}{}:
-	default:
-	}
+	q.filled.Ring()
 	return true
 }
 

@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
+
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 const (
@@ -41,10 +43,7 @@ func Serve(address string, log *slog.Logger) (stop func()) {
 				complained = true
 				log.Warn("not serving metrics for now", "address", address, "error", err)
 			}
-			select {
-			case <-time.After(retryEvery):
-			case <-ctx.Done():
-			}
+			wait.Sleep(ctx, retryEvery)
 		}
 	})
 	return func() { cancel(); server.Wait() }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -29,8 +30,8 @@ type Coordinator struct {
 	site   int
 	log    *slog.Logger
 	born   time.Time
-	asked  bell // a claim has joined the queue
-	woken  bell // likewise, after a quiet spell
+	asked  wait.Bell // a claim has joined the queue
+	woken  wait.Bell // likewise, after a quiet spell
 
 	mu       sync.Mutex
 	queue    *queue
@@ -50,14 +51,14 @@ type Coordinator struct {
 type sender struct {
 	claims  map[uint64]*claim // those in the queue
 	permits []*wire.Permit
-	ready   bell
+	ready   wait.Bell
 }
 
 // NewCoordinator returns a coordinator for the dialer's site. It must be run.
 func NewCoordinator(d *transport.Dialer, log *slog.Logger) *Coordinator {
 	site, _ := d.Grid.SiteIndex(d.Site)
 	return &Coordinator{
-		dialer: d, site: site, log: log, born: time.Now(), asked: newBell(), woken: newBell(),
+		dialer: d, site: site, log: log, born: time.Now(), asked: wait.NewBell(), woken: wait.NewBell(),
 		queue: newQueue(), governor: newGovernor(), senders: map[*sender]bool{}, lastAsk: -time.Hour,
 	}
 }
@@ -81,8 +82,8 @@ func (c *Coordinator) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if wait := c.handOut(); wait > 0 {
-			timer.Reset(wait)
+		if next := c.handOut(); next > 0 {
+			timer.Reset(next)
 		}
 	}
 }
@@ -120,7 +121,7 @@ func (c *Coordinator) handOut() time.Duration {
 		if s.permits = append(s.permits, &wire.Permit{Flow: claim.id, Bytes: uint64(bytes)}); claim.wanted == 0 {
 			delete(s.claims, claim.id)
 		}
-		s.ready.ring()
+		s.ready.Ring()
 	}
 	if c.tally.waiting = !c.queue.empty(); !c.tally.waiting {
 		return 0
@@ -141,7 +142,7 @@ func (c *Coordinator) Pace(stream wire.Pacing_PaceServer) error {
 	if err := onlyServers(stream.Context()); err != nil {
 		return err
 	}
-	s := &sender{claims: map[uint64]*claim{}, ready: newBell()}
+	s := &sender{claims: map[uint64]*claim{}, ready: wait.NewBell()}
 	c.mu.Lock()
 	c.senders[s] = true
 	c.mu.Unlock()
@@ -163,12 +164,12 @@ func (c *Coordinator) Pace(stream wire.Pacing_PaceServer) error {
 }
 
 func (c *Coordinator) note(s *sender, asks []*wire.Ask) error {
-	defer c.asked.ring()
+	defer c.asked.Ring()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
 	if now-c.lastAsk > busyFor {
-		c.woken.ring()
+		c.woken.Ring()
 	}
 	c.lastAsk = now
 	for _, ask := range asks {

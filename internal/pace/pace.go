@@ -17,7 +17,6 @@ package pace
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -88,27 +87,5 @@ func dialSite(d *transport.Dialer, site string) (conns []*grpc.ClientConn, err e
 func closeAll(conns []*grpc.ClientConn) {
 	for _, conn := range conns {
 		_ = conn.Close() // it fails only if closed twice
-	}
-}
-
-// A bell wakes one goroutine, and never blocks whoever rings it.
-type bell chan struct{}
-
-func newBell() bell { return make(bell, 1) }
-
-func (b bell) ring() {
-	select {
-	case b <- struct{}{}:
-	default:
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

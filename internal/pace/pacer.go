@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 type Pacer struct {
 	dialer  *transport.Dialer
 	log     *slog.Logger
-	changed bell // there are asks to send
+	changed wait.Bell // there are asks to send
 	quantum atomic.Int64
 
 	mu       sync.Mutex
@@ -60,7 +61,7 @@ func Start(d *transport.Dialer, log *slog.Logger) (p *Pacer, stop func()) {
 	if !d.Grid.Tuning.Pace {
 		return nil, func() {}
 	}
-	p = &Pacer{dialer: d, log: log, changed: newBell(), accounts: map[Flow]*account{}, byID: map[uint64]*account{}}
+	p = &Pacer{dialer: d, log: log, changed: wait.NewBell(), accounts: map[Flow]*account{}, byID: map[uint64]*account{}}
 	p.quantum.Store(minQuantum)
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
@@ -149,7 +150,7 @@ func (p *Pacer) askLocked(a *account) {
 	}
 	a.asked += short + ahead
 	p.asks = append(p.asks, ask)
-	p.changed.ring()
+	p.changed.Ring()
 }
 
 // End gives up what a flow has asked for and no longer needs.
@@ -169,7 +170,7 @@ func (p *Pacer) endLocked(a *account) {
 	delete(p.byID, a.id)
 	if a.asked > 0 {
 		p.asks = append(p.asks, &wire.Ask{Flow: a.id, End: true})
-		p.changed.ring()
+		p.changed.Ring()
 	}
 }
 

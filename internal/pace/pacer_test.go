@@ -11,6 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func sendUntilServedBy(t *testing.T, p *Pacer, c *Coordinator) {
 	defer cancel()
 	_, before := c.Use()
 	for now := before; now.Bytes == before.Bytes; _, now = c.Use() {
-		if p.Wait(ctx, Flow{Class: Repair}, 1000) != nil || !sleep(ctx, time.Millisecond) {
+		if p.Wait(ctx, Flow{Class: Repair}, 1000) != nil || !wait.Sleep(ctx, time.Millisecond) {
 			t.Fatal("the sender never came to this coordinator")
 		}
 	}

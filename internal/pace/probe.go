@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func (c *Coordinator) probe(ctx context.Context) {
 		c.mu.Lock()
 		c.blind = !heard
 		c.mu.Unlock()
-		if !sleep(ctx, idleProbeGap) {
+		if !wait.Sleep(ctx, idleProbeGap) {
 			return
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -40,7 +41,7 @@ func (p *Pacer) run(ctx context.Context) {
 		if !served {
 			p.goAlone()
 		}
-		if !sleep(ctx, beat/4) || !served && !sleep(ctx, beat) {
+		if !wait.Sleep(ctx, beat/4) || !served && !wait.Sleep(ctx, beat) {
 			return
 		}
 	}
@@ -82,7 +83,7 @@ func (p *Pacer) session(ctx context.Context, conn *grpc.ClientConn, better []*gr
 // pause of this process is not held against the coordinator.
 func (p *Pacer) watch(ctx context.Context, heard *atomic.Int64) {
 	var last int64
-	for silent := 0; silent < silentBeats && sleep(ctx, beat); silent++ {
+	for silent := 0; silent < silentBeats && wait.Sleep(ctx, beat); silent++ {
 		if now, waiting := heard.Load(), p.age(); now != last || now > 0 && !waiting {
 			last, silent = now, 0
 		}
@@ -106,7 +107,7 @@ func (p *Pacer) sendAsks(ctx context.Context, stream wire.Pacing_PaceClient) {
 
 // awaitReturn returns once a server answers, or ctx ends.
 func awaitReturn(ctx context.Context, conn *grpc.ClientConn) {
-	for sleep(ctx, returnEvery) {
+	for wait.Sleep(ctx, returnEvery) {
 		brief, cancel := context.WithTimeout(ctx, beat)
 		err := transport.Ping(brief, conn)
 		if cancel(); err == nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (r *Repairer) compact(ctx context.Context) {
 			})
 		}
 		if len(inos) < filesAtOnce {
-			sleep(ctx, watchEvery)
+			wait.Sleep(ctx, watchEvery)
 		}
 	}
 }
@@ -71,7 +72,7 @@ func (r *Repairer) compactFile(ctx context.Context, ino uint64) (reviewed bool, 
 	m, err := view(ctx, r, func(rd kv.Reader) (*catalog.Merge, error) { return catalog.PlanMerge(rd, sites, ino) })
 	// Planning reads all of a file's extents. This keeps a huge one that never
 	// stops changing from taking more than a tenth of a processor.
-	if !sleep(ctx, 10*time.Since(start)) || err != nil || m.Later {
+	if !wait.Sleep(ctx, 10*time.Since(start)) || err != nil || m.Later {
 		return false, err
 	}
 	var receipts []*wire.Receipt
@@ -154,7 +155,7 @@ func (r *Repairer) release(ctx context.Context) {
 			done = last
 		}
 		if err != nil || next == 0 {
-			sleep(ctx, watchEvery)
+			wait.Sleep(ctx, watchEvery)
 		}
 	}
 }

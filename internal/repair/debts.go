@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, queues ...*
 		}
 		q, batch, err := r.nextBatch(ctx, queues)
 		if r.note(ctx, "reading the list of missing copies", err); q == nil || err != nil {
-			sleep(ctx, idle)
+			wait.Sleep(ctx, idle)
 		} else if len(batch) > 0 {
 			inFlight++
 			r.tasks.Go(func() {
@@ -58,7 +59,7 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, queues ...*
 				done <- struct{}{}
 			})
 			if len(batch) < batchBlobs/8 && q.need == catalog.Unsettled {
-				sleep(ctx, idle/2) // let a batch gather: each costs two syncs and a commit
+				wait.Sleep(ctx, idle/2) // let a batch gather: each costs two syncs and a commit
 			}
 		}
 	}
@@ -160,7 +161,7 @@ func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
 			return d.Size > batchBytes && r.busy.has(d.BlobName) || !r.urged.take(d.BlobName)
 		})
 		if len(mine) == 0 { // others are at it
-			if !sleep(ctx, 10*time.Millisecond) {
+			if !wait.Sleep(ctx, 10*time.Millisecond) {
 				return ctx.Err()
 			}
 			continue
@@ -173,7 +174,7 @@ func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
 		group.Wait()
 		if err := errors.Join(errs...); failures == tries {
 			return cannotRepair(ino, err)
-		} else if failures++; err != nil && !sleep(ctx, time.Duration(failures)*100*time.Millisecond) {
+		} else if failures++; err != nil && !wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -35,9 +36,9 @@ const (
 func (r *Repairer) keep(ctx context.Context, id uint32) {
 	k := &keeper{Repairer: r, id: id, dead: walk{longestPause: min(r.tuning.Grace, 10*time.Second)}}
 	// A new primary must not shake hands with a thousand stores at once.
-	sleep(ctx, 2*watchEvery)
+	wait.Sleep(ctx, 2*watchEvery)
 	k.sweepAt = r.clock.now() + rand.N(r.spread(sweepPerStore)+1)
-	for pause := rand.N(r.spread(roundPerStore) + 1); sleep(ctx, pause); pause = max(2*watchEvery, r.spread(roundPerStore)) {
+	for pause := rand.N(r.spread(roundPerStore) + 1); wait.Sleep(ctx, pause); pause = max(2*watchEvery, r.spread(roundPerStore)) {
 		r.note(ctx, "looking after a store", k.round(ctx))
 	}
 }

@@ -24,7 +24,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
@@ -32,6 +31,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -70,7 +70,7 @@ type Repairer struct {
 	clock  clock
 	pulses pulses
 	scene  atomic.Pointer[scene]
-	look   chan struct{} // asks the watcher for a new scene now
+	look   wait.Bell // asks the watcher for a new scene now
 
 	busy     claims[catalog.BlobName] // being copied or composed in the background
 	urged    claims[catalog.BlobName] // being copied for a save that waits
@@ -92,7 +92,7 @@ func New(p Primary, d *transport.Dialer, t config.Tuning, log *slog.Logger) *Rep
 func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slog.Logger) *Repairer {
 	r := &Repairer{
 		primary: p, sites: sites, near: near, tuning: t, log: log,
-		look: make(chan struct{}, 1), suspects: make(chan suspect, maxSuspects),
+		look: wait.NewBell(), suspects: make(chan suspect, maxSuspects),
 	}
 	r.scene.Store(new(scene))
 	return r
@@ -181,16 +181,4 @@ func update[T any](ctx context.Context, r *Repairer, change func(kv.Txn, catalog
 		return err
 	})
 	return result, err
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

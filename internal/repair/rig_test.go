@@ -17,6 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (g *rig) promote() {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.Run(ctx) })
 	tasks.Go(func() {
-		for more := true; more; more = sleep(ctx, time.Second) {
+		for more := true; more; more = wait.Sleep(ctx, time.Second) {
 			for id := uint32(north1); id <= south3; id++ {
 				g.beat(ctx, r, id)
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -138,10 +139,7 @@ func worthRecording(was, is catalog.Room, since time.Duration, stores int) bool 
 func (r *Repairer) changeStore(ctx context.Context, change func(kv.Txn) (*catalog.Store, error)) (*catalog.Store, error) {
 	s, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (*catalog.Store, error) { return change(tx) })
 	if err == nil && differs(s, r.scene.Load().stores[s.ID]) {
-		select {
-		case r.look <- struct{}{}:
-		default:
-		}
+		r.look.Ring()
 	}
 	return s, err
 }
@@ -177,7 +175,7 @@ func (r *Repairer) watch(ctx context.Context) {
 		select {
 		case <-ticker.C:
 		case <-r.look:
-			sleep(ctx, 10*time.Millisecond) // a thousand stores may be registering
+			wait.Sleep(ctx, 10*time.Millisecond) // a thousand stores may be registering
 		case <-ctx.Done():
 			return
 		}

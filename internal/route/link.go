@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -49,7 +50,7 @@ type outbox struct {
 	requests []*wire.Request
 	ping     bool
 	recalled uint64
-	ready    chan struct{}
+	ready    wait.Bell
 	cancel   context.CancelFunc
 }
 
@@ -79,7 +80,7 @@ func (l *link) send(c *Call, req *wire.Request, now time.Time) {
 		l.changes++
 	}
 	l.out.requests = append(l.out.requests, req)
-	signal(l.out.ready)
+	l.out.ready.Ring()
 }
 
 func (l *link) release(c *Call) {
@@ -95,14 +96,7 @@ func (l *link) probe(now time.Time) {
 	if l.standing != nil && l.asked.IsZero() {
 		l.asked, l.out.ping = now, true
 		l.answered.Store(false)
-		signal(l.out.ready)
-	}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
+		l.out.ready.Ring()
 	}
 }
 
@@ -117,19 +111,10 @@ func (r *Router) maintain(ctx context.Context, l *link) {
 			backoff = minBackoff
 		}
 		// The jitter spreads out the thousands of clients that lost the server together.
-		if !sleep(ctx, backoff/2+rand.N(backoff)) {
+		if !wait.Sleep(ctx, backoff/2+rand.N(backoff)) {
 			return
 		}
 		backoff = min(2*backoff, maxBackoff)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 
@@ -137,7 +122,7 @@ func sleep(ctx context.Context, d time.Duration) bool {
 func (r *Router) converse(ctx context.Context, l *link) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	out := &outbox{ready: make(chan struct{}, 1), cancel: cancel}
+	out := &outbox{ready: wait.NewBell(), cancel: cancel}
 	r.mu.Lock()
 	l.out = out
 	r.mu.Unlock()
@@ -216,7 +201,7 @@ func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
 	if batch.Recall != 0 {
 		r.steps.drop()
 		out.recalled = batch.Recall
-		signal(out.ready)
+		out.ready.Ring()
 	}
 	was := l.role()
 	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0

@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -67,7 +68,7 @@ type Router struct {
 	log         *slog.Logger
 	links       []*link
 	window      chan struct{} // a token for each change in flight
-	wake        chan struct{} // tells the watcher that calls are waiting
+	wake        wait.Bell     // tells the watcher that calls are waiting
 	session     atomic.Pointer[Session]
 	sites       atomic.Uint32
 	inlineLimit atomic.Uint32
@@ -108,7 +109,7 @@ func start(o Options, links []*link) *Router {
 		log:         cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		links:       links,
 		window:      make(chan struct{}, maxChanges),
-		wake:        make(chan struct{}, 1),
+		wake:        wait.NewBell(),
 		stop:        stop,
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},

@@ -155,7 +155,7 @@ func (r *Router) pause(now time.Time) time.Duration {
 func (r *Router) rouse() {
 	if r.dozing {
 		r.dozing = false
-		signal(r.wake)
+		r.wake.Ring()
 	}
 }
 

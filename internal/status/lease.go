@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -59,9 +60,7 @@ func awaitTakeover(ctx context.Context, grid *config.Grid, asker Asker, site str
 		if r := Collect(ctx, grid, asker); r.LeaseSite == site && r.Mode != ReadOnly {
 			return r, nil
 		}
-		select {
-		case <-time.After(takeoverPoll):
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, takeoverPoll) {
 			return nil, fmt.Errorf("the request was accepted, but %s is not taking writes yet (%w); `twinfs status` says why", site, ctx.Err())
 		}
 	}

@@ -89,7 +89,7 @@ func (s *server) keepUnreported(ctx context.Context) {
 		}
 	}
 	for running := true; running; {
-		running = sleep(ctx, retryEvery)
+		running = sleepAbout(ctx, retryEvery)
 		if names, changed := s.unreported.take(); changed {
 			if err := s.replaceFile(path, encodeNames(names)); err != nil {
 				s.Log.Warn("unreported damage could not be recorded", "error", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -34,15 +35,10 @@ type identity struct {
 	life  uint64
 }
 
-// sleep reports whether about d went by before ctx ended. The jitter keeps a
+// sleepAbout reports whether about d went by before ctx ended. The jitter keeps a
 // thousand stores from acting in step.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d*3/4 + rand.N(d/2+1)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+func sleepAbout(ctx context.Context, d time.Duration) bool {
+	return wait.Sleep(ctx, d*3/4+rand.N(d/2+1))
 }
 
 func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepReply, error) {
@@ -69,7 +65,7 @@ func (s *server) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
 
 func (s *server) stayRegistered(ctx context.Context) {
 	for s.register(ctx) {
-		for again := false; !again && sleep(ctx, heartbeatEvery); {
+		for again := false; !again && sleepAbout(ctx, heartbeatEvery); {
 			again = s.heartbeat(ctx)
 		}
 	}
@@ -79,7 +75,7 @@ func (s *server) stayRegistered(ctx context.Context) {
 func (s *server) register(ctx context.Context) bool {
 	// The primary gives up every serial above this one, so it must hold still.
 	last, boot := s.depot.Suspend(), rand.Uint64()
-	for complaint := ""; ctx.Err() == nil; sleep(ctx, retryEvery) {
+	for complaint := ""; ctx.Err() == nil; sleepAbout(ctx, retryEvery) {
 		space := s.depot.Space()
 		reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{
 			Boot: boot, Address: s.Address, LastSerial: last, LastWrite: s.depot.LastWrite(),
@@ -157,7 +153,7 @@ func (s *server) reportDamage(ctx context.Context) {
 			s.Log.Warn("a copy is damaged", "inode", name.Ino, "serial", name.Serial)
 			reports.Go(func() error {
 				for !s.reportOwn(ctx, name) {
-					if !sleep(ctx, heartbeatEvery) {
+					if !sleepAbout(ctx, heartbeatEvery) {
 						return nil
 					}
 				}
@@ -191,7 +187,7 @@ func (s *server) reportOther(ctx context.Context, report *wire.ReportCopy) {
 }
 
 func (s *server) tend(ctx context.Context) {
-	for sleep(ctx, tendEvery) {
+	for sleepAbout(ctx, tendEvery) {
 		s.loadCapacity()
 		if err := s.depot.Tend(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Warn("dead space could not be reclaimed", "error", err)
@@ -214,7 +210,7 @@ func (s *server) loadCapacity() {
 
 func (s *server) scrub(ctx context.Context) {
 	tuning := s.Dialer.Grid.Tuning
-	for tuning.ScrubRate > 0 && sleep(ctx, tuning.ScrubRest) {
+	for tuning.ScrubRate > 0 && sleepAbout(ctx, tuning.ScrubRest) {
 		if err := s.depot.Scrub(ctx, tuning.ScrubRate); err == nil {
 			scrubs.Inc()
 		} else if ctx.Err() == nil {

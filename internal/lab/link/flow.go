@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 const (
@@ -39,7 +41,7 @@ type flow struct {
 	path     *path
 	src, dst *net.TCPConn
 	room     *semaphore.Weighted
-	arrived  chan struct{} // signals that inFlight has grown
+	arrived  wait.Bell // signals that inFlight has grown
 
 	mu       sync.Mutex
 	inFlight []parcel
@@ -47,7 +49,7 @@ type flow struct {
 
 func newFlow(p *path, src, dst *net.TCPConn) *flow {
 	src.SetReadBuffer(senderBuffer)
-	return &flow{path: p, src: src, dst: dst, room: semaphore.NewWeighted(window), arrived: make(chan struct{}, 1)}
+	return &flow{path: p, src: src, dst: dst, room: semaphore.NewWeighted(window), arrived: wait.NewBell()}
 }
 
 // send reads from the source as fast as the path and the congestion window
@@ -91,10 +93,7 @@ func (f *flow) push(p parcel) {
 	f.mu.Lock()
 	f.inFlight = append(f.inFlight, p)
 	f.mu.Unlock()
-	select {
-	case f.arrived <- struct{}{}:
-	default:
-	}
+	f.arrived.Ring()
 }
 
 // next waits for a parcel to be in flight, and returns when the first is due.

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -97,10 +98,7 @@ func (h *Holder) carry(ctx context.Context, to roster.Seat, class transport.Clas
 		for len(queue) > 0 {
 			<-queue // out of date by the time that it could be sent
 		}
-		select {
-		case <-time.After(redialPause):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, redialPause)
 	}
 }
 

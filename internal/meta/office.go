@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -111,22 +112,15 @@ func (o *office) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error)
 	})
 	select {
 	case err := <-done:
-		return firstOf(err, failed)
+		return cmp.Or(err, failed)
 	case <-ran:
 	}
 	select {
 	case err := <-done:
-		return firstOf(err, failed)
+		return cmp.Or(err, failed)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-func firstOf(a, b error) error {
-	if a != nil {
-		return a
-	}
-	return b
 }
 
 // maxRepairs is how often one save may wait for its base to be repaired.

@@ -29,14 +29,14 @@ type following struct {
 	restoring bool // it outlasts the epoch
 }
 
-// follow takes in an Append.
-func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
+// heed notes that a primary has spoken, and reports whether it is one to follow.
+func (r *Replica) heed(now time.Duration, from roster.Seat, m *wire.Append) bool {
 	f := &r.following
 	if lastEpoch, _ := r.journal.Last(); m.Epoch < max(f.epoch, lastEpoch, r.Roster().Epoch) {
-		return
+		return false
 	}
 	if m.Epoch/forcedEpochs > r.Roster().Epoch/forcedEpochs {
-		return // it may have been forced: until the roster says, givenUp cannot tell what to keep
+		return false // it may have been forced: until the roster says, givenUp cannot tell what to keep
 	}
 	if r.primary != nil {
 		r.primary.stepDown(now, "a later primary has spoken")
@@ -51,7 +51,15 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	if m.Revoke || r.candidacy.retired {
 		f.revoked, f.leaseEnd = true, 0
 	}
+	return true
+}
 
+// follow takes in an Append.
+func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
+	if !r.heed(now, from, m) {
+		return
+	}
+	f := &r.following
 	prev := m.Prev.GetSeq()
 	switch {
 	case f.restoring:

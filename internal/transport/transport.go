@@ -118,11 +118,6 @@ func Peer(ctx context.Context) auth.Identity {
 	return auth.Identity{}
 }
 
-// WithPeer returns a context in which Peer reports id.
-func WithPeer(ctx context.Context, id auth.Identity) context.Context {
-	return peer.NewContext(ctx, &peer.Peer{AuthInfo: peerInfo{identity: id}})
-}
-
 // Dialer opens connections to a grid's nodes.
 type Dialer struct {
 	Grid *config.Grid

@@ -48,12 +48,6 @@ func (g *Grid) Cut(a, b string) {
 	g.check(g.Lab.Cut(context.Background(), a, b, false))
 }
 
-// CutOneWay silences what one site sends to another.
-func (g *Grid) CutOneWay(from, to string) {
-	g.t.Helper()
-	g.check(g.Lab.Cut(context.Background(), from, to, true))
-}
-
 // Heal ends every cut.
 func (g *Grid) Heal() {
 	g.t.Helper()

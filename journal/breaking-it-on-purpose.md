@@ -19,12 +19,12 @@ seeds 1 to 400. The others ran their own package's tests, or `twinfs check`.
 | a read lease never ends | 1 | 17 stories |
 | voters keep their promise for a quarter of the time | 7 | 7 stories |
 | leases are stretched by 6%, not shortened | 5 | 15 stories |
-| a restarted voter forgets its promise | 174 | `TestTrap5ARestartedVoterWaitsOutItsPromise` |
-| a dropped server's read lease is not waited out | \* 139 | \* `TestTrap4ADroppedServersReadLeaseIsWaitedOut` |
-| the witness trusts its disk | none | `TestTrap1AWitnessBackFromABackup` |
+| a restarted voter forgets its promise | 174 | `TestARestartedVoterWaitsOutItsPromise` |
+| a dropped server's read lease is not waited out | \* 139 | \* `TestADroppedServersReadLeaseIsWaitedOut` |
+| the witness trusts its disk | none | `TestAWitnessBackFromABackup` |
 | the absent site has two voices | none | \* `TestTheAbsentSiteHasOneVoice` |
 | a restarted voter's old answer counts | | \* `TestAnAnswerDoesNotCountOnceItsGiverHasRestarted` |
-| a newer journal does not stop a candidate | 215 | both `TestTrap2` stories |
+| a newer journal does not stop a candidate | 215 | `TestAnOldDiskThatIsStillListedAsInSync` and one more story |
 | outcomes are not looked up | 1 | 18 stories |
 | a receipt for a lost serial is committed | 10 | 1 story |
 | a receipt below the floor is committed | 3 | 1 story |

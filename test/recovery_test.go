@@ -254,7 +254,7 @@ func (g *copyGrid) oldMachine(name string) *config.Grid {
 	return old
 }
 
-func TestTrap3TheSoleSitesServerIsReplacedAndTheOldMachineIsShutOut(t *testing.T) {
+func TestTheSoleSitesServerIsReplacedAndTheOldMachineIsShutOut(t *testing.T) {
 	gridtest.Long(t)
 	const victim = "northgate-meta1"
 	g := startCopyGrid(t)

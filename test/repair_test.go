@@ -114,7 +114,7 @@ func TestSingleSiteFilesAreCopiedWhenTheSiteReturns(t *testing.T) {
 	g.readFromOnly(gridtest.South)
 }
 
-func TestTrap7AnAppendToASingleSiteFileTakesItsBaseAlong(t *testing.T) {
+func TestAnAppendToASingleSiteFileTakesItsBaseAlong(t *testing.T) {
 	gridtest.Long(t)
 	// The link is so slow that repair cannot have reached most files by itself.
 	g := startCopyGrid(t, "--mbit=40")
@@ -150,7 +150,7 @@ func (g *copyGrid) uploading(c *client.Client, name string, data []byte) *client
 	return f
 }
 
-func TestTrap8AStoreWipedBeforeTheCommitDoesNotCount(t *testing.T) {
+func TestAStoreWipedBeforeTheCommitDoesNotCount(t *testing.T) {
 	g := startCopyGrid(t, "--stores=2")
 	g.files["file"] = noise(8 << 20)
 	f := g.uploading(g.north, "file", g.files["file"])
@@ -162,7 +162,7 @@ func TestTrap8AStoreWipedBeforeTheCommitDoesNotCount(t *testing.T) {
 	g.readFromOnly(gridtest.South)
 }
 
-func TestTrap9AnOpenFileOutlastsItsReplacementAndThenSpaceComesBack(t *testing.T) {
+func TestAnOpenFileOutlastsItsReplacementAndThenSpaceComesBack(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 50)

@@ -41,7 +41,7 @@ func TestRegisteringAgainWithTheSameBootKeepsTheLife(t *testing.T) {
 	}
 }
 
-func TestTrap8AnUploadIsEitherCommittedOrDeleted(t *testing.T) {
+func TestAnUploadIsEitherCommittedOrDeleted(t *testing.T) {
 	w := newWorld(t)
 	abandoned, slow, slower := w.upload(ino, []byte("a"), north1, south1), w.upload(ino, []byte("b"), north1, south1), w.upload(ino, []byte("c"), north1, south1)
 	w.sweep(north1, nameOf(slow), nameOf(slower))
@@ -57,7 +57,7 @@ func TestTrap8AnUploadIsEitherCommittedOrDeleted(t *testing.T) {
 	}
 }
 
-func TestTrap8AReceiptCannotBringBackADeadCopy(t *testing.T) {
+func TestAReceiptCannotBringBackADeadCopy(t *testing.T) {
 	w := newWorld(t)
 	u := w.write("data", north1, south1)
 	w.must(w.save(ino, nil, truncate(0)))
@@ -73,7 +73,7 @@ func TestTrap8AReceiptCannotBringBackADeadCopy(t *testing.T) {
 	w.wantError(w.append(u), wire.NeedsCopy)
 }
 
-func TestTrap9AnOldCopyStaysUntilItsReplacementIsAtItsSite(t *testing.T) {
+func TestAnOldCopyStaysUntilItsReplacementIsAtItsSite(t *testing.T) {
 	w := newWorld(t)
 	w.write("old", north1, south1)
 	w.env.Sites = northOnly

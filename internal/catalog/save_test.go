@@ -168,7 +168,7 @@ func TestSaveTrustsNothing(t *testing.T) {
 	}
 }
 
-func TestTrap7AChangeNeedsItsBaseAtBothSites(t *testing.T) {
+func TestAChangeNeedsItsBaseAtBothSites(t *testing.T) {
 	w := newWorld(t)
 	w.env.Sites = northOnly
 	base := w.write("base", north1, north2)

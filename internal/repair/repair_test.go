@@ -127,7 +127,7 @@ func TestTheMostEndangeredGoFirstAndABadFileHoldsUpNothing(t *testing.T) {
 	})
 }
 
-func TestTrap7UrgeMakesABaseWholeForTheMode(t *testing.T) {
+func TestUrgeMakesABaseWholeForTheMode(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault  func(*rig)
 		stores []uint32
@@ -185,7 +185,7 @@ func TestInlineBlobsSettleInBatches(t *testing.T) {
 	})
 }
 
-func TestTrap8AnUploadIsSweptUnlessItsWriterHoldsTheFile(t *testing.T) {
+func TestAnUploadIsSweptUnlessItsWriterHoldsTheFile(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.locked(func() { g.holds[file], g.holds[file+1] = 0, 0 })
 		slow := g.upload(file, "slow", north1, south1)
@@ -203,7 +203,7 @@ func TestTrap8AnUploadIsSweptUnlessItsWriterHoldsTheFile(t *testing.T) {
 	})
 }
 
-func TestTrap9ADeadCopyOutlastsItsGraceAndItsReaders(t *testing.T) {
+func TestADeadCopyOutlastsItsGraceAndItsReaders(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.write(file, "held", north1, south1)
 		g.write(file+1, "not held", north1, south1)

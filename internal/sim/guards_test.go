@@ -43,7 +43,7 @@ func TestTheAbsentSiteHasOneVoice(t *testing.T) {
 	})
 }
 
-func TestTrap4ADroppedServersReadLeaseIsWaitedOut(t *testing.T) {
+func TestADroppedServersReadLeaseIsWaitedOut(t *testing.T) {
 	tell(t, func(s story) {
 		s.StallDisks(true, S2)
 		s.rosterChanges(2 * site)

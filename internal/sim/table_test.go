@@ -173,7 +173,7 @@ func TestTheLeaseHoldersSiteCanSpeakButNotHear(t *testing.T) {
 	})
 }
 
-func TestTrap6OnlyAPathToTheWitnessIsCut(t *testing.T) {
+func TestOnlyAPathToTheWitnessIsCut(t *testing.T) {
 	tell(t, func(s story) {
 		for _, seats := range []roster.Seats{Northgate, Southmere} {
 			s.Cut(seats, Witness)
@@ -195,7 +195,7 @@ func TestASiteAndTheWitnessAreDown(t *testing.T) {
 	})
 }
 
-func TestTrap3TheSoleSitesServerIsReplaced(t *testing.T) {
+func TestTheSoleSitesServerIsReplaced(t *testing.T) {
 	tell(t, func(s story) {
 		s.Kill(S1, S2)
 		s.saves(north, site, northOnly)
@@ -263,7 +263,7 @@ func TestSwitchover(t *testing.T) {
 	})
 }
 
-func TestTrap1AWitnessBackFromABackup(t *testing.T) {
+func TestAWitnessBackFromABackup(t *testing.T) {
 	tell(t, func(s story) {
 		s.Backup(W)
 		s.Cut(Northgate, Southmere|Witness)
@@ -278,7 +278,7 @@ func TestTrap1AWitnessBackFromABackup(t *testing.T) {
 	})
 }
 
-func TestTrap2AnOldDiskThatIsStillListedAsInSync(t *testing.T) {
+func TestAnOldDiskThatIsStillListedAsInSync(t *testing.T) {
 	tell(t, func(s story) {
 		s.Backup(N1)
 		s.Run(2 * time.Second)
@@ -291,7 +291,7 @@ func TestTrap2AnOldDiskThatIsStillListedAsInSync(t *testing.T) {
 	})
 }
 
-func TestTrap4AJoinerVanishesWhileItsJoinIsProposed(t *testing.T) {
+func TestAJoinerVanishesWhileItsJoinIsProposed(t *testing.T) {
 	tell(t, func(s story) {
 		for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 10 * time.Millisecond {
 			s.Cut(Northgate, Southmere)
@@ -308,7 +308,7 @@ func TestTrap4AJoinerVanishesWhileItsJoinIsProposed(t *testing.T) {
 	})
 }
 
-func TestTrap5ReadLeasesEndWithTheWriteLease(t *testing.T) {
+func TestReadLeasesEndWithTheWriteLease(t *testing.T) {
 	tell(t, func(s story) {
 		s.Cut(Northgate, Southmere|Witness) // N1 can still reach N2, and renew it
 		s.expect(s.Until(site, func() bool { return s.Role(N1) != wire.Standing_PRIMARY }), "N1 to lose the lease")
@@ -317,7 +317,7 @@ func TestTrap5ReadLeasesEndWithTheWriteLease(t *testing.T) {
 	})
 }
 
-func TestTrap5ARestartedVoterWaitsOutItsPromise(t *testing.T) {
+func TestARestartedVoterWaitsOutItsPromise(t *testing.T) {
 	tell(t, func(s story) {
 		s.Pause(N1)
 		for _, seat := range []roster.Seat{N2, S1, S2, W} {
@@ -342,7 +342,7 @@ func TestAFarBehindServerFetchesTheState(t *testing.T) {
 	})
 }
 
-func TestTrap2ASiteBackFromABackupLosesSightOfTheNewerOne(t *testing.T) {
+func TestASiteBackFromABackupLosesSightOfTheNewerOne(t *testing.T) {
 	tell(t, func(s story) {
 		s.Backup(N1, N2)
 		s.Run(2 * time.Second)

@@ -32,3 +32,6 @@ here, and no faster for 1 MiB.
 
 A wrong guess: TLS makes a system call for each 16 KiB record, so we gathered a write's records into one call. It
 gained nothing, in rate or in processor time (2.8 s against 2.3 to 2.9 s for the same work on two cores), and was removed.
+
+**Later.** A probe each second was too much for ten thousand idle clients, so their quiet connections are probed far
+less often: see [a-crowd-of-idle-clients.md](a-crowd-of-idle-clients.md).

@@ -23,3 +23,6 @@ never seen arriving with copies. In both, what looks abandoned may be somebody's
 **Known gap.** A disk that is rolled back is noticed by its last serial, and then swept again from the start. If it took
 no copy after the backup, and only deleted some, the serial is unchanged, and those copies are not found again until
 the store is given up or rolled back further. They cost space, and are never read.
+
+**Later.** That gap is closed. The catalog keeps the number of the write that made a store's last deletion, and sweeps
+a disk that has made fewer: see [breaking-it-on-purpose.md](breaking-it-on-purpose.md).

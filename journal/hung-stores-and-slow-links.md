@@ -27,3 +27,5 @@ still take turns, 32 at a time, so that they finish one after another.
 
 This bounds the memory that honest clients cause. A modified client can ignore it and fill the transport's window on every
 stream that it may open.
+
+**Later.** What such a client can make a store buffer is now bounded too: see [rations-by-account.md](rations-by-account.md).

@@ -36,3 +36,6 @@ inodes that have one. An orphan keeps its last parent and name, which a trash wo
 users against ext4 and compares every errno and tree. Its only failure was its own:
 `setfsuid` does not drop the capability that `trusted.*` attributes need. Fuzzing found
 that a stranger's empty attribute change moved a file's ctime; it now does nothing.
+
+**Later.** Projects and the trash were built on that room, and add to the counts of Gets and Puts above: see
+[counting-and-the-trash.md](counting-and-the-trash.md).

@@ -26,3 +26,7 @@ Together they left two requests, and 1.5 to 1.8 ms (three runs each, alternating
 A mount that hangs while it holds a lease stalls all commits for up to 250 ms, if someone changes that very
 directory. It then gets no leases for 30 s, as does any that takes over 20 ms to answer a recall. The kernel
 still asks the mount about every step, since it would otherwise skip the check of the next user's rights.
+
+**Later.** The same leases let a mount answer for absent names in a directory that it made
+([creating-early.md](creating-early.md)). So one kind of save does wait for a recall: the first that gives a name there
+from another client.

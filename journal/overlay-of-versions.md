@@ -19,3 +19,6 @@ work:
 The guess was that Bloom filters would make misses nearly free. They are 69% of the transaction, about 6 microseconds
 each, and over a third of that is the search of Pebble's memtables, which have no filter. The append is 7 microseconds,
 and the four recent keys together about 1. So the way to a faster primary is to look up fewer absent keys.
+
+**Later.** A cache of recent keys, absent ones included, went in front of Pebble: see the end of
+[journal-crosses-twice.md](journal-crosses-twice.md).

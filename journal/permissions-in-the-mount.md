@@ -24,3 +24,7 @@ system call in `/proc` settles it: only a `stat` or `getxattr` is answered from 
 page fetched ahead. `ls -l` of 20,000 files made 2,500 and 3,121 requests in two runs
 on an overloaded machine, where each pause of 5 ms starts the scan afresh. The
 kernel's own requests come to six look-ups a file.
+
+**Later.** Pages fetched ahead gave some programs old sizes, so only `ls`, `du`, `tree` and `find` now get them
+([what-a-mount-may-reuse.md](what-a-mount-may-reuse.md)). Most steps to directories now cost no request
+([leases-on-paths.md](leases-on-paths.md)).

@@ -1,0 +1,76 @@
+# The journal
+
+Why twinfs is as it is: one entry for each decision, with the options, the numbers and the wrong guesses. An entry
+records what was known when it was written, and a paragraph marked **Later** says what has changed since.
+[docs/architecture.md](../docs/architecture.md) describes the system as it is now.
+
+## Agreement and failover
+
+- [roster-on-raft](roster-on-raft.md): Raft that is never ticked, for voters that cannot trust their disks.
+- [promotion](promotion.md): only the server with the newest journal becomes primary.
+- [physical-records](physical-records.md): the journal carries keys and values, not operations.
+- [journal-crosses-twice](journal-crosses-twice.md): a relay at the far site saved 12% of the bytes and no time.
+- [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows its whole journal, flagged.
+- [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
+- [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
+- [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.
+
+## A fast save
+
+- [contents-in-the-journal](contents-in-the-journal.md): small contents ride in the record while that is affordable.
+- [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
+- [leases-on-paths](leases-on-paths.md): steps to directories are leased, and recalled before a change commits.
+- [unsaved-work](unsaved-work.md): layers of edits over a log that streams to the stores.
+
+## Metadata
+
+- [inodes-and-directories](inodes-and-directories.md): a directory is two keys, and a name is in its inode.
+- [extents-and-compaction](extents-and-compaction.md): extents in pages, and compaction by tiers.
+- [counting-and-the-trash](counting-and-the-trash.md): usage is counted in each change's own transaction.
+- [journal-segments](journal-segments.md): cheap syncs, and telling a torn tail from damage.
+- [overlay-of-versions](overlay-of-versions.md): views of records that Pebble does not have yet.
+- [index-of-changed-keys](index-of-changed-keys.md): catching up when the journal no longer reaches.
+
+## Contents and repair
+
+- [packs-are-the-log](packs-are-the-log.md): one sync makes a group of copies and their index entries durable.
+- [copies-are-named-by-serial](copies-are-named-by-serial.md): every upload is a copy of its own.
+- [deleting-copies](deleting-copies.md): a floor for each store decides when a copy may go.
+- [queues-of-missing-copies](queues-of-missing-copies.md): debts are queues in the catalog, never found by a scan.
+- [hung-stores-and-slow-links](hung-stores-and-slow-links.md): uploads have no deadline, and the store is watched instead.
+- [reading-ahead](reading-ahead.md): three caches, because of files that were written at random.
+
+## The mount
+
+- [direct-io](direct-io.md): reads and writes bypass the page cache.
+- [which-flush-is-the-close](which-flush-is-the-close.md): a shell's `>` must not publish an empty file.
+- [permissions-in-the-mount](permissions-in-the-mount.md): servers check permissions, and the kernel does not.
+- [what-a-mount-may-reuse](what-a-mount-may-reuse.md): three shortcuts that gave wrong answers.
+
+## The network, and scale
+
+- [pacing-the-link](pacing-the-link.md): a coordinator at each site, against each store pacing itself; no compression.
+- [connections](connections.md): noticing silence, and what made gRPC faster.
+- [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
+
+## Access
+
+- [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
+- [rations-by-account](rations-by-account.md): one account cannot exhaust a server.
+- [webdav-only-for-xml](webdav-only-for-xml.md): the library's handler would have broken promises.
+
+## Operating
+
+- [status-without-a-primary](status-without-a-primary.md): `twinfs status` asks every metadata server.
+- [watching-without-slowing](watching-without-slowing.md): metrics, the console and the audit log.
+- [replacing-a-voter](replacing-a-voter.md): through the configuration, since there may be no majority.
+- [fsck-at-one-record](fsck-at-one-record.md): comparing four busy servers without stopping them.
+- [salvage-and-restore](salvage-and-restore.md): what salvage compares, and why a restore starts a new history.
+- [copying-can-be-run-again](copying-can-be-run-again.md): `twinfs cp` keeps no state, yet resumes.
+
+## Testing
+
+- [judging-histories](judging-histories.md): plain rules and a linearizability search, for each name.
+- [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
+- [emulated-link](emulated-link.md): a TCP relay, and what it gets wrong.
+- [lab-processes](lab-processes.md): how `twinfs up` keeps its processes and ports.

@@ -80,10 +80,6 @@ func parseInto(field any, text string) (err error) {
 		}
 	case *int64:
 		*p, err = ParseSize(text)
-	case *int:
-		if *p, err = strconv.Atoi(text); err != nil || *p < 0 {
-			return errors.New("give a whole number")
-		}
 	case *bool:
 		if *p, err = strconv.ParseBool(text); err != nil {
 			return errors.New("give true or false")

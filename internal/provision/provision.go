@@ -1,5 +1,8 @@
 // Package provision makes a new grid's files: its configuration, its
 // certificate authority, and a credential for each node and for its owner.
+//
+// Making a grid overwrites nothing. The configuration is written last, so a grid
+// that has one is whole.
 package provision
 
 import (

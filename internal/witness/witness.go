@@ -1,5 +1,8 @@
 // Package witness runs the third site's voter. It keeps the roster and backs the
 // write lease, and holds no part of the file system.
+//
+// It decides nothing itself: the rules are package roster's. One mutex guards the
+// voter, and the process stops if the voter fails.
 package witness
 
 import (

@@ -4,6 +4,9 @@ Why twinfs is as it is: one entry for each decision, with the options, the numbe
 records what was known when it was written, and a paragraph marked **Later** says what has changed since.
 [docs/architecture.md](../docs/architecture.md) describes the system as it is now.
 
+The *main job* is saving many new files and reading them at the other site. *Census* sizes are those of
+`twinfs bench --census`, drawn from a real file system's.
+
 ## Agreement and failover
 
 - [roster-on-raft](roster-on-raft.md): Raft that is never ticked, for voters that cannot trust their disks.

@@ -22,7 +22,10 @@ import (
 func TestFileCommands(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--rtt=2ms")
-	t.Run("a killed copy leaves only whole files, and is finished by another", func(t *testing.T) { killAndResumeCopy(t, g) })
+	t.Run("a killed copy leaves only whole files, and is finished by another", func(t *testing.T) {
+		gridtest.Long(t)
+		killAndResumeCopy(t, g)
+	})
 	testscript.Run(t, testscript.Params{Dir: "testdata/commands", Setup: func(env *testscript.Env) error {
 		env.Setenv("PATH", filepath.Dir(gridtest.Binary(t)))
 		env.Setenv("TWINFS_CONFIG", g.ConfigPath())

@@ -42,8 +42,7 @@ func row(t *testing.T, names ...string) {
 	survives(t, names...)
 }
 
-// This one limits how long calls may pause, so it does not share a small machine
-// with the other grids here.
+// This one loads its grid, so it does not share a small machine with the others here.
 func TestThePromisesHoldThroughAFailoverAndTheLossOfASite(t *testing.T) {
 	survives(t, "meta-dies", "site-dies")
 }

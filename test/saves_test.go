@@ -86,11 +86,11 @@ func TestSavesInFlightHappenExactlyOnceThroughAFault(t *testing.T) {
 		targets []string
 		long    bool
 	}{
-		{"the lease holder's site is killed", kill, []string{gridtest.North}, false},
+		{"the lease holder's site is killed", kill, []string{gridtest.North}, true},
 		{"the lease holder's site is paused", pause, []string{gridtest.North}, true},
 		{"the other site is killed", kill, []string{gridtest.South}, true},
 		{"the other site is paused", pause, []string{gridtest.South}, true},
-		{"the primary is killed", kill, []string{"northgate-meta1"}, true},
+		{"the primary is killed", kill, []string{"northgate-meta1"}, false},
 		{"the primary is paused", pause, []string{"northgate-meta1"}, true},
 		{"a store is killed", kill, []string{"southmere-store1"}, true},
 		{"a store is paused", pause, []string{"northgate-store2"}, true},

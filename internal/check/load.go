@@ -61,7 +61,7 @@ func (l *Load) Start(ctx context.Context) (stop func(), err error) {
 			name.Write([]byte(w.home))
 			w.random = rand.New(rand.NewPCG(l.Seed, name.Sum64()))
 			workers = append(workers, w)
-			homes.Go(func() error { return front.mkdir(w.home) })
+			homes.Go(func() error { return w.settleIn(2 + name.Sum64()>>12) })
 		}
 	}
 	if err := homes.Wait(); err != nil {
@@ -86,6 +86,17 @@ type worker struct {
 	log          file // stays open from one append to the next
 	logName      string
 }
+
+// settleIn makes the worker's folder, and in it a file that never changes.
+func (w *worker) settleIn(value uint64) error {
+	if err := w.mkdir(w.home); err != nil {
+		return err
+	}
+	w.save(w.anchor(), value, headerBytes+100, atOnce)
+	return nil
+}
+
+func (w *worker) anchor() string { return w.home + "/anchor" }
 
 func (w *worker) run(ctx context.Context) {
 	linger := func() { wait.Sleep(ctx, time.Duration(w.random.Int64N(int64(3*time.Second)))) }
@@ -178,6 +189,8 @@ func (w *worker) saveNew(kept *[]string, limit, size int, pause func()) {
 	saved := w.save(w.newName(), w.value(), size, pause)
 	w.load.addRecent(saved.Path, w.random)
 	if !saved.confirmed() {
+		// While saves fail, the other reads soon ask only for files that were never made.
+		w.read(w.anchor(), atOnce)
 		return
 	}
 	w.mark(saved)

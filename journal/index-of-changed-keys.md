@@ -29,3 +29,23 @@ What went wrong, or was avoided:
 - A whole import was meant to excise the old keys. Excising ignores snapshots, so open views would lose keys. Each table
   carries a range tombstone instead.
 - Pebble may queue an ingestion behind a memtable and rely on its own log, which is off here. That is disabled.
+
+## In a large namespace
+
+The same 100,000 changes took 3 s to catch up among 200,000 files, and 37 s among 10 million, with the same number of keys
+read. The index held only keys, so each value was looked up in the state. Scattered changes each lie in a block of their
+own, which has to be read and decompressed. That was reasoned from the code and the counts, not profiled.
+
+Parallel look-ups would only have hidden that cost, and not from a real disk. Instead the index now holds values of up to
+512 bytes, and an export reads it straight through. It is larger for that, and only during an outage. After a crash it may be
+ahead of what is known to be committed, so an entry newer than the export still goes to the state. The two cases
+now take 1.1 s and 1.3 s. The machine was busy both times, and more so for the 37 s.
+
+`BenchmarkLongOutage` then gave 124,000 files a second for 2 million files, and a profile put 9 s of its 16 in sorting the
+journal before the first chunk. Six goroutines now do that, and six write the importer's tables. Forty million files then
+went at 510,000 a second, on a busy machine. The two sizes were not both run before and after.
+
+An export reads the whole index, however little is asked for. If the journal wrapped while one ran, the follower would need
+another as long, and might never arrive. Skipping blocks by their newest record would cure that, but Pebble does not show
+values to the collectors of block properties. So the journal may outgrow its limit, up to the size of the state, while a
+follower is making progress. This was reasoned, and has a test, but was never seen on a grid.

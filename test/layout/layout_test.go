@@ -128,3 +128,14 @@ func TestFilesAreShort(t *testing.T) {
 		}
 	}
 }
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	relative := regexp.MustCompile(`\]\(([^):#]+)(#[^)]*)?\)`)
+	for name, text := range files(t, ".md") {
+		for _, link := range relative.FindAllStringSubmatch(text, -1) {
+			if _, err := fs.Stat(root, path.Join(path.Dir(name), link[1])); err != nil {
+				t.Errorf("%s links to %s, which is not there", name, link[1])
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -98,6 +99,9 @@ func (o *office) upkeep(c call) (*wire.Reply, error) {
 	if !o.leased() || errors.Is(err, wire.Deposed) {
 		return nil, wire.WrongServer
 	}
+	if op := c.GetUpkeep(); err == nil && !answer.GetRegister() && (op.GetHeartbeat() != nil || op.GetRegister() != nil) {
+		o.storeStreams.Store(c.from.peer.Name, c.from.ctx)
+	}
 	if answer != nil {
 		answer.Now, answer.Revoked = o.grantTime(), o.revokedAmong(c.GetUpkeep().GetHeartbeat().GetVisitors())
 	}
@@ -140,7 +144,14 @@ func (s *server) promote(peer auth.Identity, req *wire.Promote) error {
 	return err
 }
 
+// rollCall is how long stores that restarted during a failover take to tell the new
+// primary. Until then it would count the copies on their disks, though they be empty.
+const rollCall = 300 * time.Millisecond
+
 func (s *server) status(c call) (*wire.Reply, error) {
+	if o := s.office.Load(); o != nil {
+		time.Sleep(rollCall - time.Since(o.began))
+	}
 	var status *wire.Status
 	s.step(func(r *replica.Replica, now time.Duration) { status = r.Status(now) })
 	if status == nil {
@@ -158,6 +169,12 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	if o := s.office.Load(); o != nil {
 		// The primary knows the rates too.
 		status.LinkUse = o.linkUses()
+		// Before the debts, which a store's return can add to.
+		for name, stream := range o.storeStreams.Range {
+			if stream.(context.Context).Err() != nil {
+				status.HungUpStores = append(status.HungUpStores, name.(string))
+			}
+		}
 		if debts, err := o.repairer.Debts(c.from.ctx); err == nil {
 			status.Debts = debts
 		}

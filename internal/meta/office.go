@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
@@ -22,18 +23,22 @@ type office struct {
 	*server
 	*tenancy.Keeper
 	epoch    uint64
+	began    time.Time
 	ctx      context.Context
 	end      context.CancelFunc
 	repairer *repair.Repairer
 	valve    *valve
 	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
+	// storeStreams has, by name, the context of the stream on which each store last
+	// showed that its disk is the one that the catalog describes.
+	storeStreams sync.Map
 
 	jobs    *jobQueue
 	batches chan *batch
 }
 
 func newOffice(s *server, epoch uint64) *office {
-	o := &office{server: s, epoch: epoch, jobs: newJobQueue(), batches: make(chan *batch, batchQueue)}
+	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: newJobQueue(), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
 	o.valve = newValve(s.grid.Tuning)
 	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)

@@ -48,7 +48,8 @@ type Report struct {
 	AtRisk  []string `json:"at_risk"`
 	ToDo    []string `json:"to_do"`
 
-	// While StoresInSurvey is above zero, the counts of files may be too low.
+	// While StoresInSurvey is above zero, the counts of files may be too low, and
+	// SingleSiteFiles is at least one.
 	StoresInSurvey   int     `json:"stores_in_survey"`
 	UnreachableFiles uint64  `json:"unreachable_files"`
 	CatchUp          CatchUp `json:"catch_up"`
@@ -134,8 +135,14 @@ func (s *survey) report() *Report {
 	for _, voter := range s.grid.Voters() {
 		r.Nodes = append(r.Nodes, s.voter(voter))
 	}
+	if r.Mode == TwoSite && r.unproven(s.otherSite(r.LeaseSite)) {
+		r.Mode = SingleSite
+	}
 	r.Nodes = append(r.Nodes, s.stores(r)...)
 	s.explain(r)
+	if r.StoresInSurvey > 0 {
+		r.SingleSiteFiles = max(r.SingleSiteFiles, 1) // scripts take zero to mean safe
+	}
 	return r
 }
 
@@ -173,7 +180,8 @@ func (s *survey) voter(n config.Node) Node {
 	case s.best.Serving && !seen.GetHeard():
 		node.State = CutOff
 	case s.best.Serving && (seen.GetRecovering() || isMeta && !node.InSync),
-		!s.best.Serving && voterIn(hearer, n.Name).GetRecovering():
+		s.best.Serving && hearer.Server == n.Name && !voterIn(hearer, n.Name).GetWhole(),
+		voterIn(hearer, n.Name).GetRecovering():
 		node.State = CatchingUp
 	}
 	return node
@@ -201,6 +209,8 @@ func (s *survey) stores(r *Report) (nodes []Node) {
 			n.State = Unknown
 		case n.State == Down && cut[n.Site]:
 			n.State = CutOff
+		case n.State == Up && slices.Contains(s.best.HungUpStores, n.Name):
+			n.State = Unknown // it may be back in a moment, on an empty disk
 		}
 		nodes = append(nodes, n)
 	}
@@ -237,6 +247,12 @@ func (r *Report) names(role, site string, states ...string) (names []string) {
 
 // down reports whether nobody hears either of a site's metadata servers.
 func (r *Report) down(site string) bool { return len(r.names("meta", site, Down)) == 2 }
+
+// unproven reports whether a site has restarted, and has yet to show that it still has
+// the journal. The roster counts it in sync meanwhile, even if its disks are empty.
+func (r *Report) unproven(site string) bool {
+	return len(r.names("meta", site, CatchingUp)) > 0 && len(r.names("meta", site, Up)) == 0
+}
 
 // cutOff reports whether a site is running, all out of the primary's reach.
 func (r *Report) cutOff(site string) bool {

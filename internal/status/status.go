@@ -8,7 +8,6 @@ package status
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
@@ -18,8 +17,8 @@ import (
 const (
 	// patience is how long a silent server is waited for.
 	patience = 1500 * time.Millisecond
-	// secondOpinion is how long the others have to answer once a primary has said
-	// that it cannot hear someone. Their answers tell a cut path from a dead node.
+	// secondOpinion is how long the others have to answer once a primary has. Their
+	// answers tell a cut path from a dead node, and of a restart that it has yet to notice.
 	secondOpinion = 200 * time.Millisecond
 )
 
@@ -68,12 +67,8 @@ func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
 			continue
 		}
 		s.add(o.status)
-		switch {
-		case !o.status.Serving:
-		case slices.ContainsFunc(o.status.Voters, func(v *wire.VoterStatus) bool { return !v.Heard && v.Name != o.status.Server }):
+		if o.status.Serving {
 			defer time.AfterFunc(secondOpinion, stop).Stop()
-		default:
-			stop()
 		}
 	}
 	return s

@@ -126,6 +126,8 @@ var faults = []struct {
 		TwoSite, list{"southmere-store1 and southmere-store2 are full", "No store at southmere can take a copy", "add a store at southmere"}},
 	{"a store comes back empty", scene{primary: north1, debts: &wire.Debts{StoresInSurvey: 1}},
 		TwoSite, list{"Older files are still being copied", "1 store are still being counted"}},
+	{"a site restarts before it is missed", scene{primary: north1, recovering: list{"southmere"}},
+		SingleSite, list{"southmere is back, and rejoins as soon as"}},
 	{"a site is back after a forced promotion", scene{primary: north1, debts: &wire.Debts{KeptSites: uint32(southOnly)}},
 		TwoSite, list{"southmere deletes nothing", "twinfs node release southmere"}},
 	{"a metadata server dies", scene{primary: north2, down: list{north1}},

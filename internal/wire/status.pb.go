@@ -37,7 +37,8 @@ type Status struct {
 	Committed     *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
 	WaitingFor    string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
 	Traffic       *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	SilentStores  uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"` // the Sites from which no store's last heartbeat has come here on time
+	SilentStores  uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`  // the Sites from which no store's last heartbeat has come here on time
+	HungUpStores  []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"` // their streams have ended since they were last heard
 	LinkPolicy    *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
 	LinkUse       []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
 	unknownFields protoimpl.UnknownFields
@@ -170,6 +171,13 @@ func (x *Status) GetSilentStores() uint32 {
 		return x.SilentStores
 	}
 	return 0
+}
+
+func (x *Status) GetHungUpStores() []string {
+	if x != nil {
+		return x.HungUpStores
+	}
+	return nil
 }
 
 func (x *Status) GetLinkPolicy() *LinkPolicy {
@@ -465,7 +473,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xda\x04\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x80\x05\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -482,7 +490,8 @@ const file_status_proto_rawDesc = "" +
 	"\vwaiting_for\x18\f \x01(\tR\n" +
 	"waitingFor\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
-	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x126\n" +
+	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +
+	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x126\n" +
 	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
 	"linkPolicy\x12-\n" +
 	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\"\x88\x01\n" +

@@ -59,6 +59,11 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Events = tmpContainer
 	}
+	if rhs := m.HungUpStores; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HungUpStores = tmpContainer
+	}
 	if rhs := m.LinkUse; rhs != nil {
 		tmpContainer := make([]*LinkUse, len(rhs))
 		for k, v := range rhs {
@@ -256,6 +261,15 @@ func (this *Status) EqualVT(that *Status) bool {
 	}
 	if this.SilentStores != that.SilentStores {
 		return false
+	}
+	if len(this.HungUpStores) != len(that.HungUpStores) {
+		return false
+	}
+	for i, vx := range this.HungUpStores {
+		vy := that.HungUpStores[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.LinkPolicy.EqualVT(that.LinkPolicy) {
 		return false
@@ -474,6 +488,17 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.HungUpStores) > 0 {
+		for iNdEx := len(m.HungUpStores) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HungUpStores[iNdEx])
+			copy(dAtA[i:], m.HungUpStores[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HungUpStores[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.SilentStores != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentStores))
@@ -931,6 +956,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.SilentStores != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentStores))
+	}
+	if len(m.HungUpStores) > 0 {
+		for _, s := range m.HungUpStores {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LinkPolicy != nil {
 		l = m.LinkPolicy.SizeVT()
@@ -1476,6 +1507,38 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HungUpStores", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HungUpStores = append(m.HungUpStores, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LinkPolicy", wireType)

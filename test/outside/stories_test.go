@@ -1,0 +1,252 @@
+package outside
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A story is a few calls in a directory of its own, which maker has just made. It
+// ends at the first change that fails.
+type story func(e *exam, maker *door, dir string)
+
+// start tells stories at every door until stop.
+func (e *exam) start() {
+	e.stopping.Store(false)
+	for _, d := range e.doors {
+		for _, tell := range []story{burst, handOver, rewrite, moveDirectory, race, closeOff} {
+			e.load.Go(func() {
+				for !e.stopping.Load() {
+					dir := fmt.Sprint(d.name, "-", versions.Add(1))
+					if e.mkdir(d, dir) {
+						tell(e, d, dir)
+					}
+					time.Sleep(50 * time.Millisecond)
+				}
+			})
+		}
+	}
+}
+
+func (e *exam) stop() {
+	e.stopping.Store(true)
+	e.load.Wait()
+}
+
+func (e *exam) mkdir(d *door, path string) bool {
+	return e.change(d, "mkdir "+path, nil, func() error { return d.mkdir(path) }) == nil
+}
+
+// save replaces old, and notes what the name may hold from now on.
+func (e *exam) save(d *door, path string, old version) (version, bool) {
+	v := newVersion()
+	err := e.change(d, "saving "+path, nil, func() error { return d.save(path, v.bytes(), false) })
+	possible := []version{v}
+	if errors.Is(err, syscall.EROFS) {
+		possible = []version{old}
+	} else if err != nil {
+		possible = []version{old, v}
+	}
+	if err != nil && old == (version{}) && d.kind == "mount" {
+		possible = append(possible, version{number: v.number}) // open made it, empty
+	}
+	e.settle(path, possible...)
+	return v, err == nil
+}
+
+// burst saves many new files at once, and reads some straight back, with their marks.
+func burst(e *exam, maker *door, dir string) {
+	var writers sync.WaitGroup
+	for w := range 12 {
+		d := maker
+		writers.Go(func() {
+			for i := 0; i < 20 && !e.stopping.Load(); i++ {
+				if w == 0 && i == 10 {
+					d = pick(e.doors) // a second author arrives in mid-burst
+				}
+				path, first := fmt.Sprintf("%s/%d-%d", dir, w, i), e.now()
+				v, ok := e.save(d, path, version{})
+				if !ok {
+					return
+				}
+				if rand.N(10) > 0 {
+					continue
+				}
+				reader := pick(e.doors)
+				a, current := e.expect(reader, path, "just saved by "+d.name, v)
+				if s := e.since(first); current && len(s) == 1 && s[0].mark != "" && a.sites != s[0].mark {
+					e.violation("%s says that %s, of %d bytes, is at %q, not %q", reader.name, path, v.size, a.sites, s[0].mark)
+				}
+			}
+		})
+	}
+	writers.Wait()
+}
+
+// handOver has others give and take names in a directory whose maker has seen them absent.
+func handOver(e *exam, maker *door, dir string) {
+	other, path := pick(e.doors), dir+"/file"
+	if _, ok := e.save(maker, dir+"/first", version{}); !ok {
+		return
+	}
+	e.expect(maker, path, "before it was made", version{})
+	born := pick([]string{path, dir + ".beside"})
+	v, ok := e.save(other, born, version{})
+	if !ok || born != path && !e.move(other, born, path, "", v) {
+		return
+	}
+	e.expect(maker, path, "in its own directory, after "+other.name+" made it", v)
+	if e.change(maker, "making "+path+" again", fs.ErrExist, func() error { return maker.save(path, v.bytes(), true) }) == nil {
+		e.violation("%s made %s exclusively after %s had made it", maker.name, path, other.name)
+	}
+	e.settle(path, v, version{})
+	if e.change(other, "removing "+path, nil, func() error { return other.remove(path) }) != nil {
+		return
+	}
+	e.expect(maker, path, "after "+other.name+" removed it", version{})
+	if v, ok = e.save(maker, path, version{}); ok {
+		e.expect(other, path, "after "+maker.name+" made it anew", v)
+	}
+}
+
+// move renames from to to, where from+below holds v.
+func (e *exam) move(d *door, from, to, below string, v version) bool {
+	e.settle(from+below, v, version{})
+	e.settle(to+below, v, version{})
+	if e.change(d, "renaming "+from, nil, func() error { return d.rename(from, to) }) != nil {
+		return false
+	}
+	e.settle(from+below, version{})
+	e.settle(to+below, v)
+	return true
+}
+
+// rewrite overwrites one file through one door after another.
+func rewrite(e *exam, maker *door, dir string) {
+	path, writer := dir+"/file", maker
+	var v version
+	for range 8 {
+		var ok bool
+		if v, ok = e.save(writer, path, v); !ok {
+			return
+		}
+		for _, reader := range []*door{maker, pick(e.doors)} {
+			e.expect(reader, path, "just rewritten by "+writer.name, v)
+		}
+		writer = pick(e.doors)
+	}
+}
+
+// moveDirectory puts a new directory in the place of one that its maker has been using.
+func moveDirectory(e *exam, maker *door, dir string) {
+	other := pick(e.doors)
+	if !e.mkdir(maker, dir+"/sub") {
+		return
+	}
+	v, ok := e.save(maker, dir+"/sub/file", version{})
+	if !ok {
+		return
+	}
+	e.expect(maker, dir+"/sub/file", "its own", v)
+	if !e.move(other, dir, dir+".old", "/sub/file", v) {
+		return
+	}
+	if rand.N(2) == 0 {
+		e.expect(maker, dir+"/sub/file", "after "+other.name+" moved the directory", version{})
+		e.expect(maker, dir+".old/sub/file", "where "+other.name+" moved it", v)
+	}
+	if !e.mkdir(other, dir) || !e.mkdir(other, dir+"/sub") {
+		return
+	}
+	if v, ok = e.save(maker, dir+"/sub/later", version{}); ok {
+		e.expect(other, dir+"/sub/later", "saved by "+maker.name+" in the new directory", v)
+		e.expect(other, dir+".old/sub/later", "in the old directory", version{})
+	}
+}
+
+// race has every door create one name at once.
+func race(e *exam, _ *door, dir string) {
+	path, exclusive := dir+"/prize", rand.N(2) == 0
+	var (
+		racers       sync.WaitGroup
+		mu           sync.Mutex
+		won, unknown []version
+	)
+	for _, d := range e.doors {
+		racers.Go(func() {
+			v := newVersion()
+			time.Sleep(rand.N(20 * time.Millisecond))
+			var expected error
+			if exclusive {
+				expected = fs.ErrExist
+			}
+			err := e.change(d, "racing for "+path, expected, func() error { return d.save(path, v.bytes(), exclusive) })
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				won = append(won, v)
+			} else if !errors.Is(err, fs.ErrExist) {
+				unknown = append(unknown, v)
+			}
+		})
+	}
+	racers.Wait()
+	if exclusive && len(won) > 1 || len(won)+len(unknown) == 0 {
+		e.violation("%d creators won %s (exclusive: %v)", len(won), path, exclusive)
+	} else if len(won) > 0 {
+		e.settle(path, slices.Concat(won, unknown)...)
+		e.expect(pick(e.doors), path, fmt.Sprintf("after a race (exclusive: %v)", exclusive), slices.Concat(won, unknown)...)
+	}
+}
+
+// closeOff takes the rights to a directory from a user who has just been through it.
+func closeOff(e *exam, maker *door, dir string) {
+	other := pick(e.doors)
+	here, isMount := maker.way.(*mountWay)
+	there, bothMounts := other.way.(*mountWay)
+	if !isMount || !bothMounts || os.Geteuid() != 0 || !e.mkdir(maker, dir+"/sub") {
+		return
+	}
+	path := dir + "/sub/file"
+	if _, ok := e.save(maker, path, version{}); !ok {
+		return
+	}
+	for _, mode := range []fs.FileMode{0o755, 0o700, 0o755} {
+		if e.change(other, "chmod "+dir, nil, func() error { return os.Chmod(there.path(dir), mode) }) != nil {
+			return
+		}
+		var err error
+		spells := e.call(maker, func() { err = openAsNobody(here.root, path) })
+		if right := mode == 0o755 && err == nil || mode == 0o700 && errors.Is(err, syscall.EACCES); !right && !excused(maker, spells) {
+			e.violation("%s answered a stranger's open of %s with %v, after %s set mode %o", maker.name, path, err, other.name, mode)
+		}
+	}
+}
+
+func openAsNobody(root, path string) error {
+	top, err := unix.Open(root, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(top)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.Setfsuid(65534); err != nil {
+		return err
+	}
+	defer unix.Setfsuid(0)
+	fd, err := unix.Openat(top, path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		unix.Close(fd)
+	}
+	return err
+}

@@ -117,7 +117,18 @@ func (e *exam) rejoin(mend func(), excused ...string) {
 	e.work()
 }
 
+// flood replaces the load with nothing but new files, as fast as they will go.
+func (e *exam) flood() {
+	e.stop()
+	e.tell(burst, burst, burst)
+	e.work()
+	began, before := time.Now(), e.changes.Load()
+	e.work()
+	e.t.Logf("%.0f files a second", float64(e.changes.Load()-before)/time.Since(began).Seconds())
+}
+
 func siteIsLost(e *exam, site string) {
+	e.flood()
 	e.strike(site + " is killed and wiped")
 	e.Kill(site)
 	e.Wipe(site)
@@ -130,6 +141,7 @@ func siteIsLost(e *exam, site string) {
 
 func allDie(e *exam, site string) {
 	clients := func(site string) []string { return []string{site + "-mount", site + "-mount2", site + "-gateway"} }
+	e.flood()
 	e.strike("every process is killed", everywhere...)
 	e.stopping.Store(true)
 	e.Kill(append(append(clients(north), clients(south)...), north, south, witness)...)

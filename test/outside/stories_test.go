@@ -20,10 +20,12 @@ import (
 type story func(e *exam, maker *door, dir string)
 
 // start tells stories at every door until stop.
-func (e *exam) start() {
+func (e *exam) start() { e.tell(burst, handOver, rewrite, moveDirectory, race, closeOff) }
+
+func (e *exam) tell(stories ...story) {
 	e.stopping.Store(false)
 	for _, d := range e.doors {
-		for _, tell := range []story{burst, handOver, rewrite, moveDirectory, race, closeOff} {
+		for _, tell := range stories {
 			e.load.Go(func() {
 				for !e.stopping.Load() {
 					dir := fmt.Sprint(d.name, "-", versions.Add(1))

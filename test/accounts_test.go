@@ -43,6 +43,7 @@ func TestUsersAndTheirCredentials(t *testing.T) {
 }
 
 func TestACentresMountActsForItsOwnUsers(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.NeedFUSE(t)
 	if os.Geteuid() != 0 {

@@ -28,6 +28,7 @@ func wantRefusal(t *testing.T, g *gridtest.Grid, words string, args ...string) {
 }
 
 func TestBadInputGetsAClearErrorAndLosesNothing(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g, other := gridtest.Start(t, "--mounts=0", "--stores=2"), testgrid.New(t)
 	succeed(t, g.Client(gridtest.North).WriteFile(t.Context(), "kept", []byte("safe"), 0o644))

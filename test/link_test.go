@@ -10,6 +10,7 @@ import (
 )
 
 func TestTheLinksPolicySurvivesAFailover(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0")
 	g.Run("link", "--repair-percent=40")

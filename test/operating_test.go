@@ -48,6 +48,7 @@ func runTool(t *testing.T, input, name string, args ...string) string {
 }
 
 func TestEveryMetricThatAnAlertOrTheManualNamesIsServed(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	gridtest.Need(t, "promtool")
 	runTool(t, "", "promtool", "test", "rules", "../deploy/alerts_test.yml")

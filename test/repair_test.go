@@ -17,6 +17,7 @@ import (
 )
 
 func TestADeadStoresCopiesAreMadeAgainAndItIsTakenBack(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t, "--set=store_gone_after=4s")
 	g.fill("f", 100)
 	victim := g.busiest(1)
@@ -151,6 +152,7 @@ func (g *copyGrid) uploading(c *client.Client, name string, data []byte) *client
 }
 
 func TestAStoreWipedBeforeTheCommitDoesNotCount(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t, "--stores=2")
 	g.files["file"] = noise(8 << 20)
 	f := g.uploading(g.north, "file", g.files["file"])

@@ -78,27 +78,24 @@ func (a *appender) verify(ctx context.Context, e *fileio.Engine) error {
 }
 
 func TestSavesInFlightHappenExactlyOnceThroughAFault(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	kill, pause := (*gridtest.Grid).Kill, (*gridtest.Grid).Pause
 	for _, fault := range []struct {
 		name    string
 		do      func(*gridtest.Grid, ...string)
 		targets []string
-		long    bool
 	}{
-		{"the lease holder's site is killed", kill, []string{gridtest.North}, true},
-		{"the lease holder's site is paused", pause, []string{gridtest.North}, true},
-		{"the other site is killed", kill, []string{gridtest.South}, true},
-		{"the other site is paused", pause, []string{gridtest.South}, true},
-		{"the primary is killed", kill, []string{"northgate-meta1"}, false},
-		{"the primary is paused", pause, []string{"northgate-meta1"}, true},
-		{"a store is killed", kill, []string{"southmere-store1"}, true},
-		{"a store is paused", pause, []string{"northgate-store2"}, true},
+		{"the lease holder's site is killed", kill, []string{gridtest.North}},
+		{"the lease holder's site is paused", pause, []string{gridtest.North}},
+		{"the other site is killed", kill, []string{gridtest.South}},
+		{"the other site is paused", pause, []string{gridtest.South}},
+		{"the primary is killed", kill, []string{"northgate-meta1"}},
+		{"the primary is paused", pause, []string{"northgate-meta1"}},
+		{"a store is killed", kill, []string{"southmere-store1"}},
+		{"a store is paused", pause, []string{"northgate-store2"}},
 	} {
 		t.Run(fault.name, func(t *testing.T) {
-			if fault.long {
-				gridtest.Long(t)
-			}
 			t.Parallel()
 			g := gridtest.Start(t, "--mounts=0")
 			appendThrough(t, g, func() { fault.do(g, fault.targets...) })

@@ -57,6 +57,7 @@ func TestScenario1SimultaneousTruncatingOpensLeaveOneWholeVersion(t *testing.T) 
 }
 
 func TestScenario2AReaderThatRacesTheWriterSeesOnlyWholeVersionsInOrder(t *testing.T) {
+	gridtest.Long(t)
 	const last = 40
 	g := startCopyGrid(t)
 	south := g.Client(gridtest.South)

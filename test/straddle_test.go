@@ -12,6 +12,7 @@ import (
 
 // The contents reach both sites' stores, and the record only one site's journals.
 func TestASaveThatStraddlesASitesDropIsMarkedSingleSite(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--rtt=2ms")
 	g.WaitHealthy()

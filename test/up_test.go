@@ -28,6 +28,7 @@ func processStates(g *gridtest.Grid, names ...string) string {
 }
 
 func TestGridResumesWithItsData(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.New(t)
 	// Too long for a socket's name, and spelt differently in the table of mounts.
@@ -75,6 +76,7 @@ func TestGridResumesWithItsData(t *testing.T) {
 }
 
 func TestLabCommands(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--mounts=0", "--stores=2")
 	expect := func(command, want string, names ...string) {

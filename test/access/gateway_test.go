@@ -233,6 +233,7 @@ func TestACutOffGatewayFlagsReadsAndRefusesWrites(t *testing.T) {
 }
 
 func TestAFullSiteGivesInsufficientStorage(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	ada := newWorld(t, time.Hour, "--set=store_capacity=8MiB").visit(t, gridtest.North, "ada")
 	ada.want(201, "PUT /f", "old")

@@ -43,7 +43,10 @@ func TestMounts(t *testing.T) {
 		runEach(t, cached, cacheTests)
 	})
 	t.Run("sharing", func(t *testing.T) { runEach(t, direct, sharingTests) })
-	t.Run("sharing with --page-cache", func(t *testing.T) { runEach(t, cached, sharingTests) })
+	t.Run("sharing with --page-cache", func(t *testing.T) {
+		gridtest.Long(t)
+		runEach(t, cached, sharingTests)
+	})
 	t.Run("a listing is exact under change", func(t *testing.T) { listingIsExactUnderChange(t, direct.fresh(t)) })
 	t.Run("stats do not move a reader", func(t *testing.T) { statsDoNotMoveAReader(t, direct.fresh(t)) })
 	t.Run("creating", func(t *testing.T) { runEach(t, direct, creatingTests) })

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -164,15 +163,7 @@ func TestFsckFindsTheServerThatDiffersAndTheCopyThatVanished(t *testing.T) {
 	g.dropKey("southmere-meta2", 'd')
 	g.Start("southmere-meta2")
 	g.WaitHealthy()
-	var output string
-	var err error
-	// The roster may still list it from before the restart.
-	gridtest.Eventually(t, "the restarted server to be examined", func() error {
-		if output, err = g.Try("fsck"); strings.Contains(output, "Not examined") {
-			return errors.New(output)
-		}
-		return nil
-	})
+	output, err := g.Try("fsck")
 	wantPhrases(t, fmt.Sprint(output, err), "southmere-meta2 differs from", "3 of 4 share, in table d (0 keys against 1)", "there is damage")
 
 	g.eachStoreFile(gridtest.North, func(path string, data []byte) {

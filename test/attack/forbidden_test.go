@@ -216,7 +216,20 @@ func (g *target) connectAsStrangers(t *testing.T) {
 			c.Close()
 		}
 	}
-	g.recorded(t, audit.RefusalsFile, "expired")
+	// This address may share its ration of entries with an earlier attacker, who has used it up.
+	gridtest.Eventually(t, "the expired certificate to be recorded", func() error {
+		settings := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{expired.Certificate()}}
+		c, err := tls.Dial("tcp", g.node(t, primary).Address, settings)
+		succeed(t, err)
+		defer c.Close()
+		if _, err := io.ReadFull(c, make([]byte, 1)); err == nil {
+			t.Fatal("the primary spoke to a stranger with an expired certificate")
+		}
+		if data, _ := os.ReadFile(filepath.Join(g.Disk(primary), audit.RefusalsFile)); !strings.Contains(string(data), "expired") {
+			return fmt.Errorf("the record has %q", data)
+		}
+		return nil
+	})
 }
 
 func (g *target) outstayRevocation(t *testing.T) {

@@ -79,3 +79,4 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
 - [emulated-link](emulated-link.md): a TCP relay, and what it gets wrong.
 - [lab-processes](lab-processes.md): how `twinfs up` keeps its processes and ports.
+- [tests-on-two-processors](tests-on-two-processors.md): most of the time goes on compiling.

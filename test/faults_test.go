@@ -42,8 +42,8 @@ func row(t *testing.T, names ...string) {
 	survives(t, names...)
 }
 
-// This one loads its grid, so it does not share a small machine with the others here.
 func TestThePromisesHoldThroughAFailoverAndTheLossOfASite(t *testing.T) {
+	t.Parallel()
 	survives(t, "meta-dies", "site-dies")
 }
 

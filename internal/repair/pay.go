@@ -44,7 +44,8 @@ func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) e
 	p := &planner{Repairer: r, scene: r.scene.Load(), mode: r.primary.Sites(), urgent: urgent}
 	var surplus []catalog.BlobName
 	for _, d := range debts {
-		if !p.plan(ctx, d) {
+		// An inline blob may have enough copies to settle on, though it would like better ones.
+		if !p.plan(ctx, d) || d.Inline != 0 && len(d.Copies) > 1 {
 			surplus = append(surplus, d.BlobName)
 		}
 	}
@@ -203,7 +204,11 @@ func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent boo
 	if o.forward != 0 {
 		cmd.Forward = &o.forward
 	}
-	reply, err := r.command(ctx, o.store, len(items), cmd)
+	send := r.command
+	if o.inline {
+		send = r.commandInTime
+	}
+	reply, err := send(ctx, o.store, len(items), cmd)
 	if err != nil {
 		o.err = err
 		return
@@ -218,6 +223,27 @@ func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent boo
 			r.doubt(o.debts[i%len(o.debts)].Blob)
 		}
 	}
+}
+
+// How long an order to settle may take, at first and at most.
+const (
+	firstPatience   = 10 * time.Second
+	longestPatience = 10 * time.Minute
+)
+
+// commandInTime is command with a time limit. Otherwise a store that answers pings
+// and has lost one order would keep its blobs claimed for as long as this primary
+// lasts. The limit doubles whenever it is met, as the link may just be slow.
+func (r *Repairer) commandInTime(ctx context.Context, store *wire.StoreInfo, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	patience := r.patience.Load()
+	brief, cancel := context.WithTimeout(ctx, time.Duration(patience))
+	defer cancel()
+	reply, err := r.command(brief, store, items, cmd)
+	if err != nil && brief.Err() != nil && ctx.Err() == nil {
+		r.patience.CompareAndSwap(patience, min(2*patience, int64(longestPatience)))
+		r.log.Warn("a store is taking too long to settle small files; trying again", "store", store.Name, "files", items, "after", time.Duration(patience))
+	}
+	return reply, err
 }
 
 // doubt is for a blob that could not be read from any copy.

@@ -78,6 +78,7 @@ type Repairer struct {
 	verified recent[suspect]
 	suspects chan suspect
 	progress progress
+	patience atomic.Int64  // with an order to settle, in nanoseconds
 	composed atomic.Uint64 // the number of the last blob that compaction named
 }
 
@@ -95,6 +96,7 @@ func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slo
 		look: wait.NewBell(), suspects: make(chan suspect, maxSuspects),
 	}
 	r.scene.Store(new(scene))
+	r.patience.Store(int64(firstPatience))
 	return r
 }
 

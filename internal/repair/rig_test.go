@@ -52,7 +52,9 @@ type rig struct {
 	disks    map[uint32]*disk
 	number   uint64
 	records  int
-	copied   []uint64 // the inodes of the copies that repair made, in order
+	mislays  int           // orders to settle that will never be answered
+	settling time.Duration // how long the others take
+	copied   []uint64      // the inodes of the copies that repair made, in order
 }
 
 type disk struct {
@@ -206,8 +208,23 @@ func (g *rig) fetch(b *wire.Blob) ([]byte, error) {
 	return nil, err
 }
 
-func (g *rig) Command(_ context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
-	time.Sleep(roundTrip)
+func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case len(cmd.Put) == 0:
+		return roundTrip
+	case g.mislays > 0:
+		g.mislays--
+		return 1000 * time.Hour
+	}
+	return roundTrip + g.settling
+}
+
+func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	if !wait.Sleep(ctx, g.delay(cmd)) {
+		return nil, ctx.Err()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	d := g.disks[store.Id]

@@ -62,7 +62,8 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)
 	case len(cmd.Put) > 0:
-		reply.Results, reply.Forwarded = s.settle(ctx, memory, cmd)
+		// Repair's large copies can hold their memory for hours on a full link.
+		reply.Results, reply.Forwarded = s.settle(ctx, s.settling, cmd)
 	case cmd.Compose != nil:
 		reply.Results = eachItem(ctx, memory, 1, fixedCost(largeItemCost), func(int) (*wire.Receipt, error) {
 			return s.compose(ctx, cmd.Compose, !cmd.Urgent)

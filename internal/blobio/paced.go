@@ -72,11 +72,19 @@ func (c *Client) pacePut(ctx context.Context, to *wire.StoreInfo, put *wire.PutB
 	if int(to.Site) == c.site {
 		return nil
 	}
-	flow := pace.Flow{Class: pace.Awaited} // a blob that is leaving the journal
-	if put.Header.GetGrant() != nil {
-		flow = pace.Flow{Class: pace.Small, User: put.Header.User}
+	if c.opts.Pacer.Wait(ctx, pace.Flow{Class: pace.Small, User: put.Header.User}, len(put.Chunk.GetData())) != nil {
+		return ended(ctx)
 	}
-	if c.opts.Pacer.Wait(ctx, flow, len(put.Chunk.GetData())) != nil {
+	return nil
+}
+
+// paceSettling waits for the turn of blobs that are leaving the journal.
+func (c *Client) paceSettling(ctx context.Context, to *wire.StoreInfo, items []*wire.InodeBlob) error {
+	size := 0
+	for _, item := range items {
+		size += len(item.Blob.GetInline())
+	}
+	if size > 0 && int(to.Site) != c.site && c.opts.Pacer.Wait(ctx, pace.Flow{Class: pace.Awaited}, size) != nil {
 		return ended(ctx)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
@@ -69,14 +70,22 @@ func (k *books) index(b *Blob, c Copy) {
 // will find its copy. It returns how many files are no longer short of a copy.
 func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err error) {
 	k := writing(tx)
-	for _, r := range receipts {
-		f, b := k.openBlob(BlobName{r.Ino, IDOf(r.Blob)})
-		if b == nil || !b.matches(r) {
-			continue
+	// A file's receipts are taken together, so that it is read and written once.
+	receipts = slices.SortedStableFunc(slices.Values(receipts), func(a, b *wire.Receipt) int { return cmp.Compare(a.Ino, b.Ino) })
+	for len(receipts) > 0 {
+		f, _ := k.open(receipts[0].Ino)
+		owed, changed := f.short.owing > 0, false
+		for ; len(receipts) > 0 && receipts[0].Ino == f.ino; receipts = receipts[1:] {
+			r := receipts[0]
+			if b := f.blob(IDOf(r.Blob)); b != nil && b.matches(r) {
+				if c, ok := k.committable(r.Copy); ok {
+					f.addCopy(env, b, c)
+					changed = true
+				}
+			}
 		}
-		if c, ok := k.committable(r.Copy); ok {
-			owed := f.short.owing > 0
-			f.addCopy(env, b, c)
+		if changed {
+			f.flush()
 			mended += int(packBits(owed && f.short.owing == 0))
 		}
 	}
@@ -92,7 +101,6 @@ func (f *file) addCopy(env Env, b *Blob, c Copy) {
 		}
 		f.tidy(env, b)
 	})
-	f.flush()
 }
 
 // Tidy gives up the blobs' needless copies and inline bytes, where that is safe.

@@ -119,6 +119,7 @@ func Sweep(tx kv.Txn, env Env, l Listing) (*Store, error) {
 			switch {
 			case b != nil && b.Size == stray.Size && b.Checksum == stray.Checksum && f.lacks(b, s):
 				f.addCopy(env, b, s.copy(serial))
+				f.flush()
 			case serial > s.Floor && l.InUse[name]:
 				tx.Put(spareKey(s.ID, serial), Entry{BlobName: name}.encode())
 			default:

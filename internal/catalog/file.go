@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"bytes"
-
 	"github.com/tidwall/btree"
 
 	"github.com/twinfs/twinfs/internal/wire"
@@ -189,7 +187,7 @@ func (f *file) add(b *Blob, inline []byte) {
 		f.index(b, c)
 	}
 	if b.Inline != 0 {
-		f.tx.Put(inlineKey(f.ino, b.ID), bytes.Clone(inline))
+		f.tx.Put(inlineKey(f.ino, b.ID), inline)
 	}
 	f.account(b, standing{}, b.standing())
 	f.put(b)

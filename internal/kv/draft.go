@@ -3,24 +3,54 @@ package kv
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	"github.com/tidwall/btree"
 )
 
+// fewWrites is how many writes are quicker to search one by one than to index.
+const fewWrites = 12
+
 // A Draft is a Txn that collects its writes on top of a Reader.
+//
+// Every change passes through two drafts on the primary's one sequencer, and most
+// write a few keys and scan none. So the indexes are built only when they pay.
 type Draft struct {
-	base   Reader
-	writes btree.Map[string, []byte] // nil is a delete
-	size   int
+	base    Reader
+	writes  []write                 // one for each key, in order of arrival
+	byKey   map[string]int          // into writes; nil while there are few
+	inOrder *btree.Map[string, int] // likewise; nil until the first Scan
+	size    int
 }
+
+type write struct {
+	key   []byte
+	value []byte // nil is a delete
+}
+
+// text spares a copy of the key, which its owner has promised not to change.
+func (w write) text() string { return unsafe.String(unsafe.SliceData(w.key), len(w.key)) }
 
 // NewDraft starts a transaction on base.
 func NewDraft(base Reader) *Draft { return &Draft{base: base} }
 
+func (d *Draft) find(key []byte) (int, bool) {
+	if d.byKey != nil {
+		i, ok := d.byKey[string(key)]
+		return i, ok
+	}
+	for i := range d.writes {
+		if bytes.Equal(d.writes[i].key, key) {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
 // Get implements Reader.
 func (d *Draft) Get(key []byte) ([]byte, bool) {
-	if value, ok := d.writes.Get(string(key)); ok {
-		return value, value != nil
+	if i, ok := d.find(key); ok {
+		return d.writes[i].value, d.writes[i].value != nil
 	}
 	return d.base.Get(key)
 }
@@ -31,22 +61,14 @@ func (d *Draft) Peek(key []byte) ([]byte, bool) { return d.Get(key) }
 
 // Scan implements Reader.
 func (d *Draft) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
-	var own [][2][]byte
-	d.writes.Ascend(string(lo), func(key string, value []byte) bool {
-		if key >= string(hi) {
-			return false
-		}
-		own = append(own, [2][]byte{[]byte(key), value})
-		return true
-	})
-	more := true
+	own, more := d.between(lo, hi), true
 	visitOwn := func() {
-		more = own[0][1] == nil || visit(own[0][0], own[0][1])
+		more = own[0].value == nil || visit(own[0].key, own[0].value)
 		own = own[1:]
 	}
 	d.base.Scan(lo, hi, func(key, value []byte) bool {
-		for more && len(own) > 0 && bytes.Compare(own[0][0], key) <= 0 {
-			hides := bytes.Equal(own[0][0], key)
+		for more && len(own) > 0 && bytes.Compare(own[0].key, key) <= 0 {
+			hides := bytes.Equal(own[0].key, key)
 			if visitOwn(); hides {
 				return more
 			}
@@ -59,22 +81,57 @@ func (d *Draft) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	}
 }
 
+// between returns the writes from lo up to hi, in order.
+func (d *Draft) between(lo, hi []byte) (found []write) {
+	if d.inOrder == nil {
+		d.inOrder = new(btree.Map[string, int])
+		for i, w := range d.writes {
+			d.inOrder.Set(w.text(), i)
+		}
+	}
+	d.inOrder.Ascend(string(lo), func(key string, i int) bool {
+		if key >= string(hi) {
+			return false
+		}
+		found = append(found, d.writes[i])
+		return true
+	})
+	return found
+}
+
 // Put implements Txn.
 func (d *Draft) Put(key, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
-	d.write(key, value)
+	d.write(write{key, value})
 }
 
 // Delete implements Txn.
-func (d *Draft) Delete(key []byte) { d.write(key, nil) }
+func (d *Draft) Delete(key []byte) { d.write(write{key, nil}) }
 
-func (d *Draft) write(key, value []byte) {
-	if old, replaced := d.writes.Set(string(key), value); replaced {
-		d.size += len(value) - len(old)
-	} else {
-		d.size += len(key) + len(value) + 6 // the lengths take no more, as a rule
+func (d *Draft) write(w write) {
+	if i, ok := d.find(w.key); ok {
+		d.size += len(w.value) - len(d.writes[i].value)
+		d.writes[i].value = w.value
+		return
+	}
+	d.size += len(w.key) + len(w.value) + 6 // the lengths take no more, as a rule
+	i := len(d.writes)
+	switch i {
+	case 0:
+		d.writes = make([]write, 0, fewWrites)
+	case fewWrites:
+		d.byKey = make(map[string]int, 8*fewWrites)
+		for i, earlier := range d.writes {
+			d.byKey[earlier.text()] = i
+		}
+	}
+	if d.writes = append(d.writes, w); d.byKey != nil {
+		d.byKey[w.text()] = i
+	}
+	if d.inOrder != nil {
+		d.inOrder.Set(w.text(), i)
 	}
 }
 
@@ -84,23 +141,34 @@ func (d *Draft) Size() int { return d.size }
 // MergeInto repeats the draft's writes in tx. A draft on top of tx that is merged
 // only on success is a nested transaction.
 func (d *Draft) MergeInto(tx Txn) {
-	d.writes.Scan(func(key string, value []byte) bool {
-		if value == nil {
-			tx.Delete([]byte(key))
+	for _, w := range d.writes {
+		if w.value == nil {
+			tx.Delete(w.key)
 		} else {
-			tx.Put([]byte(key), value)
+			tx.Put(w.key, w.value)
 		}
-		return true
-	})
+	}
+}
+
+// Each visits the last write to each key, in order of key. The value is nil for a
+// delete and only then.
+func (d *Draft) Each(visit func(key, value []byte)) {
+	sorted := slices.Clone(d.writes)
+	slices.SortFunc(sorted, func(a, b write) int { return bytes.Compare(a.key, b.key) })
+	for _, w := range sorted {
+		visit(w.key, w.value)
+	}
+}
+
+// Replay repeats encoded changes in the draft, which keeps pointers into them.
+func (d *Draft) Replay(c Changes) error {
+	return c.Each(func(key, value []byte) { d.write(write{key, value}) })
 }
 
 // Changes returns the draft's effect, in order of key. It is empty if nothing
 // was written.
 func (d *Draft) Changes() Changes {
 	changes := slices.Grow(Changes(nil), d.size)
-	d.writes.Scan(func(key string, value []byte) bool {
-		changes = changes.Append([]byte(key), value)
-		return true
-	})
+	d.Each(func(key, value []byte) { changes = changes.Append(key, value) })
 	return changes
 }

@@ -10,6 +10,10 @@ import (
 // slightly older position than it had reported.
 const keptSegments = 3
 
+// A journal that fills half a segment within racingTime gets no new ones filled with
+// zeros. That would double its writing, and its syncs are large enough not to gain.
+const racingTime = 250 * time.Millisecond
+
 // followerPatience is how long a server that was sent the state is given to ask for
 // the records after it, and then for more.
 const followerPatience = 30 * time.Second
@@ -34,8 +38,13 @@ func (l *Ledger) journalLimit() (int64, error) {
 
 // keep is the keeper's step: it holds the journal and the index within bounds.
 func (l *Ledger) keep() (more bool, err error) {
-	if err := l.journal.Provision(); err != nil {
-		l.options.Log.Warn("cannot prepare the next journal segment", "error", err)
+	l.mu.Lock()
+	racing := l.lastHalfSegment < racingTime && time.Since(l.halfSegmentBegan) < racingTime
+	l.mu.Unlock()
+	if !racing {
+		if err := l.journal.Provision(); err != nil {
+			l.options.Log.Warn("cannot prepare the next journal segment", "error", err)
+		}
 	}
 	l.measureDisk()
 	l.keepMu.Lock()
@@ -59,7 +68,8 @@ func (l *Ledger) dropSegment() (dropped bool, err error) {
 	l.mu.Unlock()
 	last := e.Second - 1
 	unneeded := e.Second == e.First || last <= retained && e.Segments > keptSegments
-	tooLarge := e.Bytes+2*l.options.segmentBytes() > limit && e.Segments > keptSegments
+	used := e.Bytes - e.SpareBytes
+	tooLarge := used+2*l.options.segmentBytes() > limit && e.Segments > keptSegments
 	if e.Segments == 1 || last > applied || !unneeded && !tooLarge {
 		return false, nil
 	}
@@ -69,7 +79,8 @@ func (l *Ledger) dropSegment() (dropped bool, err error) {
 		return false, err
 	}
 	if last > flushed.seq {
-		if !tooLarge {
+		// Flushing early leaves room to write on meanwhile, in files that already exist.
+		if !tooLarge && used < limit/2 {
 			return false, nil
 		}
 		if err := l.flush(); err != nil {
@@ -85,5 +96,5 @@ func (l *Ledger) dropSegment() (dropped bool, err error) {
 			return false, err
 		}
 	}
-	return true, l.journal.DropOldest()
+	return true, l.journal.DropOldest(limit)
 }

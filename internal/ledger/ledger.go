@@ -3,7 +3,7 @@
 //
 // A record is appended to memory, where views see it at once. The writer then
 // syncs it to the journal, and once it is also committed the applier puts it in
-// Pebble. The keeper drops journal segments that are no longer needed.
+// Pebble, together with many others. The keeper drops journal segments that are no longer needed.
 //
 // Invariants:
 //   - flushed <= applied <= min(committed, durable), and both of those <= last.
@@ -91,6 +91,9 @@ type Ledger struct {
 	unkeptBytes int // written since the keeper was last woken
 	pins        []*pin
 	applied     chan struct{} // closed when base changes; nil unless someone waits
+
+	halfSegmentBegan time.Time     // when unkeptBytes was zero
+	lastHalfSegment  time.Duration // how long the one before took
 }
 
 // Last returns the end of the history, synced or not.
@@ -177,7 +180,9 @@ func (l *Ledger) Commit(seq uint64) {
 	l.committed = seq
 	l.servePins()
 	l.wakeWriter.Ring()
-	l.wakeApplier.Ring()
+	if l.gathered() {
+		l.wakeApplier.Ring()
+	}
 }
 
 // Cut durably drops the records after the given one, none of which may be

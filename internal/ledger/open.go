@@ -57,6 +57,8 @@ func (o Options) withDefaults() Options {
 // memtableBytes also bounds what a restart has to replay.
 func (o Options) memtableBytes() int64 { return min(max(o.CacheBytes/8, 256<<10), 64<<20) }
 
+func (o Options) gatherBytes() int { return int(min(o.memtableBytes(), maxBacklogBytes/2)) }
+
 func (o Options) segmentBytes() int64 { return min(max(o.JournalBytes/32, 8<<10), 16<<20) }
 
 // Open opens the ledger in dir, or begins one. Records that are not known to be
@@ -67,7 +69,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Ledger, error) {
 		return nil, err
 	}
 	l.workers.Go(func() { l.work(l.wakeWriter, nil, l.writeBatch) })
-	l.workers.Go(func() { l.work(l.wakeApplier, nil, l.applyBatch) })
+	l.workers.Go(func() { l.work(l.wakeApplier, time.Tick(gatherTime), l.applyBatch) })
 	l.workers.Go(func() { l.work(l.wakeKeeper, time.Tick(time.Second), l.keep) })
 	l.workers.Go(l.report)
 	l.wakeKeeper.Ring()

@@ -26,9 +26,9 @@ type stratum struct {
 }
 
 const (
-	layerVersions = 4096
+	layerVersions = 8192
 	layerBytes    = 8 << 20
-	layerBuckets  = 4096
+	layerBuckets  = 8192
 	maxHeight     = 7
 )
 

@@ -69,6 +69,6 @@ func (r rows) apply(key, value []byte, seq uint64) {
 	if value != nil && len(key)+len(value) <= maxRowBytes {
 		s.keep(key, value, seq)
 	} else {
-		s.row.Store(nil) // the same record may have written the key before
+		s.row.Store(nil)
 	}
 }

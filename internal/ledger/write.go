@@ -17,6 +17,14 @@ const (
 	applyBytes = 1 << 20
 )
 
+// The applier lets records gather, and gives Pebble only their net effect. Most of
+// what a busy journal holds is soon replaced: counters, directories' times, and above
+// all the contents that ride in it until they have settled.
+const (
+	gatherTime   = 500 * time.Millisecond
+	gatherLayers = 4
+)
+
 // work repeats a step while it finds something to do, each time that it is woken.
 func (l *Ledger) work(wake wait.Bell, tick <-chan time.Time, step func() (more bool, err error)) {
 	for {
@@ -95,27 +103,41 @@ func (l *Ledger) write() (more bool, err error) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.committed > l.durable {
-		l.wakeApplier.Ring()
-	}
 	if l.unkeptBytes += l.tail.bytes(l.durable, end); l.unkeptBytes > int(l.options.segmentBytes()/2) {
-		l.unkeptBytes = 0
+		l.unkeptBytes, l.lastHalfSegment, l.halfSegmentBegan = 0, time.Since(l.halfSegmentBegan), time.Now()
 		l.wakeKeeper.Ring()
 	}
-	l.durable = end
+	if l.durable = end; l.gathered() {
+		l.wakeApplier.Ring()
+	}
 	return more, nil
+}
+
+// gathered reports whether the applier should not wait for its next tick. It needs mu.
+func (l *Ledger) gathered() bool {
+	through := min(l.committed, l.durable)
+	return through > l.base.seq && (l.applied != nil || l.tail.bytes(l.base.seq, through) >= l.options.gatherBytes() ||
+		len(l.overlay) > gatherLayers && l.overlay[len(l.overlay)-1-gatherLayers].after <= through)
 }
 
 // applyBatch is the applier's step.
 func (l *Ledger) applyBatch() (more bool, err error) {
 	l.mu.Lock()
-	// Pebble flushes a batch that nears a memtable's size all by itself.
-	records := l.tail.records(l.base.seq+1, min(l.committed, l.durable), min(applyBytes, int(l.options.memtableBytes()/8)))
+	through := min(l.committed, l.durable)
+	if n := len(l.overlay); n > gatherLayers+1 {
+		through = min(through, l.overlay[n-2-gatherLayers].after)
+	}
+	records := l.tail.records(l.base.seq+1, through, l.options.gatherBytes())
 	l.mu.Unlock()
 	if records == nil {
 		return false, nil
 	}
-	return true, l.apply(records)
+	if err := l.apply(records); err != nil {
+		return false, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.gathered(), nil
 }
 
 // apply puts the records that follow the base in Pebble, with their position.
@@ -126,22 +148,23 @@ func (l *Ledger) apply(records []*wire.Record) error {
 	begun := l.epochs.through(p.seq)
 	l.mu.Unlock()
 
-	// A batch that has no index fails only when it is committed.
-	batch := l.db.NewBatch()
-	defer batch.Close()
+	net := kv.NewDraft(nil)
 	for _, r := range records {
-		err := kv.Changes(r.Changes).Each(func(key, value []byte) {
-			rows.apply(key, value, r.Seq)
-			if value == nil {
-				_ = batch.Delete(key, nil)
-			} else {
-				_ = batch.Set(key, value, nil)
-			}
-		})
-		if err != nil {
+		if err := net.Replay(r.Changes); err != nil {
 			return err
 		}
 	}
+	// A batch that has no index fails only when it is committed.
+	batch := l.db.NewBatchWithSize(net.Size() + net.Size()/8)
+	defer batch.Close()
+	net.Each(func(key, value []byte) {
+		rows.apply(key, value, p.seq)
+		if value == nil {
+			_ = batch.Delete(key, nil)
+		} else {
+			_ = batch.Set(key, value, nil)
+		}
+	})
 	_ = batch.Set(positionKey, p.encode(), nil)
 	if begun[len(begun)-1].Seq > old.seq {
 		_ = batch.Set(epochsKey, begun.encode(), nil)
@@ -186,6 +209,7 @@ func (l *Ledger) waitApplied(ctx context.Context) error {
 		}
 		applied := l.applied
 		l.mu.Unlock()
+		l.wakeApplier.Ring()
 		if err := l.await(ctx, applied); err != nil {
 			return err
 		}

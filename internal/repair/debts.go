@@ -16,6 +16,12 @@ import (
 const (
 	batchBlobs = 256     // in one command, and so in one transaction
 	batchBytes = 4 << 20 // after which a batch is closed
+
+	// Settling goes on beside saves, which wait behind its transactions and its syncs.
+	settleBlobs = 64
+	settleBytes = 1 << 20
+	// settleGap lets a batch gather, since each costs two syncs and a commit.
+	settleGap = 8 * time.Millisecond
 )
 
 // A debtor is one queue of debts and the walk through it.
@@ -26,6 +32,21 @@ type debtor struct {
 
 func newDebtor(need catalog.Need) *debtor {
 	return &debtor{need, walk{longestPause: 10 * time.Second}}
+}
+
+// filledBy reports whether a batch is as large as this queue's may be.
+func (q *debtor) filledBy(blobs int, bytes uint64) bool {
+	if q.need == catalog.Unsettled {
+		return blobs >= settleBlobs || bytes >= settleBytes
+	}
+	return blobs >= batchBlobs || bytes >= batchBytes
+}
+
+func bytesOf(debts []catalog.Debt) (bytes uint64) {
+	for _, d := range debts {
+		bytes += d.Size
+	}
+	return bytes
 }
 
 func (r *Repairer) payDebts(ctx context.Context) {
@@ -58,8 +79,8 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, queues ...*
 				r.payBatch(ctx, q, batch)
 				done <- struct{}{}
 			})
-			if len(batch) < batchBlobs/8 && q.need == catalog.Unsettled {
-				wait.Sleep(ctx, idle/2) // let a batch gather: each costs two syncs and a commit
+			if q.need == catalog.Unsettled && !q.filledBy(len(batch), bytesOf(batch)) {
+				wait.Sleep(ctx, settleGap+idle/time.Duration(1+len(batch)))
 			}
 		}
 	}
@@ -95,7 +116,7 @@ func (r *Repairer) takeDebts(ctx context.Context, sc *scene, q *debtor, span cat
 			} else {
 				q.skip(d.Place)
 			}
-			if seen++; seen == 4*batchBlobs || len(batch) == batchBlobs || bytes >= batchBytes {
+			if seen++; seen == 4*batchBlobs || q.filledBy(len(batch), bytes) {
 				through = d.Place
 				return false
 			}

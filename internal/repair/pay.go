@@ -14,19 +14,12 @@ import (
 
 // An order is one command that makes copies.
 type order struct {
-	route
-	store *wire.StoreInfo
-	debts []catalog.Debt
+	inline bool // the bytes go with the command
+	store  *wire.StoreInfo
+	debts  []catalog.Debt
 
 	receipts []*wire.Receipt
 	err      error
-}
-
-// A route is where an order's copies go. Inline bytes go to a near store, which
-// forwards them, so that they cross the link once.
-type route struct {
-	inline      bool
-	to, forward uint32 // zero is no store
 }
 
 // pay makes the copies that some claimed blobs lack, records them, and gives up
@@ -109,12 +102,8 @@ func (p *planner) plan(ctx context.Context, d catalog.Debt) (lacks bool) {
 			}
 		}
 	}
-	if d.Inline != 0 && len(targets) == 2 {
-		p.add(targets[0], route{true, targets[0].Id, targets[1].Id}, d)
-		return lacks
-	}
 	for _, store := range targets {
-		p.add(store, route{inline: d.Inline != 0, to: store.Id}, d)
+		p.add(store, d)
 	}
 	return lacks
 }
@@ -175,10 +164,11 @@ func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	return true
 }
 
-func (p *planner) add(store *wire.StoreInfo, via route, d catalog.Debt) {
-	i := slices.IndexFunc(p.orders, func(o *order) bool { return o.route == via })
+func (p *planner) add(store *wire.StoreInfo, d catalog.Debt) {
+	inline := d.Inline != 0
+	i := slices.IndexFunc(p.orders, func(o *order) bool { return o.store.Id == store.Id && o.inline == inline })
 	if i < 0 {
-		i, p.orders = len(p.orders), append(p.orders, &order{route: via, store: store})
+		i, p.orders = len(p.orders), append(p.orders, &order{inline: inline, store: store})
 	}
 	p.orders[i].debts = append(p.orders[i].debts, d)
 }
@@ -201,9 +191,6 @@ func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent boo
 	if o.inline {
 		cmd = &wire.StoreCommand{Put: items, Urgent: urgent}
 	}
-	if o.forward != 0 {
-		cmd.Forward = &o.forward
-	}
 	send := r.command
 	if o.inline {
 		send = r.commandInTime
@@ -213,14 +200,14 @@ func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent boo
 		o.err = err
 		return
 	}
-	for i, placed := range slices.Concat(reply.Results, reply.Forwarded) {
+	for i, placed := range reply.Results {
 		if placed.GetReceipt() != nil {
 			o.receipts = append(o.receipts, placed.Receipt)
 			continue
 		}
 		err := placed.GetFailure().Err()
 		if o.err = cmp.Or(o.err, err); err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
-			r.doubt(o.debts[i%len(o.debts)].Blob)
+			r.doubt(o.debts[i].Blob)
 		}
 	}
 }

@@ -241,9 +241,6 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 			continue
 		}
 		reply.Results, g.copied = append(reply.Results, g.put(store.Id, name, data)), append(g.copied, item.Ino)
-		if cmd.Forward != nil {
-			reply.Forwarded = append(reply.Forwarded, g.put(*cmd.Forward, name, data))
-		}
 	}
 	if c := cmd.Compose; c != nil {
 		var data []byte

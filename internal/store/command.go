@@ -62,8 +62,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)
 	case len(cmd.Put) > 0:
-		// Repair's large copies can hold their memory for hours on a full link.
-		reply.Results, reply.Forwarded = s.settle(ctx, s.settling, cmd)
+		reply.Results = s.settle(cmd.Put)
 	case cmd.Compose != nil:
 		reply.Results = eachItem(ctx, memory, 1, fixedCost(largeItemCost), func(int) (*wire.Receipt, error) {
 			return s.compose(ctx, cmd.Compose, !cmd.Urgent)
@@ -117,27 +116,29 @@ func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd 
 }
 
 // settle keeps blobs that have been riding in the journal.
-func (s *server) settle(ctx context.Context, memory *semaphore.Weighted, cmd *wire.StoreCommand) (here, forwarded []*wire.Placed) {
-	items := cmd.Put
-	forwarded = make([]*wire.Placed, len(items))
-	here = eachItem(ctx, memory, len(items), costOf(items), func(i int) (r *wire.Receipt, err error) {
-		blob := items[i].Blob
-		if size := len(blob.GetInline()); size > blobio.SmallBlob || uint64(size) != blob.GetSize() {
-			return nil, wire.Errorf(wire.Invalid, "a blob of %d bytes with %d inline", blob.GetSize(), size)
+func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
+	results, sound := make([]*wire.Placed, len(items)), make([]depot.Small, 0, len(items))
+	for i, item := range items {
+		switch data := item.Blob.GetInline(); {
+		case len(data) > blobio.SmallBlob || uint64(len(data)) != item.Blob.GetSize():
+			results[i] = placed(nil, wire.Errorf(wire.Invalid, "a blob of %d bytes with %d inline", item.Blob.GetSize(), len(data)))
+		case wire.Checksum(0, data) != item.Blob.GetChecksum():
+			results[i] = placed(nil, errChecksum)
+		default:
+			sound = append(sound, depot.Small{Blob: blobOf(item.Ino, item.Blob.GetId()), Data: data, Checksum: item.Blob.GetChecksum()})
 		}
-		r, forwarded[i], err = s.put(ctx, &wire.PutBlob{
-			Header: &wire.UploadHeader{Ino: items[i].Ino, Blob: blob.GetId(), Forward: cmd.Forward},
-			Chunk:  &wire.Chunk{Data: blob.GetInline(), Checksum: blob.GetChecksum()},
-		})
-		return r, err
-	})
-	if cmd.Forward == nil {
-		return here, nil
 	}
-	for i := range forwarded {
-		forwarded[i] = cmp.Or(forwarded[i], here[i]) // it failed before it could be forwarded
+	copies, err := s.depot.PutAll(sound)
+	for i := range results {
+		switch {
+		case results[i] != nil:
+		case len(copies) == 0:
+			results[i] = placed(s.receipt(depot.Copy{}, err))
+		default:
+			results[i], copies = placed(s.receipt(copies[0], nil)), copies[1:]
+		}
 	}
-	return here, forwarded
+	return results
 }
 
 func (s *server) delete(cmd *wire.StoreCommand) ([]*wire.Placed, error) {

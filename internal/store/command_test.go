@@ -28,16 +28,16 @@ func TestReplicateCopiesOnlyGoodBytes(t *testing.T) {
 	}
 }
 
-func TestInlineBytesSettleOnTwoStores(t *testing.T) {
+func TestInlineBytesSettleUnlessDamaged(t *testing.T) {
 	r := newRig(t, 0, 1)
 	data := random(small)
 	good := &wire.Blob{Id: &wire.BlobID{Session: session, Number: 1}, Size: small, Checksum: wire.Checksum(0, data), Inline: data}
 	bad := good.CloneVT()
 	bad.Inline[0]++
-	reply := r.command(0, &wire.StoreCommand{Put: []*wire.InodeBlob{{Ino: ino, Blob: good}, {Ino: ino, Blob: bad}}, Forward: new(uint32(1))})
-	r.expectCopies(&wire.Upload{Receipts: []*wire.Receipt{reply.Results[0].Receipt, reply.Forwarded[0].Receipt}}, data, 0, 1)
+	reply := r.command(0, &wire.StoreCommand{Put: []*wire.InodeBlob{{Ino: ino, Blob: good}, {Ino: ino, Blob: bad}, {Ino: ino, Blob: good}}})
+	r.expectCopies(&wire.Upload{Receipts: []*wire.Receipt{reply.Results[0].Receipt}}, data, 0)
 	r.expectError("damaged inline bytes", reply.Results[1].Failure.Err(), wire.Damaged)
-	r.expectError("damaged inline bytes, forwarded", reply.Forwarded[1].Failure.Err(), wire.Damaged)
+	r.expectCopies(&wire.Upload{Receipts: []*wire.Receipt{reply.Results[2].Receipt}}, data, 0)
 }
 
 func TestComposeJoinsLocalRemoteAndInlinePieces(t *testing.T) {

@@ -111,10 +111,10 @@ type server struct {
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
 
-	limits                   limits
-	crowd                    crowd
-	visitors                 visitors
-	repair, urgent, settling *semaphore.Weighted // memory for commands
+	limits         limits
+	crowd          crowd
+	visitors       visitors
+	repair, urgent *semaphore.Weighted // memory for commands
 }
 
 // Serve runs a store until ctx ends, and closes the listener.
@@ -132,13 +132,12 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		o.Pacer = (*pace.Pacer)(nil)
 	}
 	s := &server{
-		Options:  o,
-		seal:     o.Dialer.Cred.Seal(),
-		damage:   make(chan depot.Name, damageQueue),
-		limits:   newLimits(),
-		repair:   semaphore.NewWeighted(commandMemory),
-		urgent:   semaphore.NewWeighted(commandMemory),
-		settling: semaphore.NewWeighted(commandMemory),
+		Options: o,
+		seal:    o.Dialer.Cred.Seal(),
+		damage:  make(chan depot.Name, damageQueue),
+		limits:  newLimits(),
+		repair:  semaphore.NewWeighted(commandMemory),
+		urgent:  semaphore.NewWeighted(commandMemory),
 	}
 	s.unreported.names = map[depot.Name]bool{}
 	var err error

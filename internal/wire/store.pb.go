@@ -873,9 +873,8 @@ type StoreCommand struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Fetch each blob from any of its copies, nearest first, and keep a copy.
 	Replicate []*InodeBlob `protobuf:"bytes,2,rep,name=replicate,proto3" json:"replicate,omitempty"`
-	// Keep each blob's inline bytes, and pass them on to forward if that is set.
+	// Keep each blob's inline bytes.
 	Put     []*InodeBlob `protobuf:"bytes,3,rep,name=put,proto3" json:"put,omitempty"`
-	Forward *uint32      `protobuf:"varint,4,opt,name=forward,proto3,oneof" json:"forward,omitempty"`
 	Compose *ComposeBlob `protobuf:"bytes,5,opt,name=compose,proto3" json:"compose,omitempty"`
 	// A copy that is not there, or is of another blob, counts as deleted.
 	Delete []*CopyName `protobuf:"bytes,6,rep,name=delete,proto3" json:"delete,omitempty"`
@@ -936,13 +935,6 @@ func (x *StoreCommand) GetPut() []*InodeBlob {
 		return x.Put
 	}
 	return nil
-}
-
-func (x *StoreCommand) GetForward() uint32 {
-	if x != nil && x.Forward != nil {
-		return *x.Forward
-	}
-	return 0
 }
 
 func (x *StoreCommand) GetCompose() *ComposeBlob {
@@ -1227,7 +1219,6 @@ type StoreCommandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each item, in order. Delete and verify give no receipts.
 	Results       []*Placed     `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	Forwarded     []*Placed     `protobuf:"bytes,2,rep,name=forwarded,proto3" json:"forwarded,omitempty"` // likewise, for put with forward
 	Copies        []*ListedCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	More          bool          `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	LastSerial    uint64        `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest durable before the command began
@@ -1269,13 +1260,6 @@ func (*StoreCommandReply) Descriptor() ([]byte, []int) {
 func (x *StoreCommandReply) GetResults() []*Placed {
 	if x != nil {
 		return x.Results
-	}
-	return nil
-}
-
-func (x *StoreCommandReply) GetForwarded() []*Placed {
-	if x != nil {
-		return x.Forwarded
 	}
 	return nil
 }
@@ -1371,19 +1355,16 @@ const file_store_proto_rawDesc = "" +
 	"\x03far\x18\x06 \x01(\bR\x03far\"^\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
-	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xfa\x02\n" +
+	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xd5\x02\n" +
 	"\fStoreCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\treplicate\x18\x02 \x03(\v2\x14.twinfs.v1.InodeBlobR\treplicate\x12&\n" +
-	"\x03put\x18\x03 \x03(\v2\x14.twinfs.v1.InodeBlobR\x03put\x12\x1d\n" +
-	"\aforward\x18\x04 \x01(\rH\x00R\aforward\x88\x01\x01\x120\n" +
+	"\x03put\x18\x03 \x03(\v2\x14.twinfs.v1.InodeBlobR\x03put\x120\n" +
 	"\acompose\x18\x05 \x01(\v2\x16.twinfs.v1.ComposeBlobR\acompose\x12+\n" +
 	"\x06delete\x18\x06 \x03(\v2\x13.twinfs.v1.CopyNameR\x06delete\x12+\n" +
 	"\x06verify\x18\a \x03(\v2\x13.twinfs.v1.CopyNameR\x06verify\x12)\n" +
 	"\x04list\x18\b \x01(\v2\x15.twinfs.v1.ListCopiesR\x04list\x12\x16\n" +
-	"\x06urgent\x18\t \x01(\bR\x06urgentB\n" +
-	"\n" +
-	"\b_forward\"B\n" +
+	"\x06urgent\x18\t \x01(\bR\x06urgentJ\x04\b\x04\x10\x05\"B\n" +
 	"\tInodeBlob\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12#\n" +
 	"\x04blob\x18\x02 \x01(\v2\x0f.twinfs.v1.BlobR\x04blob\"\x98\x01\n" +
@@ -1401,16 +1382,15 @@ const file_store_proto_rawDesc = "" +
 	"ListedCopy\x12'\n" +
 	"\x04name\x18\x01 \x01(\v2\x13.twinfs.v1.CopyNameR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xf4\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc9\x01\n" +
 	"\x11StoreCommandReply\x12+\n" +
-	"\aresults\x18\x01 \x03(\v2\x11.twinfs.v1.PlacedR\aresults\x12/\n" +
-	"\tforwarded\x18\x02 \x03(\v2\x11.twinfs.v1.PlacedR\tforwarded\x12-\n" +
+	"\aresults\x18\x01 \x03(\v2\x11.twinfs.v1.PlacedR\aresults\x12-\n" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
 	"lastSerial\x12\x1d\n" +
 	"\n" +
-	"last_write\x18\x06 \x01(\x04R\tlastWrite2\xe0\x02\n" +
+	"last_write\x18\x06 \x01(\x04R\tlastWriteJ\x04\b\x02\x10\x032\xe0\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
 	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12;\n" +
@@ -1495,25 +1475,24 @@ var file_store_proto_depIdxs = []int32{
 	25, // 31: twinfs.v1.ComposeBlob.pieces:type_name -> twinfs.v1.Extent
 	1,  // 32: twinfs.v1.ListedCopy.name:type_name -> twinfs.v1.CopyName
 	2,  // 33: twinfs.v1.StoreCommandReply.results:type_name -> twinfs.v1.Placed
-	2,  // 34: twinfs.v1.StoreCommandReply.forwarded:type_name -> twinfs.v1.Placed
-	18, // 35: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
-	0,  // 36: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
-	4,  // 37: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
-	10, // 38: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
-	12, // 39: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
-	13, // 40: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
-	14, // 41: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
-	0,  // 42: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
-	6,  // 43: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
-	11, // 44: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
-	3,  // 45: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
-	2,  // 46: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
-	19, // 47: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
-	42, // [42:48] is the sub-list for method output_type
-	36, // [36:42] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	18, // 34: twinfs.v1.StoreCommandReply.copies:type_name -> twinfs.v1.ListedCopy
+	0,  // 35: twinfs.v1.Store.Ping:input_type -> twinfs.v1.StorePing
+	4,  // 36: twinfs.v1.Store.Calls:input_type -> twinfs.v1.StoreRequests
+	10, // 37: twinfs.v1.Store.Upload:input_type -> twinfs.v1.UploadPart
+	12, // 38: twinfs.v1.Store.Read:input_type -> twinfs.v1.ReadCopy
+	13, // 39: twinfs.v1.Store.TopUp:input_type -> twinfs.v1.TopUpRequest
+	14, // 40: twinfs.v1.Store.Command:input_type -> twinfs.v1.StoreCommand
+	0,  // 41: twinfs.v1.Store.Ping:output_type -> twinfs.v1.StorePing
+	6,  // 42: twinfs.v1.Store.Calls:output_type -> twinfs.v1.StoreReplies
+	11, // 43: twinfs.v1.Store.Upload:output_type -> twinfs.v1.UploadReply
+	3,  // 44: twinfs.v1.Store.Read:output_type -> twinfs.v1.Chunk
+	2,  // 45: twinfs.v1.Store.TopUp:output_type -> twinfs.v1.Placed
+	19, // 46: twinfs.v1.Store.Command:output_type -> twinfs.v1.StoreCommandReply
+	41, // [41:47] is the sub-list for method output_type
+	35, // [35:41] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1523,7 +1502,6 @@ func file_store_proto_init() {
 	}
 	file_types_proto_init()
 	file_store_proto_msgTypes[8].OneofWrappers = []any{}
-	file_store_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -331,10 +331,6 @@ func (m *StoreCommand) CloneVT() *StoreCommand {
 		}
 		r.Put = tmpContainer
 	}
-	if rhs := m.Forward; rhs != nil {
-		tmpVal := *rhs
-		r.Forward = &tmpVal
-	}
 	if rhs := m.Delete; rhs != nil {
 		tmpContainer := make([]*CopyName, len(rhs))
 		for k, v := range rhs {
@@ -462,13 +458,6 @@ func (m *StoreCommandReply) CloneVT() *StoreCommandReply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Results = tmpContainer
-	}
-	if rhs := m.Forwarded; rhs != nil {
-		tmpContainer := make([]*Placed, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Forwarded = tmpContainer
 	}
 	if rhs := m.Copies; rhs != nil {
 		tmpContainer := make([]*ListedCopy, len(rhs))
@@ -906,9 +895,6 @@ func (this *StoreCommand) EqualVT(that *StoreCommand) bool {
 			}
 		}
 	}
-	if p, q := this.Forward, that.Forward; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
 	if !this.Compose.EqualVT(that.Compose) {
 		return false
 	}
@@ -1101,23 +1087,6 @@ func (this *StoreCommandReply) EqualVT(that *StoreCommandReply) bool {
 	}
 	for i, vx := range this.Results {
 		vy := that.Results[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Placed{}
-			}
-			if q == nil {
-				q = &Placed{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.Forwarded) != len(that.Forwarded) {
-		return false
-	}
-	for i, vx := range this.Forwarded {
-		vy := that.Forwarded[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
 				p = &Placed{}
@@ -2057,11 +2026,6 @@ func (m *StoreCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.Forward != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Forward))
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Put) > 0 {
 		for iNdEx := len(m.Put) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Put[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2376,18 +2340,6 @@ func (m *StoreCommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
 			dAtA[i] = 0x1a
-		}
-	}
-	if len(m.Forwarded) > 0 {
-		for iNdEx := len(m.Forwarded) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Forwarded[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x12
 		}
 	}
 	if len(m.Results) > 0 {
@@ -2717,9 +2669,6 @@ func (m *StoreCommand) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Forward != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Forward))
-	}
 	if m.Compose != nil {
 		l = m.Compose.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2840,12 +2789,6 @@ func (m *StoreCommandReply) SizeVT() (n int) {
 	_ = l
 	if len(m.Results) > 0 {
 		for _, e := range m.Results {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Forwarded) > 0 {
-		for _, e := range m.Forwarded {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4865,26 +4808,6 @@ func (m *StoreCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Forward = &v
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Compose", wireType)
@@ -5631,40 +5554,6 @@ func (m *StoreCommandReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Results = append(m.Results, &Placed{})
 			if err := m.Results[len(m.Results)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forwarded", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Forwarded = append(m.Forwarded, &Placed{})
-			if err := m.Forwarded[len(m.Forwarded)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

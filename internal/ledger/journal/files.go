@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -11,7 +12,6 @@ import (
 const (
 	segmentName = "%016x.segment"
 	spareName   = "%016x.spare"
-	maxSpares   = 4
 )
 
 func (j *Journal) path(pattern string, number uint64) string {
@@ -127,8 +127,10 @@ func (j *Journal) Provision() error {
 	return nil
 }
 
-// DropOldest gives up the oldest segment, unless it is the only one.
-func (j *Journal) DropOldest() error {
+// DropOldest gives up the oldest segment, unless it is the only one. Its file is kept
+// for reuse if the journal then takes no more disk than the limit.
+func (j *Journal) DropOldest(limit int64) error {
+	hasRoom := j.Extent().Bytes <= limit
 	j.mu.Lock()
 	if len(j.segments) == 1 {
 		j.mu.Unlock()
@@ -139,8 +141,8 @@ func (j *Journal) DropOldest() error {
 	j.mu.Unlock()
 
 	path := j.path(segmentName, oldest.number)
-	spare, wanted := j.nextSpareName(maxSpares)
-	wanted = wanted && oldest.bytes == j.segmentBytes
+	spare, _ := j.nextSpareName(math.MaxInt)
+	wanted := hasRoom && oldest.bytes == j.segmentBytes
 	var err error
 	if wanted {
 		err = j.fs.Rename(path, spare)

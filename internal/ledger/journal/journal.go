@@ -90,7 +90,8 @@ type Extent struct {
 	First, Last uint64 // First is Last+1 if there are no records
 	Commit      uint64
 	Segments    int
-	Bytes       int64  // on disk, spare files included
+	Bytes       int64 // on disk, spare files included
+	SpareBytes  int64
 	Second      uint64 // what First will be after DropOldest
 }
 
@@ -107,6 +108,7 @@ func (j *Journal) Extent() Extent {
 		Bytes:    int64(len(j.spares)) * j.segmentBytes,
 		Second:   j.segments[min(1, len(j.segments)-1)].from,
 	}
+	e.SpareBytes = e.Bytes
 	for _, s := range j.segments {
 		e.Bytes += s.bytes
 	}

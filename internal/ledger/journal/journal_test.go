@@ -126,7 +126,7 @@ func TestReusedSegmentsShowNothingOfTheirPast(t *testing.T) {
 	for round := range 40 {
 		write(t, j, 1, 3*round, true)
 		for j.Extent().Segments > 2 {
-			must(t, j.DropOldest())
+			must(t, j.DropOldest(1<<40))
 		}
 		want := j.Extent()
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})

@@ -188,29 +188,48 @@ func (d *Depot) checkpoint() checkpoint {
 	return d.head
 }
 
-// Put keeps a copy of up to MaxPacked bytes, whose checksum the caller has
-// verified, and returns once it is durable.
+// Small is a copy of up to MaxPacked bytes, whose checksum the caller has verified.
+type Small struct {
+	Blob
+	Data     []byte
+	Checksum uint32
+}
+
+// Put keeps a small copy, and returns once it is durable.
 func (d *Depot) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
-	size := int64(len(data))
-	if size > MaxPacked {
-		return Copy{}, wire.Errorf(wire.TooLarge, "%d bytes do not fit in a pack", size)
-	}
-	if err := d.reserve(size); err != nil {
+	copies, err := d.PutAll([]Small{{blob, data, checksum}})
+	if err != nil {
 		return Copy{}, err
 	}
-	defer d.release(size)
-	sums := blockSums{blob: blob}
-	if size <= blockSize {
-		sums.sum, sums.filled = checksum, len(data)
-	} else {
-		sums.write(data)
+	return copies[0], nil
+}
+
+// PutAll keeps small copies with as few syncs as it can. If it fails, it returns
+// the first ones, which are durable.
+func (d *Depot) PutAll(all []Small) (copies []Copy, err error) {
+	for len(copies) < len(all) {
+		j, size := new(job), int64(0)
+		for _, s := range all[len(copies):] {
+			if len(s.Data) > MaxPacked {
+				return copies, wire.Errorf(wire.TooLarge, "%d bytes do not fit in a pack", len(s.Data))
+			}
+			j.add(s)
+			if size += int64(len(s.Data)); size >= groupBytes || len(j.entries) == maxJobEntries {
+				break
+			}
+		}
+		if err := d.reserve(size); err != nil {
+			return copies, err
+		}
+		err := d.submit(j)
+		if d.release(size); err != nil {
+			return copies, err
+		}
+		for _, e := range j.entries {
+			copies = append(copies, e.Copy)
+		}
 	}
-	j := &job{
-		entries: []entry{{op: opPack, Copy: Copy{Name{Blob: blob}, size, checksum}}},
-		data:    [][]byte{data, sums.finish()},
-	}
-	err := d.submit(j)
-	return j.entries[0].Copy, err
+	return copies, nil
 }
 
 // Fence durably raises the highest epoch seen, or fails with OldEpoch. When it

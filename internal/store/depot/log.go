@@ -19,6 +19,17 @@ type job struct {
 	done    chan error
 }
 
+func (j *job) add(s Small) {
+	sums := blockSums{blob: s.Blob}
+	if len(s.Data) <= blockSize {
+		sums.sum, sums.filled = s.Checksum, len(s.Data)
+	} else {
+		sums.write(s.Data)
+	}
+	j.entries = append(j.entries, entry{op: opPack, Copy: Copy{Name{Blob: s.Blob}, int64(len(s.Data)), s.Checksum}})
+	j.data = append(j.data, s.Data, sums.finish())
+}
+
 func (j *job) size() int {
 	size := len(j.entries) * entrySize
 	for _, p := range j.data {
@@ -65,13 +76,15 @@ func (d *Depot) commit(group []*job) {
 	var data [][]byte
 	taken := group[:0]
 	for _, j := range group {
-		if len(j.entries) == 1 && j.entries[0].isNew() {
+		if len(j.entries) > 0 && j.entries[0].isNew() { // then all are
 			if d.serial == 0 {
 				j.done <- errSuspended
 				continue
 			}
-			d.serial++
-			j.entries[0].Serial, m.lastSerial = d.serial, d.serial
+			for i := range j.entries {
+				d.serial++
+				j.entries[i].Serial, m.lastSerial = d.serial, d.serial
+			}
 		}
 		m.epoch = max(m.epoch, j.epoch)
 		entries, data = append(entries, j.entries...), append(data, j.data...)

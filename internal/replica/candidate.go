@@ -25,8 +25,7 @@ type candidacy struct {
 	restUntil   time.Duration // after failing in office, let the others go first
 	forceUntil  time.Duration
 	hungOn      uint64 // the record that its disk had not synced when it resigned
-	hungFrom    time.Duration
-	retired     bool // it is shutting down
+	retired     bool   // it is shutting down
 
 	// The epoch that this process has proposed for itself. A roster from before
 	// its start may name the same seat, and must not be taken for its own.
@@ -34,7 +33,7 @@ type candidacy struct {
 }
 
 func (r *Replica) journalState() *wire.JournalState {
-	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing}
+	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
 }
 
 // considerStanding runs on a server that is not primary.
@@ -164,7 +163,8 @@ func (r *Replica) turn(now time.Duration) time.Duration {
 	var wait time.Duration
 	for seat := range roster.InSync(latest).Without(r.Seat).All() {
 		// In a new grid the first seat may simply not have said yet that it is willing.
-		willing := r.voter.Gossip(seat).GetJournal().GetWilling() || latest.Epoch == 0
+		theirs := r.voter.Gossip(seat).GetJournal()
+		willing := theirs.GetWilling() && !theirs.GetHung() || latest.Epoch == 0
 		if r.voter.Heard(now, seat) && willing && rank(seat) < rank(r.Seat) {
 			wait += stagger
 		}

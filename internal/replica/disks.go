@@ -20,7 +20,7 @@ const (
 	prompt = 500 * time.Millisecond
 	// calm is how long after several servers were slow together none counts as alone.
 	calm = 5 * time.Second
-	// LetGo is how long a primary that has resigned waits before it asks to be dropped.
+	// LetGo is how long a successor waits before it drops a primary whose disk hung.
 	// Whatever it has promised to clients under its lease must end sooner.
 	LetGo = 300 * time.Millisecond
 )
@@ -83,7 +83,13 @@ func (p *primary) ownDiskStalls(now time.Duration) bool {
 }
 
 // stillHung reports whether the record that made this server resign is not synced yet.
-// Its successor then need not wait to find out for itself.
-func (r *Replica) stillHung(now time.Duration) bool {
-	return now >= r.candidacy.hungFrom && r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
+// It says so as it resigns, since writing the next roster will silence it.
+func (r *Replica) stillHung() bool {
+	return r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
+}
+
+// resignedHung reports whether a follower has said that its disk hangs. The successor
+// then need not wait to find out for itself.
+func (p *primary) resignedHung(now time.Duration, f *follower) bool {
+	return now-f.since > LetGo && p.voter.Gossip(f.seat).GetJournal().GetHung()
 }

@@ -32,7 +32,7 @@ func (p *primary) fault(now time.Duration, f *follower) string {
 		return "came back with an old or empty disk"
 	case !f.matched && now-f.since > roster.Lease:
 		return "is not taking the journal"
-	case p.hangs(now, f.seat) || f.hung && p.staysAt(f.seat^1):
+	case p.hangs(now, f.seat) || p.resignedHung(now, f) && p.staysAt(f.seat^1):
 		return "has a disk that hangs"
 	case f.synced < p.journal.Synced() && p.waited(now, f.synced) > stall && now-f.since > stall:
 		return "is too slow"

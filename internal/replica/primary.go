@@ -90,7 +90,7 @@ func (p *primary) review(now time.Duration) {
 	if p.phase == serving && p.ownDiskStalls(now) {
 		p.Log.Warn("this server's disk is holding up commits")
 		p.candidacy.restUntil = now + 2*stall
-		p.candidacy.hungOn, p.candidacy.hungFrom = p.journal.Synced()+1, now+LetGo
+		p.candidacy.hungOn = p.journal.Synced() + 1
 		p.resign(now, 0)
 	}
 	if now >= p.nextBeat {

@@ -24,7 +24,6 @@ type follower struct {
 	last   *wire.Position // nil until it has answered
 	whole  bool
 	full   bool
-	hung   bool
 	synced uint64
 	asked  int64 // its clock in the last Ack
 	lacks  bool  // it has turned out to lack committed records
@@ -64,7 +63,7 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	if ack.Epoch != p.epoch || f == nil || f.boot != p.voter.BootOf(from) || ack.Sent < f.asked {
 		return
 	}
-	f.last, f.whole, f.full, f.hung, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Hung, ack.Sent
+	f.last, f.whole, f.full, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Sent
 	if ack.Revoked {
 		f.revoked, f.leaseEnd = true, 0
 	}

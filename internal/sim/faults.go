@@ -47,7 +47,7 @@ func (w *World) Resume(seats ...roster.Seat) {
 	w.each("resume", seats, func(n *node) {
 		if p := n.process; p != nil {
 			backlog := p.backlog
-			p.paused, p.backlog = false, nil
+			p.paused, p.blocked, p.backlog = false, false, nil
 			if w.chance(0.5) {
 				w.random.Shuffle(len(backlog), func(i, j int) { backlog[i], backlog[j] = backlog[j], backlog[i] })
 			}
@@ -61,6 +61,14 @@ func (w *World) Resume(seats ...roster.Seat) {
 // StallDisks makes the servers' journals stop syncing, or go on.
 func (w *World) StallDisks(stalled bool, seats ...roster.Seat) {
 	w.each(fmt.Sprint("set stalled=", stalled, " at"), seats, func(n *node) { n.stalled = stalled })
+}
+
+// HangDisks is StallDisks for the whole of each disk.
+func (w *World) HangDisks(hung bool, seats ...roster.Seat) {
+	w.each(fmt.Sprint("set hung=", hung, " at"), seats, func(n *node) { n.stalled, n.hung = hung, hung })
+	if !hung {
+		w.Resume(seats...)
+	}
 }
 
 // Wipe kills the servers and empties their disks.

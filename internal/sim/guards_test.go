@@ -73,6 +73,19 @@ func TestADiskThatHangsAloneCostsAShortPause(t *testing.T) {
 	}
 }
 
+func TestAServerThatHangsInWritingTheRosterCostsNoSecondWait(t *testing.T) {
+	for _, seat := range []roster.Seat{N1, N2, S1, S2} {
+		t.Run(names[seat], func(t *testing.T) {
+			tell(t, func(s story) {
+				s.HangDisks(true, seat)
+				s.saves(south, server-500*time.Millisecond, wire.BothSites)
+				s.HangDisks(false, seat)
+				s.recovers()
+			})
+		})
+	}
+}
+
 func TestDisksThatAreBusyTogetherCauseNoFailover(t *testing.T) {
 	tell(t, func(s story) {
 		version := s.Roster().Version

@@ -20,6 +20,7 @@ type node struct {
 	disk    *disk
 	backup  *disk
 	stalled bool     // its journal's syncs do not finish
+	hung    bool     // and a write of the roster stops its process
 	process *process // nil while it is down
 
 	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
@@ -33,6 +34,7 @@ type process struct {
 	voter   *roster.Voter
 
 	paused  bool
+	blocked bool // in a write of the roster: what it has sent since has yet to leave
 	backlog []func()
 	syncing bool
 	waiters []waiter
@@ -154,6 +156,10 @@ func (p *process) sync() {
 }
 
 func (p *process) Send(to roster.Seat, m *wire.PeerMessage) {
+	if p.blocked {
+		p.run(func() { p.Send(to, m) })
+		return
+	}
 	p.world.carry(p.seat, to, func() {
 		if peer := p.world.nodes[to].process; peer != nil {
 			peer.run(func() { peer.step(m) })
@@ -170,6 +176,9 @@ func (p *process) step(m *wire.PeerMessage) {
 }
 
 func (p *process) SaveRoster(log *wire.RosterLog) error {
+	if p.hung {
+		p.paused, p.blocked = true, true
+	}
 	p.disk.roster = log
 	p.world.referee.noteRoster(p.seat, log.Base.Roster)
 	return nil

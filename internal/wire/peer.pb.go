@@ -562,6 +562,7 @@ type JournalState struct {
 	Whole         bool                   `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"` // it has been level with a primary since it started
 	Willing       bool                   `protobuf:"varint,4,opt,name=willing,proto3" json:"willing,omitempty"` // it would stand
+	Hung          bool                   `protobuf:"varint,5,opt,name=hung,proto3" json:"hung,omitempty"`       // it resigned because of its disk, which has synced nothing since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +621,13 @@ func (x *JournalState) GetVouched() bool {
 func (x *JournalState) GetWilling() bool {
 	if x != nil {
 		return x.Willing
+	}
+	return false
+}
+
+func (x *JournalState) GetHung() bool {
+	if x != nil {
+		return x.Hung
 	}
 	return false
 }
@@ -784,7 +792,6 @@ type Ack struct {
 	Whole         bool                   `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,11,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
-	Hung          bool                   `protobuf:"varint,12,opt,name=hung,proto3" json:"hung,omitempty"`      // it resigned because of its disk, which has synced nothing since
 	Refused       bool                   `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"` // it lacks prev; the rest says where to start instead
 	Committed     uint64                 `protobuf:"varint,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position            `protobuf:"bytes,10,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -874,13 +881,6 @@ func (x *Ack) GetRevoked() bool {
 func (x *Ack) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
-	}
-	return false
-}
-
-func (x *Ack) GetHung() bool {
-	if x != nil {
-		return x.Hung
 	}
 	return false
 }
@@ -1011,12 +1011,13 @@ const file_peer_proto_rawDesc = "" +
 	"successors\x121\n" +
 	"\ajournal\x18\x12 \x01(\v2\x17.twinfs.v1.JournalStateR\ajournal\x122\n" +
 	"\n" +
-	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\"\x81\x01\n" +
+	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\"\x95\x01\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
-	"\awilling\x18\x04 \x01(\bR\awilling\"\x91\x03\n" +
+	"\awilling\x18\x04 \x01(\bR\awilling\x12\x12\n" +
+	"\x04hung\x18\x05 \x01(\bR\x04hung\"\x91\x03\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1035,7 +1036,7 @@ const file_peer_proto_rawDesc = "" +
 	"\arestore\x18\f \x01(\bR\arestore\x12\x1a\n" +
 	"\bdiverged\x18\r \x01(\bR\bdiverged\x12\x1d\n" +
 	"\n" +
-	"grant_time\x18\x0e \x01(\x03R\tgrantTime\"\xd0\x02\n" +
+	"grant_time\x18\x0e \x01(\x03R\tgrantTime\"\xc2\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -1045,12 +1046,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1f\n" +
 	"\vnearly_full\x18\v \x01(\bR\n" +
-	"nearlyFull\x12\x12\n" +
-	"\x04hung\x18\f \x01(\bR\x04hung\x12\x18\n" +
+	"nearlyFull\x12\x18\n" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +
-	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"%\n" +
+	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochsJ\x04\b\f\x10\r\"%\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since2?\n" +
 	"\x04Peer\x127\n" +

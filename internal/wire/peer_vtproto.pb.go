@@ -188,6 +188,7 @@ func (m *JournalState) CloneVT() *JournalState {
 	r.Whole = m.Whole
 	r.Vouched = m.Vouched
 	r.Willing = m.Willing
+	r.Hung = m.Hung
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -248,7 +249,6 @@ func (m *Ack) CloneVT() *Ack {
 	r.Whole = m.Whole
 	r.Revoked = m.Revoked
 	r.NearlyFull = m.NearlyFull
-	r.Hung = m.Hung
 	r.Refused = m.Refused
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
@@ -557,6 +557,9 @@ func (this *JournalState) EqualVT(that *JournalState) bool {
 	if this.Willing != that.Willing {
 		return false
 	}
+	if this.Hung != that.Hung {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -690,9 +693,6 @@ func (this *Ack) EqualVT(that *Ack) bool {
 		}
 	}
 	if this.NearlyFull != that.NearlyFull {
-		return false
-	}
-	if this.Hung != that.Hung {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1244,6 +1244,16 @@ func (m *JournalState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Hung {
+		i--
+		if m.Hung {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Willing {
 		i--
 		if m.Willing {
@@ -1456,16 +1466,6 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Hung {
-		i--
-		if m.Hung {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.NearlyFull {
 		i--
@@ -1809,6 +1809,9 @@ func (m *JournalState) SizeVT() (n int) {
 	if m.Willing {
 		n += 2
 	}
+	if m.Hung {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1910,9 +1913,6 @@ func (m *Ack) SizeVT() (n int) {
 		}
 	}
 	if m.NearlyFull {
-		n += 2
-	}
-	if m.Hung {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3319,6 +3319,26 @@ func (m *JournalState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Willing = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hung", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Hung = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3969,26 +3989,6 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NearlyFull = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hung", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Hung = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/transport"
@@ -26,6 +27,12 @@ const (
 	idleTicks   = 600 // without use, before its connections are closed
 )
 
+const (
+	wideConns = 2
+	wideAfter = 32 // large reads from a store, before more connections are worth making
+	wideLoad  = 4  // operations in progress, likewise
+)
+
 type peerKey struct {
 	id      uint32
 	address string
@@ -41,9 +48,13 @@ type peer struct {
 	// spare connects only when a ping is overdue. On a slow link that ping may just
 	// be waiting behind our own data.
 	spare wire.StoreClient
+	// wide connects only when there are many large reads at once. One connection is
+	// decrypted by one processor.
+	wide [wideConns]*grpc.ClientConn
 
-	load  atomic.Int32 // operations in progress
-	heard atomic.Bool  // since the last tick
+	reads atomic.Uint32 // large ones, ever
+	load  atomic.Int32  // operations in progress
+	heard atomic.Bool   // since the last tick
 
 	mu      sync.Mutex
 	alive   lifetime // ends, and is replaced, when the store is given up
@@ -100,7 +111,31 @@ func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
 		}
 		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
 	}
+	for i := range p.wide {
+		conn, err := c.opts.Dialer.For(transport.BulkContents).Resting(p.atRest).Dial(node)
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		p.conns, p.wide[i] = append(p.conns, conn), conn
+	}
 	return p, nil
+}
+
+// forRead returns the connection for a large read, which never waits for a wide one.
+func (p *peer) forRead() wire.StoreClient {
+	turn := p.reads.Add(1) % (wideConns + 1)
+	if turn == wideConns || p.reads.Load() < wideAfter {
+		return p.bulk
+	}
+	conn := p.wide[turn]
+	if conn.GetState() != connectivity.Ready {
+		if p.load.Load() >= wideLoad {
+			conn.Connect()
+		}
+		return p.bulk
+	}
+	return wire.NewStoreClient(conn)
 }
 
 func (p *peer) atRest() bool {

@@ -201,12 +201,13 @@ func (r *reading) from(ctx context.Context, h holder) error {
 		return err
 	}
 	defer op.end()
-	chunks, err := op.peer.bulk.Read(op, req)
+	chunks, err := op.peer.forRead().Read(op, req)
+	var chunk reusedChunk
+	defer chunk.release()
 	for err == nil {
-		var chunk *wire.Chunk
-		if chunk, err = chunks.Recv(); err == nil {
+		if err = chunks.RecvMsg(&chunk); err == nil {
 			op.peer.heard.Store(true)
-			if err := r.accept(chunk); err != nil {
+			if err := r.accept(&chunk.Chunk); err != nil {
 				return err
 			}
 		}

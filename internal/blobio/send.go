@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/pace"
@@ -33,8 +32,6 @@ func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.Upl
 	}
 	return &wire.UploadReply{Receipt: reply.Receipt, Forwarded: reply.Forwarded}, reply.Failure.Err()
 }
-
-var parts = sync.Pool{New: func() any { return new([PartSize]byte) }}
 
 // stream sends the source from its start, following it as it grows.
 func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {

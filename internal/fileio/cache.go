@@ -34,8 +34,10 @@ type block struct {
 	key   blockKey
 	size  int64
 	ready chan struct{} // closed once data and err are set
-	data  []byte
 	err   error
+
+	reuse sync.RWMutex // held for writing to take data away, after cache.mu
+	data  []byte
 
 	// Guarded by cache.mu.
 	element *list.Element
@@ -84,18 +86,39 @@ func (c *cache) claim(ino uint64, blob *wire.Blob, at int64) (b *block, isNew bo
 		return b, false
 	}
 	size := min(c.blockSize, int64(blob.Size)-key.at)
+	var spare []byte
 	for c.room < size+blockOverhead {
 		last := c.order.Back().Value.(*block)
 		if !isClosed(last.ready) || now.Before(last.awaited) {
 			return nil, false
 		}
-		c.remove(last)
+		if c.remove(last); last.size == size {
+			spare = last.takeData()
+		}
 	}
-	b = &block{key: key, size: size, ready: make(chan struct{}), awaited: now.Add(awaitedFor)}
+	b = &block{key: key, size: size, data: spare, ready: make(chan struct{}), awaited: now.Add(awaitedFor)}
 	b.element = c.order.PushFront(b)
 	c.blocks[key] = b
 	c.room -= size + blockOverhead
 	return b, true
+}
+
+func (b *block) takeData() (data []byte) {
+	b.reuse.Lock()
+	defer b.reuse.Unlock()
+	data, b.data = b.data, nil
+	return data
+}
+
+// read copies from a block that is ready. It copies nothing if the block could not be
+// fetched, or has been evicted and its memory put to other use.
+func (b *block) read(p []byte, at int64) int {
+	b.reuse.RLock()
+	defer b.reuse.RUnlock()
+	if b.err != nil || b.data == nil {
+		return 0
+	}
+	return copy(p, b.data[at-b.key.at:])
 }
 
 func (c *cache) remove(b *block) {

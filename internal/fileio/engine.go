@@ -108,6 +108,7 @@ func (e *Engine) Close() error {
 	for _, v := range e.allViews() {
 		v.abandon(wire.Errorf(wire.Interrupted, "the client was closed"))
 	}
+	e.space.closing.Wait()
 	return e.blobs.Close()
 }
 

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	memoryLog  = 4 << 20 // a longer log moves to a spool file
-	spoolLimit = 4 << 30 // with more spooled than this, logs are sealed early
+	memoryLog  = 4 << 20  // a longer log moves to a spool file
+	longSpool  = 16 << 20 // a longer one is closed in the background
+	spoolLimit = 4 << 30  // with more spooled than this, logs are sealed early
 )
 
 // space accounts for the memory and disk that all logs use.
@@ -23,6 +24,7 @@ type space struct {
 	memoryLimit int64
 	memory      atomic.Int64
 	spooled     atomic.Int64
+	closing     sync.WaitGroup
 }
 
 func (s *space) reserve(n int64) bool {
@@ -44,6 +46,17 @@ func (s *space) newSpool() (*os.File, error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// discard closes a spool. For a gibibyte that takes a tenth of a second, which no
+// program should wait for.
+func (s *space) discard(spool *os.File, size int64) {
+	s.spooled.Add(-size)
+	if size < longSpool {
+		spool.Close()
+	} else {
+		s.closing.Go(func() { spool.Close() })
+	}
 }
 
 // errFreed means that a log's bytes are no longer on this machine.
@@ -179,8 +192,7 @@ func (l *log) offer(session *route.Session, limit int64) *wire.Upload {
 func (l *log) free() {
 	l.space.memory.Add(-int64(cap(l.memory)))
 	if l.spool != nil {
-		l.spool.Close()
-		l.space.spooled.Add(-l.size)
+		l.space.discard(l.spool, l.size)
 	}
 	l.memory, l.spool, l.freed = nil, nil, true
 	l.notify()

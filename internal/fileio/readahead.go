@@ -97,7 +97,9 @@ func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
 	b, isNew := c.claim(h.permit.ref().GetIno(), blob, at)
 	if isNew {
 		e.spawn(func() {
-			b.data = make([]byte, b.size)
+			if b.data == nil {
+				b.data = make([]byte, b.size)
+			}
 			c.filled(b, h.readStores(e.ctx, blob, b.data, b.key.at))
 		})
 	}
@@ -131,10 +133,10 @@ func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int
 		if err := await(ctx, b.ready); err != nil {
 			return err
 		}
-		if b.err != nil {
+		n := b.read(p, at)
+		if n == 0 {
 			break // only the part that is wanted may be readable, or only with this handle's grant
 		}
-		n := copy(p, b.data[at-b.key.at:])
 		p, at = p[n:], at+int64(n)
 		c.used(b, c == e.scraps || c == e.ahead && at == b.key.at+b.size)
 	}

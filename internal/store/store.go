@@ -156,7 +156,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.keepUnreported, s.tend, s.scrub} {
 		s.tasks.Go(func() { task(ctx) })
 	}
-	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true))
+	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow))
 	wire.RegisterStoreServer(rpc, s)
 	s.tasks.Go(func() {
 		<-ctx.Done()

@@ -15,25 +15,29 @@ import (
 func (s *server) Upload(stream wire.Store_UploadServer) error {
 	ctx := stream.Context()
 	return s.attend(func(timer peerTimer) error {
-		next := func() (part *wire.UploadPart, err error) {
-			err = timer.during(func() error { part, err = stream.Recv(); return err })
+		var last blobio.ReusedPart
+		defer last.Release()
+		next := func() (*wire.UploadPart, error) {
+			last.Release() // the wait may be long
+			err := timer.during(func() error { return stream.RecvMsg(&last) })
 			if errors.Is(err, io.EOF) {
 				err = wire.Errorf(wire.Invalid, "the upload ended before its last part")
 			}
-			return part, err
+			return &last.UploadPart, err
 		}
 		first, err := next()
 		if err != nil {
 			return err
 		}
-		release, err := s.admit(ctx, first.Header)
+		header := first.Header
+		release, err := s.admit(ctx, header)
 		if err != nil {
 			return err
 		}
 		defer release()
 		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
 		w := window{crowd: &s.crowd}
-		reply, err := s.receive(ctx, first.Header, func() (*wire.UploadPart, error) {
+		reply, err := s.receive(ctx, header, func() (*wire.UploadPart, error) {
 			if allow, raised := w.open(); raised {
 				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
 					return nil, err

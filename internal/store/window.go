@@ -13,7 +13,9 @@ import (
 // much for hundreds at once. So the uploads that are moving share one budget.
 const (
 	windowBudget = 128 << 20
-	maxWindow    = 8 << 20
+	maxWindow    = 24 << 20
+	// streamWindow is the transport's. It is reopened a quarter at a time.
+	streamWindow = maxWindow * 4 / 3
 )
 
 // A crowd counts the uploads that moved in this second, or in the one before, or

@@ -1,16 +1,12 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -20,11 +16,6 @@ import (
 )
 
 const (
-	readBuffer = 64 << 10
-	// unsentLimit keeps waiting data in gRPC, where streams take turns, and out
-	// of the kernel's queue, where a small message would sit behind megabytes.
-	unsentLimit = 256 << 10
-
 	screenEvery = time.Second
 
 	watchTick   = 500 * time.Millisecond
@@ -33,57 +24,6 @@ const (
 	// restTicks is about how long a connection that nobody waits on may be silent.
 	restTicks = 40
 )
-
-// socket lies under TLS, and counts signs of life.
-type socket struct {
-	net.Conn
-	reader *bufio.Reader
-	reads  atomic.Uint64 // that returned data
-	writes atomic.Uint64 // begun plus finished, so odd during one
-	meter  *meter        // nil unless its bytes are counted
-	leave  func()        // ends a handshake's turn; nil unless it has one
-}
-
-func newSocket(c net.Conn) *socket {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			// Without the option, latency under load is worse and nothing else.
-			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
-		}
-	}
-	return &socket{Conn: c, reader: bufio.NewReaderSize(c, readBuffer)}
-}
-
-// endTurn comes before anything that might wait for the peer.
-func (s *socket) endTurn() {
-	if s.leave != nil {
-		s.leave()
-		s.leave = nil
-	}
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	s.endTurn()
-	n, err := s.reader.Read(p)
-	if n > 0 {
-		s.reads.Add(1)
-		if s.meter != nil {
-			s.meter.received.Add(uint64(n))
-		}
-	}
-	return n, err
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.endTurn()
-	s.writes.Add(1)
-	defer s.writes.Add(1)
-	n, err := s.Conn.Write(p)
-	if s.meter != nil {
-		s.meter.sent.Add(uint64(n))
-	}
-	return n, err
-}
 
 // conn is an authenticated connection.
 type conn struct {
@@ -99,6 +39,17 @@ func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
 	c := &conn{Conn: secure, socket: s, expiry: time.AfterFunc(lifetime, func() { s.Close() })}
 	c.open, c.shut = context.WithCancel(context.Background())
 	return c
+}
+
+// Write returns from a long write as soon as it is encrypted. The kernel takes as long
+// again to send it, and meanwhile the next can be encrypted.
+func (c *conn) Write(p []byte) (int, error) {
+	if len(p) < longWrite {
+		return c.Conn.Write(p)
+	}
+	c.socket.gather(len(p))
+	defer c.socket.sendBehind()
+	return c.Conn.Write(p)
 }
 
 // Close skips TLS's farewell, which can block on a silent peer. HTTP/2 has its

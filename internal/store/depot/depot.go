@@ -80,6 +80,8 @@ type Depot struct {
 	stopped chan struct{} // closed when the committer has returned
 	waits   diskWaits
 
+	segments segments
+
 	living     atomic.Bool   // between Begin and Suspend
 	folderMade atomic.Uint64 // one more than a folder that is known to be durable
 	scrubbed   atomic.Int64  // bytes
@@ -135,7 +137,7 @@ func (d *Depot) Close() error {
 	close(d.jobs)
 	<-d.stopped
 	d.closePack()
-	return d.index.Close()
+	return errors.Join(d.segments.unmap(), d.index.Close())
 }
 
 // Suspend refuses new copies until Begin, and returns the highest serial that

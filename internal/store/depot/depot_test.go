@@ -389,3 +389,29 @@ func TestReclaimingNeverTakesTheLastOfTheDisk(t *testing.T) {
 		}
 	}
 }
+
+// A disk in memory cannot be written directly, so this uses a real one.
+func TestLongCopiesReadBackWhicheverWayTheyWent(t *testing.T) {
+	d, err := Open(vfs.Default, t.TempDir(), Options{})
+	f := &fixture{Depot: d, t: t}
+	f.check(err)
+	defer func() { f.check(d.Close()) }()
+	f.check(d.Begin(1))
+	const whole = cachedBytes + 3*segmentSize
+	for _, size := range []int64{whole - 1, whole, whole + 1, whole - (storedSize(whole) - whole)} {
+		f.expect(f.add(size), nil)
+	}
+
+	abandoned := d.Create(Blob{Ino: 5})
+	_, err = abandoned.Write(make([]byte, whole+1))
+	f.check(err)
+	abandoned.Close()
+	var taken int
+	for d.segments.take() != nil {
+		taken++
+	}
+	if taken != maxSegments {
+		t.Errorf("%d of %d segments were given back", taken, maxSegments)
+	}
+	f.expect(f.add(whole), nil) // with none to be had
+}

@@ -5,18 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const (
-	folderShift = 12 // a folder holds 4,096 consecutive file numbers
-
-	// writebackBytes bounds an upload's dirty pages, so that neither its own sync
-	// nor anyone else's on the same disk has much to wait for.
-	writebackBytes = 2 << 20
-)
+const folderShift = 12 // a folder holds 4,096 consecutive file numbers
 
 // A Writer builds one copy of any size. Nothing of it counts before Commit.
 type Writer struct {
@@ -28,10 +20,9 @@ type Writer struct {
 	small []byte // the bytes, while they would still fit in a pack
 
 	number   uint64 // of the file, until it is logged or removed
-	file     vfs.File
+	file     *appender
 	sums     blockSums
 	reserved int64
-	started  int64 // writeback has been started up to here
 }
 
 // Create starts a copy. The caller must Close the Writer.
@@ -61,15 +52,13 @@ func (w *Writer) Write(p []byte) (int, error) {
 		}
 	}
 	w.sums.write(p)
-	n, err := w.file.Write(p)
-	if err == nil && size-w.started >= writebackBytes {
-		w.started = size &^ (blockSize - 1) // not the page that the next write will change
-		_, err = w.file.SyncTo(w.started)
+	if err := w.file.write(p); err != nil {
+		return 0, err
 	}
-	return n, err
+	return len(p), nil
 }
 
-func (w *Writer) createFile() (err error) {
+func (w *Writer) createFile() error {
 	d := w.depot
 	d.mu.Lock()
 	w.number = d.nextFile
@@ -80,11 +69,14 @@ func (w *Writer) createFile() (err error) {
 	if err := d.makeFolder(w.number >> folderShift); err != nil {
 		return err
 	}
-	if w.file, err = d.fs.Create(d.filePath(w.number), writeCategory); err != nil {
+	path := d.filePath(w.number)
+	file, err := d.fs.Create(path, writeCategory)
+	if err != nil {
 		return err
 	}
+	w.file = &appender{depot: d, path: path, file: file}
 	w.sums.write(w.small)
-	_, err = w.file.Write(w.small)
+	err = w.file.write(w.small)
 	w.small = nil
 	return err
 }
@@ -99,10 +91,10 @@ func (w *Writer) Commit() (Copy, error) {
 		return d.Put(w.blob, w.small, w.checksum)
 	}
 	defer d.waits.end(d.waits.begin())
-	if _, err := w.file.Write(w.sums.finish()); err != nil {
+	if err := w.file.write(w.sums.finish()); err != nil {
 		return Copy{}, err
 	}
-	if err := w.file.Sync(); err != nil {
+	if err := w.file.sync(); err != nil {
 		return Copy{}, err
 	}
 	if err := d.syncDir(d.folderPath(w.number >> folderShift)); err != nil {
@@ -127,7 +119,7 @@ func (w *Writer) settle() {
 // Close removes what was written, unless it was committed.
 func (w *Writer) Close() {
 	if w.file != nil {
-		_ = w.file.Close() // it is either synced or unwanted
+		w.file.close()
 		w.file = nil
 	}
 	if w.number != 0 {

@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"bufio"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	readBuffer = 64 << 10
+	// unsentLimit keeps waiting data in gRPC, where streams take turns, and out
+	// of the kernel's queue, where a small message would sit behind megabytes.
+	unsentLimit = 256 << 10
+
+	// A write of longWrite bytes is worth a goroutine.
+	longWrite = 128 << 10
+	// sendStep is the most that must move for a blocked write to count as a sign of life.
+	sendStep = unsentLimit / 2
+)
+
+// socket lies under TLS, and counts signs of life.
+type socket struct {
+	net.Conn
+	reader *bufio.Reader
+	reads  atomic.Uint64 // that returned data
+	writes atomic.Uint64 // begun plus finished, so odd during one
+	meter  *meter        // nil unless its bytes are counted
+	leave  func()        // ends a handshake's turn; nil unless it has one
+
+	writing  sync.Mutex // TLS's reader may write too, to send an alert
+	gathered *[]byte    // nil unless writes are being held for sendBehind
+	sending  sync.Mutex // taken after writing, and held by whoever writes to Conn
+}
+
+func newSocket(c net.Conn) *socket {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			// Without the option, latency under load is worse and nothing else.
+			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
+		}
+	}
+	return &socket{Conn: c, reader: bufio.NewReaderSize(c, readBuffer)}
+}
+
+// endTurn comes before anything that might wait for the peer.
+func (s *socket) endTurn() {
+	if s.leave != nil {
+		s.leave()
+		s.leave = nil
+	}
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	s.endTurn()
+	n, err := s.reader.Read(p)
+	if n > 0 {
+		s.reads.Add(1)
+		if s.meter != nil {
+			s.meter.received.Add(uint64(n))
+		}
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.endTurn()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.gathered != nil {
+		*s.gathered = append(*s.gathered, p...)
+		return len(p), nil
+	}
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	return s.send(p)
+}
+
+// send closes the socket if it fails, since its caller may have nobody to tell.
+func (s *socket) send(p []byte) (sent int, err error) {
+	for sent < len(p) && err == nil {
+		var n int
+		s.writes.Add(1)
+		n, err = s.Conn.Write(p[sent:min(len(p), sent+sendStep)])
+		s.writes.Add(1)
+		if sent += n; s.meter != nil {
+			s.meter.sent.Add(uint64(n))
+		}
+	}
+	if err != nil {
+		s.Conn.Close()
+	}
+	return sent, err
+}
+
+// gather holds back the next writes, of about size bytes in all, until sendBehind.
+func (s *socket) gather(size int) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.gathered = buffers.Get(size + size/512) // room for the records' headers
+	*s.gathered = (*s.gathered)[:0]
+}
+
+// sendBehind starts to send what was gathered, once all before it has been sent.
+func (s *socket) sendBehind() {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	gathered := s.gathered
+	s.gathered = nil
+	s.sending.Lock()
+	go func() {
+		defer s.sending.Unlock()
+		defer buffers.Put(gathered)
+		_, _ = s.send(*gathered) // the reader learns of a failure
+	}()
+}
+
+// Close returns once nothing is being sent.
+func (s *socket) Close() error {
+	err := s.Conn.Close()
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	return err
+}

@@ -143,18 +143,46 @@ def make_tree(root, dirs, files):
                 f.write(os.urandom(4096))
 
 
-def unix_tools():
+def must_commit(command):
+    """Runs a command, and counts its calls that have to be safe when they return."""
+    calls = "open|creat|close|mkdir|rename|link|symlink|unlink|rmdir|f?ch(mod|own)|lchown|utime"
+    with tempfile.TemporaryDirectory() as traces:
+        run("strace", "-ff", "-z", "-o", f"{traces}/trace", "-e", f"trace=/^({calls})", *command)
+        return sum(commits_in(open(f"{traces}/{name}")) for name in os.listdir(traces))
+
+
+def commits_in(trace):
+    """Work on a file that is open for writing can wait for its close, but O_EXCL cannot."""
+    count, writing = 0, set()
+    for line in trace:
+        if not (match := re.match(r"(\w+)\((\w*).* = (\d+)", line)):
+            continue
+        call, fd, result = match.groups()
+        if call.startswith(("open", "creat")):
+            count += "O_EXCL" in line
+            if call == "creat" or re.search("O_WRONLY|O_RDWR", line):
+                writing.add(result)
+        elif call == "close":
+            count += fd in writing
+            writing.discard(fd)
+        else:
+            count += fd not in writing
+    return count
+
+
+def unix_tools(dirs=5, each=20):
+    """Gives the time for each file, and beside it the calls for each file that must commit."""
     with grid() as g, tempfile.TemporaryDirectory() as local:
-        make_tree(f"{local}/tree", 5, 20)
+        tree, files = f"{local}/tree", dirs * each
+        make_tree(tree, dirs, each)
         run("tar", "cf", f"{local}/tar", "-C", local, "tree")
-        for command in (
-            ("cp", "-r", f"{local}/tree", f"{g.near}/cp"),
-            ("tar", "xf", f"{local}/tar", "-C", g.near),
-            ("rsync", "-a", f"{local}/tree/", f"{g.near}/rsync"),
-        ):
-            yield f"{command[0]} {1000 * timed(*command) / 106:.1f}"
-        for copy in "cp", "tree", "rsync":
-            run("diff", "-r", f"{local}/tree", f"{g.far}/{copy}")
+        for tool in ("cp", "-r", tree), ("tar", "xf", f"{local}/tar", "-C"), ("rsync", "-a", tree):
+            calls, times = must_commit((*tool, tempfile.mkdtemp(dir=local))), []
+            for on, read_from in (g.near, g.far), (g.far, g.near):
+                to = tempfile.mkdtemp(dir=on)
+                times.append(1000 * timed(*tool, to) / files)
+                run("diff", "-r", tree, f"{to.replace(on, read_from)}/tree")
+            yield f"{tool[0]} {calls / files:.2f} calls {times[0]:.1f} ms, other site {times[1]:.1f}"
 
 
 def own_tools():

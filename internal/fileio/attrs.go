@@ -148,8 +148,8 @@ type AttrUpdate struct {
 //
 // Work on a file that the caller has open need not be safe before it closes. So
 // a size set through a handle is a pending edit; and a change by the file's
-// owner rides in the next save, if u names a handle or a process with work in
-// it. Everything else is committed before SetAttr returns.
+// owner rides in the next save, if u names a handle or a process that has
+// work in it or has just made the file. Everything else is committed before SetAttr returns.
 func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Ref, u AttrUpdate) (*wire.Attr, error) {
 	change := &wire.AttrChange{}
 	if u.Change != nil {
@@ -217,22 +217,31 @@ func (v *view) postpone(caller *wire.Caller, c *wire.AttrChange, u AttrUpdate) *
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	d := v.open
-	if d == nil || caller == nil || v.saving != nil && v.saving.change != nil {
+	if caller == nil || v.saving != nil && v.saving.change != nil {
 		return nil
 	}
-	i := slices.IndexFunc(d.writers, func(h *Handle) bool {
-		return !h.closed && (h == u.Handle || u.Pid != 0 && h.flags.Pid == u.Pid)
+	i := slices.IndexFunc(v.writers, func(h *Handle) bool {
+		return (h == u.Handle || u.Pid != 0 && h.flags.Pid == u.Pid) && h.yetToFlush()
 	})
-	if i < 0 || !surelyAllowed(caller, c, v.base.attr, d.writers[i].created) {
+	if i < 0 || !surelyAllowed(caller, c, v.base.attr, v.writers[i].created) {
 		return nil
 	}
+	d := v.draftFor(v.writers[i])
 	if d.change == nil {
 		d.change = &wire.AttrChange{}
 	}
 	merge(d.change, c)
 	d.changedBy, d.changed = caller, time.Now()
 	return v.show(v.base.attr)
+}
+
+// yetToFlush reports whether the handle's program is sure to have it open still. Being
+// unreleased does not show that, since close(2) does not wait for the release.
+func (h *Handle) yetToFlush() bool {
+	if h.last == nil {
+		return h.created && !h.flushed && h.failed == nil
+	}
+	return h.last == h.view.open
 }
 
 // surelyAllowed reports whether the primary will apply a change just as it is.

@@ -29,6 +29,7 @@ func TestOnAGrid(t *testing.T) {
 		"a fragmented file is saved and read in pages":     fragmented,
 		"holes are found by seeking":                       seeking,
 		"the owner's chmod and utimes ride in the save":    postponedAttrs,
+		"so does a chmod before the first write":           attrsOfAnEmptyFile,
 		"a put appears whole, even if it loses a race":     puts,
 		"locks carry writes from one machine to the other": locking,
 		"a save outlives its session, unless under a lock": sessionLoss,
@@ -249,6 +250,26 @@ func postponedAttrs(t *testing.T, g *grid, here, there *Engine) {
 	for _, a := range []*wire.Attr{before, saved()} {
 		if a.Mode&0o777 != 0o600 || a.Mtime != 42 || a.Size != 1 {
 			t.Errorf("got %v", a)
+		}
+	}
+}
+
+func attrsOfAnEmptyFile(t *testing.T, g *grid, here, there *Engine) {
+	for _, closeFirst := range []bool{false, true} {
+		h, err := here.Create(t.Context(), alice, g.newName(), Flags{Write: true, Exclusive: true, Pid: 7})
+		check(t, err)
+		saved := func() bool { return reopen(t, there, h, Flags{Read: true}).Attr().Mode&0o777 == 0o600 }
+		if closeFirst { // and the release has yet to come
+			check(t, h.Flush(t.Context()))
+		}
+		_, err = here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o600))}, Pid: 7})
+		check(t, err)
+		if saved() != closeFirst {
+			t.Errorf("closed: %v, but the chmod is saved: %v", closeFirst, !closeFirst)
+		}
+		check(t, h.Flush(t.Context()))
+		if !saved() {
+			t.Error("the close did not save the chmod")
 		}
 	}
 }

@@ -53,9 +53,10 @@ type Handle struct {
 	next    atomic.Int64 // where its last read ended
 
 	// Guarded by view.mu.
-	last   *draft // the newest that has work of this handle's
-	failed error  // why it can never save again
-	closed bool
+	last    *draft // the newest that has work of this handle's
+	failed  error  // why it can never save again
+	flushed bool   // ever
+	closed  bool
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")

@@ -23,6 +23,7 @@ var errOtherFile = wire.Errorf(wire.Invalid, "the contents were uploaded for ano
 func (h *Handle) Flush(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
+	h.flushed = true
 	if h.last == nil && v.birth != nil && h.birth != nil { // no save will create it
 		v.mu.Unlock()
 		if err := h.birth.await(ctx); err != nil {

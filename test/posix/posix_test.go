@@ -36,6 +36,7 @@ func TestMounts(t *testing.T) {
 	// Kernels before 6.6 always go through the page cache.
 	cached := twins{mountAgain(t, g, "--page-cache").dir, g.Mount(gridtest.North)}
 
+	t.Run("commits", func(t *testing.T) { toolsCommitOnlyWhatTheyMust(t, g, direct) })
 	t.Run("posixtest", func(t *testing.T) { runPosixtest(t, direct) })
 	t.Run("caches", func(t *testing.T) { runEach(t, direct, cacheTests) })
 	t.Run("caches with --page-cache", func(t *testing.T) {

@@ -1,0 +1,65 @@
+package posix
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// Each change that a mount sends waits for the link, so copying a file should send
+// one for each call that must be safe when it returns, and no other.
+func toolsCommitOnlyWhatTheyMust(t *testing.T, g *gridtest.Grid, mounts twins) {
+	const files = 3
+	local := t.TempDir()
+	shell(t, `cd "$1"; echo one >1; head -c 30000 /dev/urandom >2; echo three >3; chmod 755 3; tar cf tar 1 2 3`, local)
+	for _, tool := range []struct {
+		name, command string
+		mustCommit    []string
+	}{
+		{"cp", `cp "$1"/[123] .`, []string{"O_EXCL", "close"}},
+		{"cp", `cp --preserve=timestamps "$1"/[123] .`, []string{"O_EXCL", "close"}},
+		{"tar", `tar xf "$1/tar"`, []string{"O_EXCL", "close"}},
+		// It sets the time and the mode of a file that it has closed.
+		{"rsync", `rsync -a "$1"/[123] .`, []string{"O_EXCL", "close", "utimes", "chmod", "rename"}},
+	} {
+		t.Run(tool.name, func(t *testing.T) {
+			gridtest.Need(t, tool.name)
+			for _, mount := range mounts.both() {
+				dir, err := os.MkdirTemp(mount, "")
+				must(t, err)
+				before := changesAnswered(t, g)
+				shell(t, `cd "$2"; `+tool.command, local, dir)
+				if sent := changesAnswered(t, g) - before; sent > files*len(tool.mustCommit) {
+					t.Errorf("%d changes for %d files in %s; each needs only %v", sent, files, dir, tool.mustCommit)
+				}
+			}
+		})
+	}
+}
+
+var changeCounts = regexp.MustCompile(`twinfs_requests_total\{kind="(?:create|link|remove|rename|set_attr|set_xattr|save|set_lock)".*\} (\S+)`)
+
+// changesAnswered counts the changes to files that the metadata servers have answered.
+func changesAnswered(t *testing.T, g *gridtest.Grid) (sum int) {
+	for _, node := range g.Config().Metas() {
+		page, err := http.Get("http://" + node.Metrics + "/metrics")
+		must(t, err)
+		text, err := io.ReadAll(page.Body)
+		page.Body.Close()
+		must(t, err)
+		for _, match := range changeCounts.FindAllStringSubmatch(string(text), -1) {
+			count, err := strconv.ParseFloat(match[1], 64)
+			must(t, err)
+			sum += int(count)
+		}
+	}
+	if sum == 0 {
+		t.Fatal("the servers count no changes")
+	}
+	return sum
+}

@@ -4,7 +4,8 @@
 usage: scripts/benchmarks.py TWINFS [ROW...]
 
 TWINFS is the binary to measure. To compare two builds, run this for each in turn.
-Set TMPDIR to choose the disk.
+Set TMPDIR to choose the disk. Set LOAD to a binary whose `bench` is to make the load, if
+TWINFS is too old to have all of it. The row unix_tools needs strace and rsync.
 """
 
 import contextlib
@@ -19,7 +20,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
-twinfs = None
+twinfs = loader = None
 
 
 def run(*command):
@@ -35,7 +36,7 @@ def timed(*command):
 def load(workload, on, read_from, **flags):
     """Runs a workload through mounts. Returns the phases' rates, and the latencies."""
     options = [f"--{name}={value}" for name, value in flags.items()]
-    result = json.loads(run(twinfs, "bench", workload, "--json", "--on", on, "--from", read_from, *options))
+    result = json.loads(run(loader, "bench", workload, "--json", "--on", on, "--from", read_from, *options))
     return [(p["per_s"], p["mb_per_s"]) for p in result["phases"]], result["ms"]
 
 
@@ -46,7 +47,7 @@ class Grid:
         self.all_near, self.all_far = (",".join([m, m + "-2", m + "-3", m + "-4"]) for m in (self.near, self.far))
 
     def command(self, *words):
-        return twinfs, "--config", f"{self.folder}/cluster.toml", *words
+        return loader if words[0] == "bench" else twinfs, "--config", f"{self.folder}/cluster.toml", *words
 
     def process(self, name):
         """Returns the words of a node's line in `twinfs lab ps`."""
@@ -218,8 +219,8 @@ ROWS = [main_number, in_memory, one_writer, burst, one_directory, append, large_
 
 
 def main(binary, *names):
-    global twinfs
-    twinfs = os.path.abspath(binary)
+    global twinfs, loader
+    twinfs, loader = os.path.abspath(binary), os.path.abspath(os.environ.get("LOAD", binary))
     for row in ROWS:
         if not names or row.__name__ in names:
             print(row.__name__, " | ".join(row()), flush=True)

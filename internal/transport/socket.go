@@ -37,6 +37,7 @@ type socket struct {
 
 func newSocket(c net.Conn) *socket {
 	if tcp, ok := c.(*net.TCPConn); ok {
+		SuitDistance(tcp)
 		if raw, err := tcp.SyscallConn(); err == nil {
 			// Without the option, latency under load is worse and nothing else.
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })

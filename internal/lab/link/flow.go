@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 )
 
@@ -49,6 +50,7 @@ type flow struct {
 
 func newFlow(p *path, src, dst *net.TCPConn) *flow {
 	src.SetReadBuffer(senderBuffer)
+	transport.SuitDistance(dst)
 	return &flow{path: p, src: src, dst: dst, room: semaphore.NewWeighted(window), arrived: wait.NewBell()}
 }
 

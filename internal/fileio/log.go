@@ -25,6 +25,7 @@ type space struct {
 	memory      atomic.Int64
 	spooled     atomic.Int64
 	closing     sync.WaitGroup
+	spools      atomic.Int64
 }
 
 func (s *space) reserve(n int64) bool {
@@ -138,6 +139,7 @@ func (l *log) spill(p []byte) error {
 			return spoolError(err)
 		}
 		l.space.spooled.Add(l.size)
+		l.space.spools.Add(1)
 		l.space.memory.Add(-int64(cap(l.memory)))
 		l.spool, l.memory = spool, nil
 	}
@@ -193,6 +195,7 @@ func (l *log) free() {
 	l.space.memory.Add(-int64(cap(l.memory)))
 	if l.spool != nil {
 		l.space.discard(l.spool, l.size)
+		l.space.spools.Add(-1)
 	}
 	l.memory, l.spool, l.freed = nil, nil, true
 	l.notify()

@@ -176,12 +176,25 @@ func (e *Engine) finished(ctx context.Context, u *upload) error {
 	return u.err
 }
 
+// lead returns how far a writer may be ahead of the stores just now. A crowd of them
+// shares a few leads: filling one each would take all the machine's processors, at
+// the expense of small saves, and none of the files would be safe any sooner. The
+// caller holds l.mu.
+func (e *Engine) lead(l *log) int64 {
+	const leads, leastPart = 4, 8
+	whole := e.limits.lead
+	if l.taken <= blobio.PartSize { // the stores may have no turn for it until it is closed
+		return whole
+	}
+	return min(max(leads*whole/max(e.space.spools.Load(), 1), whole/leastPart), whole)
+}
+
 // keepPace waits until the stores have taken all but the last part of a log.
 func (e *Engine) keepPace(ctx context.Context, l *log, t target) error {
 	var u *upload
 	for {
 		l.mu.Lock()
-		if l.freed || l.size-l.taken <= e.limits.lead {
+		if l.freed || l.size-l.taken <= e.lead(l) {
 			l.mu.Unlock()
 			return nil
 		}

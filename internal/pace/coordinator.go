@@ -41,8 +41,7 @@ type Coordinator struct {
 	tokens   float64 // bytes; below zero after a large permit
 	filled   time.Duration
 	lastAsk  time.Duration
-	granted  int64 // since the governor last adjusted
-	limited  bool  // likewise
+	demand   demand // since the governor last adjusted
 	senders  map[*sender]bool
 	tally    tally
 }
@@ -115,7 +114,9 @@ func (c *Coordinator) handOut() time.Duration {
 	for c.tokens > 0 && !c.queue.empty() {
 		claim, bytes := c.queue.take(quantum)
 		c.tokens -= float64(bytes)
-		c.granted += bytes
+		if c.demand.bytes += bytes; claim.Class == Repair {
+			c.demand.repair += bytes
+		}
 		c.tally.add(claim.Flow, bytes)
 		s := claim.from
 		if s.permits = append(s.permits, &wire.Permit{Flow: claim.id, Bytes: uint64(bytes)}); claim.wanted == 0 {
@@ -126,7 +127,7 @@ func (c *Coordinator) handOut() time.Duration {
 	if c.tally.waiting = !c.queue.empty(); !c.tally.waiting {
 		return 0
 	}
-	c.limited = c.limited || rate == c.governor.rate
+	c.demand.limited = c.demand.limited || rate == c.governor.rate
 	return min(time.Duration(-c.tokens/rate*float64(time.Second))+100*time.Microsecond, beat)
 }
 

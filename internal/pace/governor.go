@@ -12,7 +12,14 @@ const (
 	// someone else's traffic, keeps the queue long whatever we do.
 	floorDivisor = 16
 
-	leastTarget = 3 * time.Millisecond
+	// The queue to aim for on a short link. Repair is in no hurry, so it gives up a
+	// little of the link to keep out of the way of saves.
+	leastTarget  = 2 * time.Millisecond
+	repairTarget = 5 * time.Millisecond / 4
+	// mostAllowance is how far late probes may widen the target.
+	mostAllowance = 12 * time.Millisecond
+	// repairMemory is how long after its last large part of the link repair sets the target.
+	repairMemory = time.Second
 	// calmJitter is what probes show on machines with processors to spare.
 	calmJitter = 300 * time.Microsecond
 	// The delay of an empty link is the least seen in this period and the last. It
@@ -35,6 +42,7 @@ type governor struct {
 	rate     float64
 	used     float64 // lately
 	peak     float64 // of used, fading
+	proven   float64 // the part of the guess that has been used
 
 	queue      time.Duration
 	least      time.Duration // delay, since the last adjustment
@@ -47,11 +55,20 @@ type governor struct {
 	emptyFor   time.Duration // while senders were kept waiting
 	surge      float64       // the bold growth that is too recent to have shown in the delay
 	drainUntil time.Duration
+
+	repairing  bool // much of the traffic is repair's
+	lastRepair time.Duration
+}
+
+// A demand is what senders did between two adjustments.
+type demand struct {
+	bytes, repair int64 // handed out in all, and to repair
+	limited       bool  // more were wanted
 }
 
 func newGovernor() governor {
 	// Until it first sees a queue, it speeds up as fast as it ever does.
-	g := governor{capacity: firstRate, rate: firstRate, emptyFor: time.Hour}
+	g := governor{capacity: firstRate, rate: firstRate, proven: firstRate, emptyFor: time.Hour}
 	g.forget()
 	return g
 }
@@ -69,7 +86,7 @@ func (g *governor) observe(delay, roundTrip time.Duration) {
 	if back := roundTrip - delay; g.roundTrip == never {
 		g.back = back
 	} else {
-		g.back, g.jitter = back, g.jitter+(min((back-g.back).Abs(), 2*leastTarget)-g.jitter)/128
+		g.back, g.jitter = back, g.jitter+(min((back-g.back).Abs(), mostAllowance/2)-g.jitter)/128
 	}
 	g.roundTrip = min(g.roundTrip, roundTrip)
 }
@@ -78,29 +95,35 @@ func (g *governor) observe(delay, roundTrip time.Duration) {
 // is late, which would pass for a queue. That shows as jitter on the way back, which
 // our own traffic does not cause.
 func (g *governor) target() time.Duration {
-	return max(leastTarget, g.roundTrip/4) + min(6*max(g.jitter-calmJitter, 0), 4*leastTarget)
+	target := max(leastTarget, g.roundTrip/5)
+	if g.repairing {
+		target = max(repairTarget, g.roundTrip/8)
+	}
+	return target + min(6*max(g.jitter-calmJitter, 0), mostAllowance)
 }
 
-// adjust sets the rate, given the bytes handed out since the last adjustment and
-// whether more were wanted. It reports false, and does nothing, if no probe has come.
-func (g *governor) adjust(now time.Duration, bytes int64, limited bool) bool {
+// adjust sets the rate. It reports false, and does nothing, if no probe has come.
+func (g *governor) adjust(now time.Duration, d demand) bool {
 	if g.least == never {
 		return false
 	}
 	g.queue = max(g.least-min(g.base[0], g.base[1]), 0)
 	elapsed, lag := max(now-g.adjusted, time.Millisecond), g.roundTrip+sampleLag
 	g.least, g.adjusted = never, now
-	g.used += (float64(bytes)/elapsed.Seconds() - g.used) * min(ratio(elapsed, 3*lag), 1)
+	g.used += (float64(d.bytes)/elapsed.Seconds() - g.used) * min(ratio(elapsed, 3*lag), 1)
 	g.peak = max(g.used, g.peak*math.Exp(-ratio(elapsed, time.Minute)))
 	if now >= g.nextPeriod {
 		// Our own queue would pass for part of the base, so let it drain.
 		g.base, g.nextPeriod = [2]time.Duration{never, g.base[0]}, now+basePeriod
 		g.drainUntil = now + min(g.queue, g.target())*3
 	}
-	if bytes == 0 && !limited {
+	g.noteRepair(now, d)
+	if d.bytes == 0 && !d.limited {
 		g.rate = g.capacity
 		return true
 	}
+	// Every burst waits a moment, which says nothing of the link while most of it is idle.
+	limited := d.limited && max(g.used, float64(d.bytes)/elapsed.Seconds()) > g.rate/2
 
 	// Answering an error within 2.5 lags, and moving the guess four times more
 	// slowly, is about as fast as can be without oscillation.
@@ -108,6 +131,21 @@ func (g *governor) adjust(now time.Duration, bytes int64, limited bool) bool {
 	g.guess(min(elapsed, lag), lag, correction, limited)
 	g.rate = max(g.capacity*(1+correction), g.peak/floorDivisor, leastRate)
 	return true
+}
+
+// noteRepair follows repair's part in the traffic. Light traffic leaves the guess too
+// high, which does it no harm, but repair would take it all at once.
+func (g *governor) noteRepair(now time.Duration, d demand) {
+	g.proven = min(max(g.proven, g.used), g.capacity)
+	switch {
+	case d.limited && d.repair > d.bytes/3:
+		if !g.repairing {
+			g.capacity, g.emptyFor = g.proven, time.Hour
+		}
+		g.repairing, g.lastRepair = true, now
+	case now-g.lastRepair > repairMemory:
+		g.repairing = false
+	}
 }
 
 func (g *governor) guess(step, lag time.Duration, correction float64, limited bool) {

@@ -47,7 +47,7 @@ func (p *pipe) run(d time.Duration) (share float64, longest time.Duration) {
 			offset := time.Hour + time.Duration(p.drift*float64(p.now))
 			p.observe(offset+p.delay/2+p.probes[0].queued, p.delay+p.probes[0].queued)
 		}
-		if step%probesPerStep == 0 && p.adjust(p.now, int64(p.granted), true) {
+		if step%probesPerStep == 0 && p.adjust(p.now, demand{bytes: int64(p.granted), limited: true}) {
 			p.granted = 0
 		}
 	}
@@ -56,7 +56,7 @@ func (p *pipe) run(d time.Duration) (share float64, longest time.Duration) {
 
 func (p *pipe) expect(t *testing.T, d time.Duration, leastShare float64) {
 	t.Helper()
-	if share, queue := p.run(d); share < leastShare || queue > 3*p.target() {
+	if share, queue := p.run(d); share < leastShare || queue > 3*max(3*time.Millisecond, p.delay/4) {
 		t.Errorf("it used %.0f%% of the link, with a queue of up to %v", 100*share, queue)
 	}
 }
@@ -115,10 +115,35 @@ func TestBusyProcessorsDoNotPassForAFullLink(t *testing.T) {
 	for step := range 2500 {
 		there := 4*time.Millisecond + late()
 		if g.observe(there, there+4*time.Millisecond+late()); step%probesPerStep == 0 {
-			g.adjust(time.Duration(step)*busyProbeGap, 1, true)
+			g.adjust(time.Duration(step)*busyProbeGap, demand{bytes: int64(g.rate * 0.006), limited: true})
 		}
 	}
 	if g.rate < 4*firstRate {
 		t.Errorf("with no queue at all, the rate is %.0f MB/s after 5 s", g.rate/1e6)
+	}
+}
+
+// offerBursts is light traffic on an empty link: each step's bytes come at once, and wait.
+func offerBursts(g *governor, from, until time.Duration, rate float64) {
+	const step = probesPerStep * busyProbeGap
+	for now := from; now < until; now += step {
+		g.observe(4*time.Millisecond, 9*time.Millisecond)
+		g.adjust(now, demand{bytes: int64(rate * step.Seconds()), limited: true})
+	}
+}
+
+func TestBurstsOnAnIdleLinkDoNotRaiseTheRateWithoutEnd(t *testing.T) {
+	g := newGovernor()
+	if offerBursts(&g, 0, time.Minute, 100e6); g.rate < 150e6 || g.rate > 250e6 {
+		t.Errorf("traffic of 100 MB/s has left a rate of %.0f", g.rate/1e6)
+	}
+}
+
+func TestRepairBeginsAtARateThatTheLinkHasCarried(t *testing.T) {
+	g := newGovernor()
+	offerBursts(&g, 0, time.Minute, 100e6)
+	g.observe(4*time.Millisecond, 9*time.Millisecond)
+	if g.adjust(time.Minute, demand{bytes: 600e3, repair: 600e3, limited: true}); g.rate > 120e6 {
+		t.Errorf("after traffic of 100 MB/s, repair begins at %.0f", g.rate/1e6)
 	}
 }

@@ -102,8 +102,8 @@ func (c *Coordinator) sendProbes(ctx context.Context, stream wire.Pacing_EchoCli
 		if now-c.lastAsk <= busyFor || !c.queue.empty() {
 			gap = busyProbeGap
 		}
-		if sent%probesPerStep == 0 && c.governor.adjust(now, c.granted, c.limited) {
-			c.granted, c.limited = 0, false
+		if sent%probesPerStep == 0 && c.governor.adjust(now, c.demand) {
+			c.demand = demand{}
 		}
 		c.mu.Unlock()
 		timer.Reset(gap)

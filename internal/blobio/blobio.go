@@ -58,7 +58,7 @@ type Options struct {
 	Report func(context.Context, *wire.ReportCopy)
 	// Pacer, if set, paces what a server sends across the link.
 	Pacer Pacer
-	// Warm connects to the other site's stores before they are needed.
+	// Warm is for a store: it connects to those that it forwards to before they are needed.
 	Warm bool
 	// Patience is how long an upload goes on trying while it gets nowhere.
 	Patience time.Duration
@@ -72,7 +72,8 @@ type Client struct {
 	directory *directory
 	reports   *reports
 	lastTurn  atomic.Int64
-	window    int // where this client's share of a large site's stores starts
+	sent      atomic.Int64
+	window    atomic.Int64 // where this client's share of a large site's stores starts
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -115,9 +116,9 @@ func New(o Options) *Client {
 		opts:      o,
 		directory: newDirectory(o.Stores),
 		reports:   newReports(),
-		window:    rand.IntN(1 << 20),
 		peers:     map[peerKey]*peer{},
 	}
+	c.window.Store(rand.Int64N(anyWindow))
 	c.site, _ = o.Dialer.Grid.SiteIndex(o.Dialer.Site)
 	c.site = max(c.site, 0)
 	open := newLifetime(context.Background())

@@ -1,7 +1,9 @@
 package blobio
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,8 +14,9 @@ import (
 
 const (
 	// A listing is refreshed when it is used after this age. The age grows with the
-	// grid, so that the servers' work does not grow with its square.
+	// grid, which has more clients to ask.
 	minListingAge      = 2 * time.Second
+	maxListingAge      = 15 * time.Second
 	listingAgePerStore = 60 * time.Millisecond
 
 	listingGap     = 50 * time.Millisecond
@@ -23,8 +26,16 @@ const (
 // A listing is the grid's stores at one moment. It never changes.
 type listing struct {
 	byID    map[uint32]*wire.StoreInfo
-	bySite  [2][]*wire.StoreInfo // those that may take new copies
+	bySite  [2][]*wire.StoreInfo // those that may take new copies, in order of number
 	staleAt time.Time
+}
+
+// partners returns the window of a site's stores to which a store forwards. Windows
+// are evenly spaced, so that every store has as many that forward to it.
+func (l *listing) partners(of *wire.StoreInfo, site int) int {
+	own := l.bySite[of.Site]
+	rank, _ := slices.BinarySearchFunc(own, of.Id, func(s *wire.StoreInfo, id uint32) int { return cmp.Compare(s.Id, id) })
+	return rank * len(l.bySite[site]) / max(len(own), 1)
 }
 
 // A directory keeps the latest listing. An old one stays in use for as long as no
@@ -80,7 +91,7 @@ func (d *directory) fetch(ctx context.Context) error {
 	}
 	l := &listing{
 		byID:    make(map[uint32]*wire.StoreInfo, len(stores)),
-		staleAt: time.Now().Add(max(minListingAge, time.Duration(len(stores))*listingAgePerStore)),
+		staleAt: time.Now().Add(min(max(minListingAge, time.Duration(len(stores))*listingAgePerStore), maxListingAge)),
 	}
 	for _, s := range stores {
 		if int(s.Site) >= len(l.bySite) {

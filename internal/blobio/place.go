@@ -14,7 +14,11 @@ const (
 	// slowly, and each store forwards to a window that is fixed. So connections grow
 	// with the grid, and not with its square.
 	windowStores = 8
+	anyWindow    = 1 << 20
 	windowStep   = 15 * time.Second
+	// A client that has sent windowBytes jumps to another window. Windows overlap by
+	// chance, and the stores that most of them cover would otherwise set the pace.
+	windowBytes = 16 << 20
 
 	// maxFullTries is how many stores must refuse a copy before the listing is
 	// believed that the rest are full too. It lags when space comes back.
@@ -31,16 +35,30 @@ type placement struct {
 }
 
 // Pick chooses a store at a site for a new copy. It fails with NoSpace if all that
-// could be used are full, and otherwise with Unreachable.
+// could be used are full, and otherwise with Unreachable. If the first store to be
+// avoided is at the other site, the choice is among those that it forwards to.
 func (c *Client) Pick(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
 	l, err := c.listing(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return c.pick(l, placement{site: site, window: rand.IntN(1 << 20), not: not})
+	window := rand.IntN(anyWindow)
+	if len(not) > 0 && l.byID[not[0]] != nil && int(l.byID[not[0]].Site) != site {
+		window = l.partners(l.byID[not[0]], site)
+	}
+	return c.pick(l, placement{site: site, window: window, not: not})
 }
 
-func (c *Client) ownWindow() int { return c.window + int(time.Now().UnixNano()/int64(windowStep)) }
+func (c *Client) ownWindow() int {
+	return int(c.window.Load() + time.Now().UnixNano()/int64(windowStep))
+}
+
+// uploaded counts the bytes of an upload that has ended.
+func (c *Client) uploaded(bytes int64) {
+	if sent := c.sent.Add(bytes); sent/windowBytes != (sent-bytes)/windowBytes {
+		c.window.Store(rand.Int64N(anyWindow))
+	}
+}
 
 type candidate struct {
 	store  *wire.StoreInfo

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
+	"slices"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/config"
@@ -80,5 +82,22 @@ func TestAClientWritesToFewOfALargeSitesStores(t *testing.T) {
 	}
 	if chosen, _ := placer(t, stores...)(placement{window: 497}); len(chosen) != windowStores {
 		t.Errorf("chose %v", chosen)
+	}
+}
+
+func TestForwardingIsEvenWhateverTheStoresNumbers(t *testing.T) {
+	l := new(listing)
+	for id := range uint32(48) {
+		site := uint32(bits.OnesCount32(id) % 2)
+		l.bySite[site] = append(l.bySite[site], &wire.StoreInfo{Id: id, Site: site})
+	}
+	feeders := make([]int, len(l.bySite[1]))
+	for _, s := range l.bySite[0] {
+		for i := range windowStores {
+			feeders[(l.partners(s, 1)+i)%len(feeders)]++
+		}
+	}
+	if slices.Min(feeders) != slices.Max(feeders) {
+		t.Errorf("the far stores have %v that forward to them", feeders)
 	}
 }

@@ -95,6 +95,7 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 		done, err := u.attempt(ctx)
 		if done {
 			r := u.receipts[0]
+			u.client.uploaded(u.size)
 			return &wire.Upload{Id: u.ID, Size: r.Size, Checksum: r.Checksum, Receipts: u.receipts}, nil
 		}
 		if final, ok := err.(finalError); ok {
@@ -197,7 +198,7 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	var second *wire.StoreInfo
 	if len(missing) > 1 {
 		// With no second store to be had just now, one copy is still progress.
-		second, err = u.pick(l, missing[1], int(first.Id), append(u.holders(), first.Id))
+		second, err = u.pick(l, missing[1], l.partners(first, missing[1]), append(u.holders(), first.Id))
 		if errors.As(err, new(finalError)) {
 			return false, err
 		}

@@ -1,15 +1,17 @@
 package blobio
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// keepWarm holds connections open to the other site's stores, if they are few. A
-// new one costs three round trips of the link, which the first saves of a burst
-// would all wait for. At a large site, connections are made as they are needed.
+// keepWarm holds connections open to the other site's stores that this one forwards
+// to. A new one costs three round trips of the link, which the first saves of a burst
+// would all wait for.
 func (c *Client) keepWarm() {
+	listed := 0
 	// Stores that start together take a moment to appear in the listing.
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, idleTicks*tick/2) {
 		c.directory.want()
@@ -20,12 +22,13 @@ func (c *Client) keepWarm() {
 		if l == nil {
 			continue
 		}
-		far := l.bySite[1-c.site]
-		if len(far) > windowStores {
-			return
+		// While a large grid is starting, each listing would give other partners.
+		steady := len(l.byID) == listed && pause > minListingAge
+		if listed = len(l.byID); !steady && len(l.bySite[1-c.site]) > windowStores {
+			continue
 		}
-		for _, store := range far {
-			if store.State != wire.StoreInfo_UP {
+		for _, store := range c.forwardees(l) {
+			if store.State != wire.StoreInfo_UP || store.Full {
 				continue
 			}
 			if p, err := c.acquire(store); err == nil {
@@ -34,4 +37,21 @@ func (c *Client) keepWarm() {
 			}
 		}
 	}
+}
+
+func (c *Client) forwardees(l *listing) (window []*wire.StoreInfo) {
+	near, far := l.bySite[c.site], l.bySite[1-c.site]
+	if len(far) <= windowStores {
+		return far
+	}
+	name := c.opts.Dialer.Cred.Identity().Name
+	self := slices.IndexFunc(near, func(s *wire.StoreInfo) bool { return s.Name == name })
+	if self < 0 {
+		return nil
+	}
+	first := l.partners(near[self], 1-c.site)
+	for i := range windowStores {
+		window = append(window, far[(first+i)%len(far)])
+	}
+	return window
 }

@@ -151,6 +151,12 @@ func DebtsFor(r kv.Reader, sites wire.Sites) (*wire.Debts, error) {
 	return debts, k.close()
 }
 
+// UnsettledBytes returns that one figure of Debts, which may read the table of stores.
+func UnsettledBytes(r kv.Reader) (uint64, error) {
+	k := reading(r)
+	return k.totals().inline, k.close()
+}
+
 // LastPlace returns the last place that any queue has given out.
 func LastPlace(r kv.Reader) (uint64, error) {
 	k := reading(r)

@@ -30,6 +30,7 @@ import (
 	"sync"
 
 	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -59,6 +60,7 @@ var defaultLimits = limits{blob: blobio.MaxBlob, lead: 32 << 20, edits: 1 << 15,
 type Engine struct {
 	router *route.Router
 	blobs  *blobio.Client
+	stores storelist.Copy
 	log    *slog.Logger
 	limits limits
 	space  *space
@@ -92,7 +94,7 @@ func New(o Options) *Engine {
 		views:  map[*view]int{},
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
-	e.blobs = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: e.listStores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
+	e.blobs = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: e.Stores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
 	o.Router.SetHolds(e.holds)
 	return e
 }
@@ -124,9 +126,9 @@ func (e *Engine) spawn(work func()) {
 	}
 }
 
-func (e *Engine) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
-	reply, err := e.router.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: &wire.ListStores{}}})
-	return reply.GetStores(), err
+// Stores lists the grid's stores afresh. The caller must not change the list.
+func (e *Engine) Stores(ctx context.Context) ([]*wire.StoreInfo, error) {
+	return e.stores.Refresh(ctx, e.router)
 }
 
 func (e *Engine) report(ctx context.Context, bad *wire.ReportCopy) {

@@ -47,7 +47,7 @@ func startGrid(t *testing.T) *grid {
 	}
 	e := g.engine(t)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		stores, err := e.listStores(t.Context())
+		stores, err := e.Stores(t.Context())
 		if err == nil && len(stores) == len(g.Stores()) && e.router.Writable() == nil {
 			return g
 		}

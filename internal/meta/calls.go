@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,11 @@ const (
 	replyBatchBytes = 1 << 20
 	// reassurance is how often a client that is kept waiting hears from the server.
 	reassurance = 200 * time.Millisecond
+
+	// Clients that are not at work hear of a new standing in turn. Told all at once,
+	// they and their questions would hold up the very failover that is the news.
+	tellPerCaller = 200 * time.Microsecond
+	tellWithin    = 2 * time.Second
 )
 
 // A call is a request that has yet to be answered.
@@ -59,6 +65,7 @@ type caller struct {
 	// one has been turned away, none that was sent later may overtake it.
 	office     *office
 	turnedAway atomic.Bool
+	worksUntil atomic.Int64 // by holder.Now
 
 	leases *pathlease.Holder
 	recall atomic.Uint64 // to be sent
@@ -118,6 +125,8 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	}
 	defer s.shares.leave(c.share)
 	defer c.depart()
+	s.callers.Add(1)
+	defer s.callers.Add(-1)
 	c.holdLeases()
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
@@ -133,6 +142,9 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if batch.AtWork {
+			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
 		if batch.Recalled != 0 {
 			s.leasesReturned(c, batch.Recalled)
@@ -214,6 +226,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		select {
 		case <-c.wake:
 		case <-told.changed:
+			s.awaitTurn(c)
 		case <-c.quiet.C:
 			if c.waiting.Load() > 0 {
 				c.queue(nil, 0)
@@ -222,6 +235,21 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		case <-c.ctx.Done():
 			return context.Cause(c.ctx)
 		}
+	}
+}
+
+// awaitTurn returns when a caller is to hear of a new standing, or has asked something.
+func (s *server) awaitTurn(c *caller) {
+	if c.waiting.Load() > 0 || s.holder.Now() < time.Duration(c.worksUntil.Load()) {
+		return
+	}
+	select {
+	case <-time.After(rand.N(min(time.Duration(s.callers.Load())*tellPerCaller, tellWithin))):
+	case <-c.wake:
+	case <-c.quiet.C:
+		c.queue(nil, 0)
+		c.quiet.Reset(reassurance)
+	case <-c.ctx.Done():
 	}
 }
 

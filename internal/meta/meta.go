@@ -27,6 +27,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
@@ -64,6 +65,9 @@ type server struct {
 	reads  chan call
 	shares shares
 	stores [2]storeNews
+
+	editions storelist.Editions
+	callers  atomic.Int64 // streams that are open
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary

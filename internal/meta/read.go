@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -104,7 +105,12 @@ func (s *server) stillCurrent(before *standing) bool {
 
 func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {
 	env := catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}
-	return namespace.Env{Env: env, Peer: peer, GrantSkew: s.grantTime() - env.Now}
+	return namespace.Env{Env: env, Peer: peer, GrantSkew: s.grantTime() - env.Now, Lister: s}
+}
+
+// ListStores implements namespace.Lister.
+func (s *server) ListStores(r kv.Reader, req *wire.ListStores, reply *wire.Reply) error {
+	return s.editions.Answer(r, s.holder.Now(), req.GetHave(), reply)
 }
 
 // grantTime is the clock by which grants expire. It starts from a wall clock, but

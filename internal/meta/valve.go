@@ -134,15 +134,15 @@ func (o *office) regulate() {
 			return
 		case <-ticker.C:
 		}
-		var debts *wire.Debts
+		var unsettled uint64
 		err := o.View(o.ctx, func(r kv.Reader) (err error) {
-			debts, err = catalog.Debts(r)
+			unsettled, err = catalog.UnsettledBytes(r)
 			return err
 		})
 		if elapsed := time.Since(last); err == nil {
 			last = last.Add(elapsed)
 			o.valve.fit(o.fullLinkRate())
-			o.valve.adjust(elapsed, debts.UnsettledBytes, o.repairer.CanSettle(o.Sites()))
+			o.valve.adjust(elapsed, unsettled, o.repairer.CanSettle(o.Sites()))
 		}
 	}
 }

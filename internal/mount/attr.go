@@ -176,11 +176,11 @@ func (fs *fileSystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Sta
 func (fs *fileSystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
-	reply, err := fs.router.Do(c, &wire.Request{Op: &wire.Request_ListStores{ListStores: &wire.ListStores{}}})
+	stores, err := fs.engine.Stores(c)
 	if err != nil {
 		return fs.status(err)
 	}
-	capacity, free := room(reply.Stores, fs.router.Sites())
+	capacity, free := room(stores, fs.router.Sites())
 	*out = fuse.StatfsOut{
 		Blocks: capacity / statfsBlock, Bfree: free / statfsBlock, Bavail: free / statfsBlock,
 		Bsize: statfsBlock, Frsize: statfsBlock, NameLen: maxName,

@@ -31,6 +31,13 @@ type Env struct {
 	Peer auth.Identity
 	// GrantSkew is how far the clock by which grants expire is ahead of Now.
 	GrantSkew int64
+	// Lister, if set, answers ListStores more briefly than with the whole table.
+	Lister Lister
+}
+
+// A Lister fills in the reply to a ListStores that has been allowed.
+type Lister interface {
+	ListStores(kv.Reader, *wire.ListStores, *wire.Reply) error
 }
 
 // Format makes the root directory if there is none. Like /tmp, it is open to all
@@ -157,6 +164,9 @@ func (c *call) read(req *wire.Request) (err error) {
 	case *wire.Request_TrashQuery:
 		return c.trashQuery(op.TrashQuery)
 	case *wire.Request_ListStores:
+		if c.env.Lister != nil {
+			return c.env.Lister.ListStores(c.r, op.ListStores, c.reply)
+		}
 		c.reply.Stores, err = catalog.Stores(c.r)
 		return err
 	case *wire.Request_AccountQuery:

@@ -219,6 +219,7 @@ func (c *Coordinator) reply(ctx context.Context, s *sender, stream wire.Pacing_P
 		select {
 		case <-s.ready:
 		case <-ticker.C:
+			ticker.Reset(wait.Coarse(beat))
 		case <-ctx.Done():
 			return
 		}

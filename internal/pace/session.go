@@ -25,7 +25,7 @@ const (
 // run keeps in touch with a coordinator until ctx ends.
 func (p *Pacer) run(ctx context.Context) {
 	defer p.goAlone()
-	conns, err := dialSite(p.dialer, p.dialer.Site)
+	conns, err := dialSite(p.dialer.Resting(p.atRest), p.dialer.Site)
 	if err != nil {
 		p.log.Error("sending without pacing", "error", err)
 		return
@@ -45,6 +45,12 @@ func (p *Pacer) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (p *Pacer) atRest() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.alone && len(p.accounts) == 0
 }
 
 // session uses one coordinator until it fails or a better one answers. It reports

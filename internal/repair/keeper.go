@@ -38,7 +38,7 @@ func (r *Repairer) keep(ctx context.Context, id uint32) {
 	// A new primary must not shake hands with a thousand stores at once.
 	wait.Sleep(ctx, 2*watchEvery)
 	k.sweepAt = r.clock.now() + rand.N(r.spread(sweepPerStore)+1)
-	for pause := rand.N(r.spread(roundPerStore) + 1); wait.Sleep(ctx, pause); pause = max(2*watchEvery, r.spread(roundPerStore)) {
+	for pause := rand.N(r.spread(roundPerStore) + 1); wait.Sleep(ctx, pause); pause = wait.Coarse(max(2*watchEvery, r.spread(roundPerStore))) {
 		r.note(ctx, "looking after a store", k.round(ctx))
 	}
 }

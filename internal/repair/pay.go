@@ -151,8 +151,9 @@ func (p *planner) pickAnother(ctx context.Context, site int) bool {
 	if p.spent[site] {
 		return false
 	}
+	// The other site's come first, so that copies go between stores that are connected.
 	var not []uint32
-	for _, store := range p.picked[site] {
+	for _, store := range slices.Concat(p.picked[1-site], p.picked[site]) {
 		not = append(not, store.Id)
 	}
 	store, err := p.client.Pick(ctx, site, not...)

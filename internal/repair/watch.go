@@ -16,6 +16,8 @@ import (
 const (
 	watchEvery = 250 * time.Millisecond
 	downAfter  = 3 * time.Second
+	// lookPerStore keeps a run of changes from having the table read without a break.
+	lookPerStore = 100 * time.Microsecond
 )
 
 // A scene is the grid as the watcher last saw it. It is never changed.
@@ -175,7 +177,7 @@ func (r *Repairer) watch(ctx context.Context) {
 		select {
 		case <-ticker.C:
 		case <-r.look:
-			wait.Sleep(ctx, 10*time.Millisecond) // a thousand stores may be registering
+			wait.Sleep(ctx, 10*time.Millisecond+r.spread(lookPerStore)) // a thousand stores may be registering
 		case <-ctx.Done():
 			return
 		}

@@ -75,6 +75,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		Serving: standing.Role == wire.Standing_PRIMARY, Writable: standing.Writable,
 		Sites: uint32(roster.InSync(committed).Sites()), Events: committed.Events,
 		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
+		ReadLease: standing.Role == wire.Standing_FOLLOWER,
 	}
 	for seat := range roster.Seat(roster.Voters) {
 		g := r.voter.Gossip(seat)

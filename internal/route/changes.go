@@ -77,6 +77,7 @@ func (r *Router) enqueue(c *Call) {
 	q := &r.changes
 	q.last++
 	c.id, c.started = q.last, time.Now()
+	r.work(c)
 	q.pending[c.id] = c
 	q.unsent = append(q.unsent, c)
 	r.advanceChanges(c.started)

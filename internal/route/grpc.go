@@ -14,7 +14,7 @@ import (
 // server is the way to one metadata server. One goroutine uses it.
 type server interface {
 	open(context.Context) (stream, error) // the stream ends with the context
-	close()
+	close()                               // it may be opened again
 }
 
 type stream interface {
@@ -46,6 +46,7 @@ func (g *grpcServer) open(ctx context.Context) (stream, error) {
 func (g *grpcServer) close() {
 	if g.conn != nil {
 		g.conn.Close()
+		g.conn = nil
 	}
 }
 

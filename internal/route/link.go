@@ -36,6 +36,7 @@ type link struct {
 	err      error          // why the server cannot be reached, until it speaks again
 	heard    time.Time
 	asked    time.Time // when the unanswered ping, or connecting, began
+	declared time.Time // when this stream last said that the client is at work
 	suspect  bool      // it has left a ping unanswered for too long
 
 	calls     map[uint64]*Call // in flight
@@ -49,6 +50,7 @@ type link struct {
 type outbox struct {
 	requests []*wire.Request
 	ping     bool
+	atWork   bool
 	recalled uint64
 	ready    wait.Bell
 	cancel   context.CancelFunc
@@ -114,7 +116,36 @@ func (r *Router) maintain(ctx context.Context, l *link) {
 		if !wait.Sleep(ctx, backoff/2+rand.N(backoff)) {
 			return
 		}
+		// Otherwise they would all be at its door within a moment of its return.
+		for until := time.Now().Add(rand.N(idleBackoff)); backoff == maxBackoff && time.Now().Before(until) && r.content(); {
+			l.server.close() // gRPC would go on dialling by itself
+			if !wait.Sleep(ctx, maxBackoff/2) {
+				return
+			}
+		}
 		backoff = min(2*backoff, maxBackoff)
+	}
+}
+
+// content reports whether the client is idle, and has a primary should that change.
+func (r *Router) content() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.worked) > workLasts && r.writable.since.IsZero()
+}
+
+// work notes that a call has begun.
+func (r *Router) work(c *Call) {
+	if c.req.GetKeepAlive() == nil {
+		r.worked = c.started
+	}
+}
+
+// declare tells the server that the client is at work, before it would forget.
+func (l *link) declare(now time.Time) {
+	if l.standing != nil && now.Sub(l.declared) >= wire.AtWorkFor-workLasts {
+		l.declared, l.out.ping, l.out.atWork = now, true, true
+		l.out.ready.Ring()
 	}
 }
 
@@ -160,14 +191,14 @@ func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
 		case <-out.ready:
 		}
 		r.mu.Lock()
-		requests, ping, recalled := out.requests, out.ping, out.recalled
-		out.requests, out.ping, out.recalled = nil, false, 0
+		requests, ping, atWork, recalled := out.requests, out.ping, out.atWork, out.recalled
+		out.requests, out.ping, out.atWork, out.recalled = nil, false, false, 0
 		r.mu.Unlock()
 		if recalled != 0 && s.Send(&wire.Requests{Recalled: recalled}) != nil {
 			return
 		}
 		// A failed Send breaks the stream, and Recv reports why.
-		if ping && s.Send(&wire.Requests{}) != nil {
+		if ping && s.Send(&wire.Requests{AtWork: atWork}) != nil {
 			return
 		}
 		for len(requests) > 0 {
@@ -240,7 +271,7 @@ func (r *Router) hangUp(l *link, cause error) {
 	for _, c := range l.calls {
 		r.takeBack(c)
 	}
-	l.out, l.standing, l.refused, l.err = nil, nil, time.Time{}, cause
+	l.out, l.standing, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
 	l.answered.Store(false)
 	if cause != nil {
 		l.asked = time.Time{}

@@ -24,6 +24,7 @@ func (r *Router) startQuery(c *Call) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.work(c)
 	r.queries.last++
 	c.id = queryBit | r.queries.last
 	if !r.dispatch(c, c.started) {

@@ -47,6 +47,11 @@ const (
 	// it has even an idle client refuse changes within 10 s of a fault.
 	hindsight = 2 * time.Second
 
+	// A client is at work for this long after any call but a KeepAlive. One that is not
+	// hears news later, and is in no hurry to reach a server that it can do without.
+	workLasts   = wire.AtWorkFor / 2
+	idleBackoff = 10 * time.Second
+
 	queryLimit  = time.Minute // for a server that answers pings but not the query
 	changeLimit = 10 * time.Minute
 
@@ -79,10 +84,11 @@ type Router struct {
 
 	mu       sync.Mutex
 	closed   bool
-	dozing   bool   // the watcher is on its idle timer
-	current  outage // of servers whose answers are current
-	readable outage // of servers that answer at all
-	writable outage // of a primary that takes changes
+	worked   time.Time // when its last call began, KeepAlives aside
+	dozing   bool      // the watcher is on its idle timer
+	current  outage    // of servers whose answers are current
+	readable outage    // of servers that answer at all
+	writable outage    // of a primary that takes changes
 	queries  queries
 	changes  changes
 	opening  *Call // the OpenSession in flight

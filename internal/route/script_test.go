@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -40,6 +41,8 @@ type scriptedServer struct {
 	backlog    []func() // what arrived during the pause, even on streams since ended
 	mute       bool     // it applies changes but does not answer them
 	refuseNext bool
+	dials      int
+	declared   time.Time // when the client last said that it is at work
 	stream     *scriptedStream
 }
 
@@ -158,7 +161,7 @@ func (s *scriptedServer) whenRunning(do func()) {
 func (s *scriptedServer) open(ctx context.Context) (stream, error) {
 	s.grid.mu.Lock()
 	defer s.grid.mu.Unlock()
-	if s.down {
+	if s.dials++; s.down {
 		return nil, s.grid.downError
 	}
 	st := &scriptedStream{server: s, replies: make(chan *wire.Replies, 1024)}
@@ -184,6 +187,9 @@ func (st *scriptedStream) Send(batch *wire.Requests) error {
 	s.grid.mu.Lock()
 	defer s.grid.mu.Unlock()
 	s.whenRunning(func() {
+		if batch.AtWork {
+			s.declared = time.Now()
+		}
 		if len(batch.Requests) == 0 {
 			st.replies <- &wire.Replies{Standing: s.standing}
 		}

@@ -131,7 +131,7 @@ func (r *Router) keepAlive(ctx context.Context, idleRenewal time.Duration) {
 	var renewed time.Time
 	holding := false // as the primary last heard
 	// A little under the period, so that an idle primary needs no ping as well.
-	for wait.Sleep(ctx, keepAliveEvery-2*tick-rand.N(4*tick)) {
+	for wait.Sleep(ctx, wait.Coarse(keepAliveEvery-3*tick-rand.N(4*tick))) {
 		// A session that holds nothing has little to say, and nothing to lose by expiring.
 		holds := len(r.held()) > 0
 		if !holds && (r.liveSession() == nil || !holding && time.Since(renewed) < idleRenewal) {

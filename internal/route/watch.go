@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -109,6 +110,9 @@ func (r *Router) watch(ctx context.Context) {
 // have not answered.
 func (r *Router) listen(now time.Time) {
 	for _, l := range r.links {
+		if now.Sub(r.worked) < workLasts {
+			l.declare(now)
+		}
 		switch {
 		case l.suspect:
 		case !l.asked.IsZero():
@@ -125,11 +129,13 @@ func (r *Router) listen(now time.Time) {
 					other.probe(now)
 				}
 			}
-		case l.role() == wire.Standing_PRIMARY && now.Sub(l.heard) >= idlePing:
+		case l.role() == wire.Standing_PRIMARY && !now.Before(l.idlePingDue()):
 			l.probe(now)
 		}
 	}
 }
+
+func (l *link) idlePingDue() time.Time { return wait.Floor(l.heard.Add(idlePing)) }
 
 // pause returns how long the watcher may sleep.
 func (r *Router) pause(now time.Time) time.Duration {
@@ -145,7 +151,7 @@ func (r *Router) pause(now time.Time) time.Duration {
 		case !l.asked.IsZero():
 			pause = min(pause, l.asked.Add(suspectAfter).Sub(now))
 		case l.role() == wire.Standing_PRIMARY:
-			pause = min(pause, l.heard.Add(idlePing).Sub(now))
+			pause = min(pause, l.idlePingDue().Sub(now))
 		}
 	}
 	return max(pause, tick)

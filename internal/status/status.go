@@ -8,6 +8,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
@@ -30,8 +31,15 @@ type Asker interface {
 // Collect asks the grid's metadata servers and reports what they say. Silence is
 // a finding like any other, so it cannot fail.
 func Collect(ctx context.Context, grid *config.Grid, asker Asker) *Report {
-	return ask(ctx, grid, asker).report()
+	s := ask(ctx, grid, asker)
+	if !s.best.Serving && slices.ContainsFunc(s.answers, leased) && ctx.Err() == nil {
+		// There was a primary a moment ago, so it may only have been slow to answer.
+		s = ask(ctx, grid, asker)
+	}
+	return s.report()
 }
+
+func leased(answer *wire.Status) bool { return answer.ReadLease }
 
 // A survey is the servers' answers.
 type survey struct {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -252,5 +253,27 @@ func TestTheStoresOfASilentSiteAreNotShownAsUp(t *testing.T) {
 		if r, text, _ := s.collect(t); len(r.names("store", "southmere", want)) != 2 {
 			t.Errorf("southmere's stores should be %s:\n%s", want, text)
 		}
+	}
+}
+
+// A slowPrimary misses the first question, while its followers keep their leases.
+type slowPrimary struct {
+	scene
+	asked atomic.Bool
+}
+
+func (s *slowPrimary) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
+	if server == s.primary && !s.asked.Swap(true) {
+		return nil, wire.Unreachable
+	}
+	reply, err := s.scene.Ask(ctx, server, req)
+	reply.Status.ReadLease = server != s.primary
+	return reply, err
+}
+
+func TestAPrimaryThatIsSlowToAnswerDoesNotMakeTheGridReadOnly(t *testing.T) {
+	s := &slowPrimary{scene: scene{primary: north1}}
+	if r := Collect(t.Context(), s.grid(), s); r.Mode != TwoSite {
+		t.Errorf("the mode is %s", r.Mode)
 	}
 }

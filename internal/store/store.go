@@ -30,6 +30,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
@@ -101,6 +102,7 @@ type server struct {
 	seal   *auth.Seal
 	depot  *depot.Depot
 	others *blobio.Client
+	stores storelist.Copy
 	tasks  sync.WaitGroup
 
 	identity   atomic.Pointer[identity] // nil until the first registration

@@ -35,11 +35,11 @@ type identity struct {
 	life  uint64
 }
 
-// sleepAbout reports whether about d went by before ctx ended. The jitter keeps a
-// thousand stores from acting in step.
-func sleepAbout(ctx context.Context, d time.Duration) bool {
-	return wait.Sleep(ctx, d*3/4+rand.N(d/2+1))
-}
+// about adds the jitter that keeps a thousand stores from acting in step.
+func about(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
+
+// sleepAbout reports whether about d went by before ctx ended.
+func sleepAbout(ctx context.Context, d time.Duration) bool { return wait.Sleep(ctx, about(d)) }
 
 func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, upkeepTimeout)
@@ -59,13 +59,12 @@ func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepRepl
 }
 
 func (s *server) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
-	reply, err := s.Meta.Do(ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: &wire.ListStores{}}})
-	return reply.GetStores(), err
+	return s.stores.Refresh(ctx, s.Meta)
 }
 
 func (s *server) stayRegistered(ctx context.Context) {
 	for s.register(ctx) {
-		for again := false; !again && sleepAbout(ctx, heartbeatEvery); {
+		for again := false; !again && wait.Sleep(ctx, wait.Coarse(about(heartbeatEvery))); {
 			again = s.heartbeat(ctx)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/wait"
 )
 
 const (
@@ -68,11 +69,9 @@ func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
 		return
 	}
 	c.watchers.Go(func() {
-		for tick := time.Tick(screenEvery); cred.Screen(peer) == nil; {
-			select {
-			case <-c.open.Done():
+		for cred.Screen(peer) == nil {
+			if !wait.Sleep(c.open, wait.Coarse(screenEvery)) {
 				return
-			case <-tick:
 			}
 		}
 		c.socket.Close()
@@ -95,6 +94,7 @@ func (c *conn) watch(probe func(context.Context), idle func() bool) {
 			case <-c.open.Done():
 				return
 			case <-ticker.C:
+				ticker.Reset(wait.Coarse(watchTick))
 			}
 			reads, writes := c.socket.reads.Load(), c.socket.writes.Load()
 			// On a full link a probe waits behind our own data. But a write that

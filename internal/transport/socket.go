@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,10 @@ import (
 )
 
 const (
+	// A connection gets its read buffer once it has brought bufferFrom bytes at once.
+	// Most of a server's never do.
 	readBuffer = 64 << 10
+	bufferFrom = 4 << 10
 	// unsentLimit keeps waiting data in gRPC, where streams take turns, and out
 	// of the kernel's queue, where a small message would sit behind megabytes.
 	unsentLimit = 256 << 10
@@ -24,7 +28,7 @@ const (
 // socket lies under TLS, and counts signs of life.
 type socket struct {
 	net.Conn
-	reader *bufio.Reader
+	reader io.Reader     // Conn, or a buffer over it
 	reads  atomic.Uint64 // that returned data
 	writes atomic.Uint64 // begun plus finished, so odd during one
 	meter  *meter        // nil unless its bytes are counted
@@ -43,7 +47,7 @@ func newSocket(c net.Conn) *socket {
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
 		}
 	}
-	return &socket{Conn: c, reader: bufio.NewReaderSize(c, readBuffer)}
+	return &socket{Conn: c, reader: c}
 }
 
 // endTurn comes before anything that might wait for the peer.
@@ -57,6 +61,9 @@ func (s *socket) endTurn() {
 func (s *socket) Read(p []byte) (int, error) {
 	s.endTurn()
 	n, err := s.reader.Read(p)
+	if n >= bufferFrom && s.reader == s.Conn {
+		s.reader = bufio.NewReaderSize(s.Conn, readBuffer)
+	}
 	if n > 0 {
 		s.reads.Add(1)
 		if s.meter != nil {

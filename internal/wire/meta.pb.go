@@ -184,9 +184,12 @@ func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
 type Requests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Recalled      uint64                 `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"` // the client has obeyed this recall
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Recalled uint64                 `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"` // the client has obeyed this recall
+	// On a ping: the client is at work, so for 30 s it is to hear of a new standing at
+	// once. Others are told in turn, which among thousands takes up to 2 s.
+	AtWork        bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +236,13 @@ func (x *Requests) GetRecalled() uint64 {
 		return x.Recalled
 	}
 	return 0
+}
+
+func (x *Requests) GetAtWork() bool {
+	if x != nil {
+		return x.AtWork
+	}
+	return false
 }
 
 type Replies struct {
@@ -1099,6 +1109,8 @@ type Reply struct {
 	Lock          *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
 	Session       uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
 	Stores        []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
+	Edition       uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
+	OnlyChanges   bool                   `protobuf:"varint,41,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // stores has only what differs from the client's edition
 	Account       *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
 	Upkeep        *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
 	Quotas        *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
@@ -1243,6 +1255,20 @@ func (x *Reply) GetStores() []*StoreInfo {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *Reply) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Reply) GetOnlyChanges() bool {
+	if x != nil {
+		return x.OnlyChanges
+	}
+	return false
 }
 
 func (x *Reply) GetAccount() *AccountReply {
@@ -1923,9 +1949,10 @@ func (x *ListXattr) GetFile() *Ref {
 	return nil
 }
 
-// ListStores' reply: stores.
+// ListStores' reply: stores, edition, only_changes.
 type ListStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Have          uint64                 `protobuf:"fixed64,1,opt,name=have,proto3" json:"have,omitempty"` // the edition that the client has, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1958,6 +1985,13 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListStores) GetHave() uint64 {
+	if x != nil {
+		return x.Have
+	}
+	return 0
 }
 
 // OpenSession's reply: session, which is below 1<<31, and a grant for uploads to
@@ -3290,10 +3324,12 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"V\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"o\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12\x1a\n" +
-	"\brecalled\x18\x02 \x01(\x04R\brecalled\"~\n" +
+	"\brecalled\x18\x02 \x01(\x04R\brecalled\x12\x17\n" +
+	"\aat_work\x18\n" +
+	" \x01(\bR\x06atWork\"~\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
@@ -3369,7 +3405,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x97\x06\n" +
+	"generation\"\xd4\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3386,7 +3422,9 @@ const file_meta_proto_rawDesc = "" +
 	"\acreated\x18\f \x01(\bR\acreated\x12#\n" +
 	"\x04lock\x18\r \x01(\v2\x0f.twinfs.v1.LockR\x04lock\x12\x18\n" +
 	"\asession\x18\x0e \x01(\x04R\asession\x12,\n" +
-	"\x06stores\x18\x0f \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x121\n" +
+	"\x06stores\x18\x0f \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12\x18\n" +
+	"\aedition\x18( \x01(\x06R\aedition\x12!\n" +
+	"\fonly_changes\x18) \x01(\bR\vonlyChanges\x121\n" +
 	"\aaccount\x18\x10 \x01(\v2\x17.twinfs.v1.AccountReplyR\aaccount\x12.\n" +
 	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12,\n" +
 	"\x06quotas\x18\x19 \x01(\v2\x14.twinfs.v1.QuotaPageR\x06quotas\x12*\n" +
@@ -3437,9 +3475,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"/\n" +
 	"\tListXattr\x12\"\n" +
-	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\"\f\n" +
+	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\" \n" +
 	"\n" +
-	"ListStores\"\r\n" +
+	"ListStores\x12\x12\n" +
+	"\x04have\x18\x01 \x01(\x06R\x04have\"\r\n" +
 	"\vOpenSession\"\x0e\n" +
 	"\fCloseSession\"2\n" +
 	"\tKeepAlive\x12%\n" +

@@ -26,6 +26,7 @@ func (m *Requests) CloneVT() *Requests {
 	}
 	r := new(Requests)
 	r.Recalled = m.Recalled
+	r.AtWork = m.AtWork
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -439,6 +440,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.Created = m.Created
 	r.Lock = m.Lock.CloneVT()
 	r.Session = m.Session
+	r.Edition = m.Edition
+	r.OnlyChanges = m.OnlyChanges
 	r.Account = m.Account.CloneVT()
 	r.Upkeep = m.Upkeep.CloneVT()
 	r.Quotas = m.Quotas.CloneVT()
@@ -704,6 +707,7 @@ func (m *ListStores) CloneVT() *ListStores {
 		return (*ListStores)(nil)
 	}
 	r := new(ListStores)
+	r.Have = m.Have
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1206,6 +1210,9 @@ func (this *Requests) EqualVT(that *Requests) bool {
 		}
 	}
 	if this.Recalled != that.Recalled {
+		return false
+	}
+	if this.AtWork != that.AtWork {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2256,6 +2263,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.LeaseNanos != that.LeaseNanos {
 		return false
 	}
+	if this.Edition != that.Edition {
+		return false
+	}
+	if this.OnlyChanges != that.OnlyChanges {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2529,6 +2542,9 @@ func (this *ListStores) EqualVT(that *ListStores) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Have != that.Have {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3162,6 +3178,16 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtWork {
+		i--
+		if m.AtWork {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Recalled != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recalled))
@@ -4343,6 +4369,26 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnlyChanges {
+		i--
+		if m.OnlyChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Edition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Edition))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.LeaseNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseNanos))
 		i--
@@ -5189,6 +5235,12 @@ func (m *ListStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Have != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Have))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -6445,6 +6497,9 @@ func (m *Requests) SizeVT() (n int) {
 	if m.Recalled != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recalled))
 	}
+	if m.AtWork {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7098,6 +7153,12 @@ func (m *Reply) SizeVT() (n int) {
 	if m.LeaseNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseNanos))
 	}
+	if m.Edition != 0 {
+		n += 10
+	}
+	if m.OnlyChanges {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7319,6 +7380,9 @@ func (m *ListStores) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Have != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7862,6 +7926,26 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtWork", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtWork = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10624,6 +10708,36 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edition", wireType)
+			}
+			m.Edition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Edition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12046,6 +12160,16 @@ func (m *ListStores) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ListStores: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Have", wireType)
+			}
+			m.Have = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Have = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

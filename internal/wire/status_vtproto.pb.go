@@ -35,6 +35,7 @@ func (m *Status) CloneVT() *Status {
 	r.Debts = m.Debts.CloneVT()
 	r.Committed = m.Committed.CloneVT()
 	r.WaitingFor = m.WaitingFor
+	r.ReadLease = m.ReadLease
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
 	r.LinkPolicy = m.LinkPolicy.CloneVT()
@@ -291,6 +292,9 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
+	if this.ReadLease != that.ReadLease {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -462,6 +466,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadLease {
+		i--
+		if m.ReadLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.LinkUse) > 0 {
 		for iNdEx := len(m.LinkUse) - 1; iNdEx >= 0; iNdEx-- {
@@ -972,6 +988,9 @@ func (m *Status) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ReadLease {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1609,6 +1628,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,9 +10,13 @@ import (
 	"cmp"
 	"hash/crc32"
 	"math/bits"
+	"time"
 )
 
 //go:generate ./generate.sh
+
+// AtWorkFor is how long a server remembers Requests.AtWork.
+const AtWorkFor = 30 * time.Second
 
 // RootIno is the inode number of the root directory.
 const RootIno = 1

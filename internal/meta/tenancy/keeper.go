@@ -154,7 +154,11 @@ func (k *Keeper) expire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return finishAll(ctx, k.primary, k.survey(open, began), stepsPerTxn, func(tx kv.Txn, _ catalog.Env, id uint64) (bool, error) {
+	silent := k.survey(open, began)
+	if len(silent) > 0 {
+		k.log.Info("ending silent sessions", "count", len(silent), "among_them", silent[:min(len(silent), 8)])
+	}
+	return finishAll(ctx, k.primary, silent, stepsPerTxn, func(tx kv.Txn, _ catalog.Env, id uint64) (bool, error) {
 		return namespace.EndSession(tx, id)
 	})
 }
@@ -178,7 +182,6 @@ func (k *Keeper) survey(open map[uint64]bool, at time.Time) (silent []uint64) {
 				k.silent++
 			}
 		case at.Sub(t.heard) > k.tuning.SessionTimeout:
-			k.log.Info("ending a silent session", "session", id)
 			silent = append(silent, id)
 		}
 	}

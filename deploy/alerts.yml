@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: Saves reach only one site.
           runbook: docs/runbook.md#a-site-dies
+      - alert: TwinfsTooFewStores
+        expr: twinfs_stores_suffice == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Saves fail, as a site that they must reach has too few stores that are running and have room.
+          runbook: docs/runbook.md#all-of-a-sites-stores-die
       - alert: TwinfsFilesUnreachable
         expr: max(twinfs_unreachable_files) > 0
         for: 1m

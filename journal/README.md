@@ -15,6 +15,8 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [journal-crosses-twice](journal-crosses-twice.md): a relay at the far site saved 12% of the bytes and no time.
 - [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows its whole journal, flagged.
 - [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
+- [a-site-with-no-stores](a-site-with-no-stores.md): an operator leaves it out; no time-out does.
+- [marks-follow-the-record](marks-follow-the-record.md): a save in flight as a site is dropped is never shown at both.
 - [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
 - [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.
 
@@ -40,6 +42,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [copies-are-named-by-serial](copies-are-named-by-serial.md): every upload is a copy of its own.
 - [deleting-copies](deleting-copies.md): a floor for each store decides when a copy may go.
 - [queues-of-missing-copies](queues-of-missing-copies.md): debts are queues in the catalog, never found by a scan.
+- [blobs-that-never-settle](blobs-that-never-settle.md): three ways in which small files could stay in the journal.
 - [hung-stores-and-slow-links](hung-stores-and-slow-links.md): uploads have no deadline, and the store is watched instead.
 - [reading-ahead](reading-ahead.md): three caches, because of files that were written at random.
 

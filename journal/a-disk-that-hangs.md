@@ -9,11 +9,13 @@ since its successor then waited for it too. The goal is 3 s. A storm on a shared
   all sync those promptly, the one is dropped at 1.6 s. If two are ever late together, the 8 s apply for the next 5 s.
 
 A site's last server always gets 8 s, as dropping it lowers the promise. A late follower gets no new read lease, or the
-wait for that would add 1.6 s. A primary that resigns tells its successor that its disk still hangs, but only after 0.3 s:
+wait for that would add 1.6 s. A primary that resigns says that its disk hangs, and its successor drops it after 0.3 s:
 its clients may hold leases on directories for 0.25 s, and nobody waits for those once it is dropped.
 
-With `strace` holding up a real server's syncs, a `mkdir` took 1.8 s for a follower and 3.3 s for the primary, in one trial
-each. It seems that the primary then blocks on writing the roster, and its silence is waited out. A limit under 1.6 s
-would meet the goal, but leave too little time to try the other disks.
+With `strace` holding up a real server's syncs, a `mkdir` took 1.8 s for a follower, but at first 3.3 s for the primary.
+It used to say that its disk hung only after those 0.3 s. By then it was blocked in writing the next roster, and its
+silence was waited out as well. The others also gave it its turn to stand, which cost 0.5 s. The simulation had missed
+both, as only journals stalled there. Now it says so in the gossip with which it resigns. On an overloaded machine, five
+trials went from 3.8 to 4.5 s, to 1.9 to 2.7 s. No limit was shortened, so busy disks are treated as before.
 
 The stories are in `internal/sim/guards_test.go`.

@@ -10,6 +10,11 @@ clients do, and that mark is not synced. If all that it had beyond the fork was 
 committed, and kept nothing to salvage. Now a server at the losing site sets aside any record from before a forced
 promotion that it would have cut.
 
+**Later:** a second promotion broke three things. Both histories jumped to the same session numbers, so different files
+shared an inode. Only the last losing site was spared deletion and cutting. And the command read one history, and then advised
+releasing the stores. The epochs tell how many promotions a journal has missed, so it now jumps once for each. If that is
+several, both sites keep their copies. Any server sets aside what it would have cut, and the command reads every history.
+
 **Restore.** Keeping the backup's list of epochs looked natural. But two journals are taken to agree wherever their
 epochs do, and four empty servers that are started by mistake found a new grid with an epoch 1 of its own. So a
 restored ledger claims that all its records are of one new epoch, and anything else is seen to have diverged.

@@ -31,20 +31,21 @@ func salvageCommand(a *app) *cobra.Command {
 Each is new (the grid lacks it), changed (the grid has other contents), moved
 (only its name, owner or mode differs) or removed (only the grid has it). With
 NEWDIR, local or twinfs:/path, the new and the changed are copied there under their
-old paths. NEWDIR is made private; nothing else is changed.
+old paths. NEWDIR is made private; nothing else is changed. If several promotions each
+gave up a history, each goes to NEWDIR/SERVER/FOLDER.
 
 Do this before ` + "`twinfs node release`" + `, which lets their contents be deleted.`,
 		Example: "  twinfs salvage\n  twinfs salvage twinfs:/salvaged\n  twinfs salvage --json ./salvaged",
 		Args:    argCount(0, 1),
 	}
-	from := cmd.Flags().String("from", "", "the history to read, as `SERVER/FOLDER` (otherwise the one that reaches furthest)")
+	from := cmd.Flags().String("from", "", "the history to read, as `SERVER/FOLDER` (otherwise all that differ)")
 	asJSON := cmd.Flags().Bool("json", false, "print a line of JSON for each file")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dialer, err := a.operatorDialer()
 		if err != nil {
 			return err
 		}
-		history, err := chooseHistory(cmd, dialer, *from)
+		histories, err := chooseHistories(cmd, dialer, *from)
 		if err != nil {
 			return err
 		}
@@ -57,36 +58,48 @@ Do this before ` + "`twinfs node release`" + `, which lets their contents be del
 			defer done()
 			to = dir
 		}
-		return runSalvage(cmd, dialer, history, to, *asJSON)
+		return salvageAll(cmd, dialer, histories, to, *asJSON)
 	}
 	return cmd
 }
 
-func chooseHistory(cmd *cobra.Command, dialer *transport.Dialer, name string) (salvage.History, error) {
+func chooseHistories(cmd *cobra.Command, dialer *transport.Dialer, name string) ([]salvage.History, error) {
 	histories, trouble := salvage.Find(cmd.Context(), dialer)
-	i := slices.IndexFunc(histories, func(h salvage.History) bool { return name == "" || h.Name() == name })
-	if i < 0 {
+	histories = slices.DeleteFunc(histories, func(h salvage.History) bool { return name != "" && h.Name() != name })
+	if len(histories) == 0 {
 		err := fmt.Errorf("found no %s; a server sets its history aside when it rejoins after a forced promotion", cmp.Or(name, "diverged history"))
-		return salvage.History{}, errors.Join(err, trouble)
+		return nil, errors.Join(err, trouble)
 	}
 	if trouble != nil {
 		cmd.PrintErrf("There may be other histories: %s\n", oneLine(trouble))
 	}
-	chosen := histories[i]
-	cmd.PrintErrf("Reading %s, which left the grid's history after record %d and ends at %d.\n", chosen.Name(), chosen.Fork, chosen.Last.GetSeq())
-	for _, other := range histories {
-		if other.Fork != chosen.Fork || other.Last.Compare(chosen.Last) > 0 {
-			cmd.PrintErrf("There is also --from %s.\n", other.Name())
-		}
-	}
-	return chosen, nil
+	return salvage.Distinct(histories), nil
 }
 
-func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History, to salvage.Destination, asJSON bool) error {
+func salvageAll(cmd *cobra.Command, dialer *transport.Dialer, histories []salvage.History, to salvage.Destination, asJSON bool) (err error) {
+	for _, h := range histories {
+		var under string
+		if len(histories) > 1 {
+			under = h.Name()
+		}
+		cmd.PrintErrf("Reading %s, which left the grid's history after record %d and ends at %d.\n", h.Name(), h.Fork, h.Last.GetSeq())
+		err = errors.Join(err, runSalvage(cmd, dialer, h, to, under, asJSON))
+	}
+	switch {
+	case err != nil:
+	case to == nil:
+		cmd.PrintErrln("`twinfs salvage NEWDIR` recovers what is new or changed.")
+	default:
+		cmd.PrintErrln("When you have all that you need, run `twinfs node release` for each site that `twinfs status` names, and `twinfs fsck --verify`.")
+	}
+	return err
+}
+
+func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History, to salvage.Destination, under string, asJSON bool) error {
 	var found, recovered, failed int
 	var printErr error
 	out := cmd.OutOrStdout()
-	err := salvage.Read(cmd.Context(), dialer, h, to, func(item salvage.Item) {
+	err := salvage.Read(cmd.Context(), dialer, h, to, under, func(item salvage.Item) {
 		line := fmt.Sprintf("%-8s %10s  %s", item.Change, human.Bytes(item.Size), fsck.Printable(item.Path))
 		if found++; item.Recovered {
 			recovered++
@@ -107,9 +120,9 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 		return fmt.Errorf("%s could not be recovered, and %s could; see that %s's stores are all running, and try again",
 			human.Count(failed, "file"), human.Number(recovered), h.Server.Site)
 	case to == nil:
-		cmd.PrintErrf("Found %s. `twinfs salvage NEWDIR` recovers what is new or changed.\n", human.Count(found, "difference"))
+		cmd.PrintErrf("Found %s.\n", human.Count(found, "difference"))
 	default:
-		cmd.PrintErrf("Recovered %s. When you have all that you need, run `twinfs node release %s`.\n", human.Count(recovered, "file"), h.Server.Site)
+		cmd.PrintErrf("Recovered %s.\n", human.Count(recovered, "file"))
 	}
 	return nil
 }

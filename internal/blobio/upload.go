@@ -123,7 +123,14 @@ func (u *uploader) exhausted(last error) error {
 	if len(u.full[0])+len(u.full[1]) > 0 {
 		kind = wire.NoSpace
 	}
-	return wire.Errorf(kind, "the contents of inode %d could not be stored: %s", u.Ino, wire.FailureOf(last).Detail)
+	var where string
+	if l, sites := u.client.directory.current.Load(), u.client.opts.Sites(); l != nil && sites != 0 {
+		if missing := u.missing(l, sites); len(missing) > 0 {
+			where = " at " + u.client.opts.Dialer.Grid.Sites[missing[0]]
+		}
+	}
+	return wire.Errorf(kind, "the contents of inode %d could not be stored%s: %s; `twinfs status` says what to do",
+		u.Ino, where, wire.FailureOf(last).Detail)
 }
 
 // awaitSource waits until the source is final or is longer than have.

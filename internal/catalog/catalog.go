@@ -62,6 +62,10 @@ type Env struct {
 	Now   int64      // nanoseconds since 1970
 	Sites wire.Sites // the sites in sync, which a save must reach
 	Seal  *auth.Seal
+	// Record is the number of the journal's record that is being drafted, if one is.
+	Record uint64
+	// Parted is the first record that a site may lack, or zero if both are in sync.
+	Parted uint64
 	// NoInline refuses inline bytes with NeedsCopy: the stores could not take them.
 	NoInline bool
 }

@@ -8,8 +8,8 @@ import (
 
 // head is the value of a file's own key. A file that was written once has no other.
 type head struct {
-	version uint64
-	savedAt wire.Sites // the sites that its last save reached
+	version uint64     // of its layout; at least the number of the record that last saved it
+	savedAt wire.Sites // the sites that its last save was meant for
 	blobs   uint64
 	pages   uint64 // besides tail
 	churn   uint64 // blobs added since compaction last looked at it

@@ -73,13 +73,7 @@ func Sites(r kv.Reader, env Env, ino uint64, c Contents) (wire.Sites, error) {
 }
 
 func (f *file) sites(env Env) wire.Sites {
-	// A site that is in sync has every record, and so every inline blob.
-	sites := f.savedAt | env.Sites
-	if f.short.unsettled > 0 && env.Sites != 0 {
-		// One that has been dropped may not: a record that was numbered for both
-		// sites can be committed after the drop.
-		sites = env.Sites
-	}
+	sites := f.recordedAt(env)
 	if f.blobs == 0 || f.short.single == 0 && !f.troubled() {
 		return sites
 	}
@@ -90,6 +84,21 @@ func (f *file) sites(env Env) wire.Sites {
 		return sites != 0
 	})
 	return sites
+}
+
+// recordedAt returns the sites that have the record of the file's last save, and so
+// its inline blobs too. The mode that it was numbered in does not tell: a record that
+// was meant for both sites can be committed after one has been dropped.
+func (f *file) recordedAt(env Env) wire.Sites {
+	switch {
+	case env.Sites != 0 && f.short.unsettled > 0: // as it is counted
+		return env.Sites
+	case env.Parted == 0:
+		return f.savedAt | env.Sites
+	case f.version == 0 || f.version >= env.Parted:
+		return env.Sites
+	}
+	return wire.BothSites
 }
 
 // withoutLost returns b, or a duplicate without the copies whose loss is known

@@ -47,17 +47,6 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	return nil
 }
 
-// Straddled records that a file's last save may have reached only the sites that are
-// in sync now.
-func Straddled(tx kv.Txn, env Env, ino uint64) error {
-	f, found := writing(tx).open(ino)
-	if found && f.savedAt&^env.Sites != 0 {
-		f.savedAt &= env.Sites
-		f.flush()
-	}
-	return f.close()
-}
-
 // saving is a save in progress. Nothing is written until it has passed every check.
 type saving struct {
 	*file
@@ -126,7 +115,9 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		if r.GetCopy() == nil || !s.env.Seal.CheckReceipt(r) || !b.matches(r) {
 			return nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
 		}
-		if c, ok := s.committable(r.Copy); ok && !b.soundOn(c.Store) {
+		// A copy at a site that has been dropped is of no use without this record, and
+		// would keep the file from being counted as single-site. The sweep finds it.
+		if c, ok := s.committable(r.Copy); ok && s.env.Sites.Has(c.Site) && !b.soundOn(c.Store) {
 			b.Copies = append(b.Copies, c)
 		}
 	}
@@ -235,7 +226,7 @@ func (k *books) whole(b *Blob, sites wire.Sites) bool {
 }
 
 func (s *saving) commit(uploads []*wire.Upload) {
-	s.version++
+	s.version = max(s.version+1, s.env.Record)
 	s.savedAt = s.env.Sites
 	s.releaseOrDefer(slices.DeleteFunc(s.uses, func(u use) bool { return s.isFresh(u.id) }))
 	for i, b := range s.fresh {

@@ -261,3 +261,24 @@ func TestInlineBytesAreNotSaidToBeAtASiteThatHasBeenDropped(t *testing.T) {
 		t.Errorf("the file is not counted as it is marked: %v, %v", debts, err)
 	}
 }
+
+func TestAMarkFollowsTheRecordAndNotTheModeThatItWasNumberedIn(t *testing.T) {
+	w := newWorld(t)
+	w.env.Record = 100
+	w.must(w.append(w.upload(ino, []byte("at both sites' stores"), north1, south1)))
+	w.env.Sites = wire.SiteSet(0)
+	for parted, want := range map[uint64]wire.Sites{100: wire.SiteSet(0), 101: wire.BothSites} {
+		if w.env.Parted = parted; wire.Sites(w.layout(ino, 0).Sites) != want {
+			t.Errorf("with the sites parted at record %d, it is marked %02b", parted, w.layout(ino, 0).Sites)
+		}
+	}
+}
+
+func TestASingleSiteSaveIsCountedThoughItsContentsReachedTheDroppedSite(t *testing.T) {
+	w := newWorld(t)
+	w.env.Sites = wire.SiteSet(0)
+	w.must(w.append(w.upload(ino, []byte("sent before the drop"), north1, north2, south1)))
+	if debts, err := DebtsFor(w.keys, w.env.Sites); err != nil || debts.SingleSiteFiles != 1 {
+		t.Errorf("%v, %v", debts, err)
+	}
+}

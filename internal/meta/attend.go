@@ -53,6 +53,8 @@ func (s *server) carryOut(c call) (*wire.Reply, error) {
 		return &wire.Reply{}, s.promote(c.from.peer, op.Promote)
 	case *wire.Request_Switchover:
 		return &wire.Reply{}, s.switchover(c.from.peer, op.Switchover)
+	case *wire.Request_Confine:
+		return &wire.Reply{}, s.confine(op.Confine)
 	}
 	o := s.office.Load()
 	if o == nil {
@@ -66,8 +68,8 @@ func (s *server) carryOut(c call) (*wire.Reply, error) {
 
 func (s *server) admit(c call) error {
 	peer := c.from.peer
-	if (c.GetPromote() != nil || c.GetSwitchover() != nil) && peer.Role != auth.RoleAdmin {
-		return wire.Errorf(wire.Unauthorized, "only an administrator may move the lease")
+	if (c.GetPromote() != nil || c.GetSwitchover() != nil || c.GetConfine() != nil) && peer.Role != auth.RoleAdmin {
+		return wire.Errorf(wire.Unauthorized, "only an administrator may move the lease or change the mode")
 	}
 	if c.GetKeepAlive() != nil {
 		return nil // the rules check it
@@ -131,6 +133,13 @@ func (s *server) switchover(peer auth.Identity, req *wire.Switchover) error {
 	var err error = wire.WrongServer
 	s.step(func(r *replica.Replica, now time.Duration) { err = r.Switchover(now, int(req.GetSite())) })
 	s.log.Info("asked to switch over", "by", peer.Holder(), "to", s.grid.Sites[req.GetSite()], "error", err)
+	return err
+}
+
+func (s *server) confine(req *wire.Confine) error {
+	var err error = wire.WrongServer
+	only := wire.Sites(min(req.GetOnlySite(), uint32(wire.BothSites)))
+	s.step(func(r *replica.Replica, now time.Duration) { err = r.Confine(now, only) })
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
@@ -101,12 +100,8 @@ func (h *host) OpenEpoch(r *wire.Roster) ([]byte, error) {
 	view := h.ledger.View(ledger.Latest)
 	tx := kv.NewDraft(view)
 	namespace.Format(tx, time.Now().UnixNano())
-	if last, _ := h.ledger.Last(); last < r.ForcedEpoch {
-		// The site that was given up has used session numbers and stored copies that
-		// this history knows nothing of.
-		namespace.SkipSessions(tx)
-		catalog.KeepStrays(tx, 1-int(r.ForcedSite))
-	}
+	last, _ := h.ledger.Last()
+	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
 	return tx.Changes(), view.Close()
 }
 

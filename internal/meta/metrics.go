@@ -143,6 +143,10 @@ func (s *server) debtFigures(sheet monitor.Sheet) {
 	if o == nil {
 		return
 	}
+	for site, usable := range o.repairer.UsableStores() {
+		sheet.Gauge("twinfs_usable_stores", "Stores that could take a new copy.", float64(usable), "site", s.grid.Sites[site])
+	}
+	sheet.Flag("twinfs_stores_suffice", "1 if there are the stores that a save needs.", o.repairer.CanSettle(o.Sites()))
 	d, err := o.repairer.Debts(o.ctx)
 	if err != nil {
 		return

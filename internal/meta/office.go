@@ -139,11 +139,12 @@ func (o *office) change(c call, repairs int) {
 		return
 	}
 	var reply *wire.Reply
+	var sites wire.Sites
 	o.submit(&job{
 		from: c.from,
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.take(c.Request)
-			reply = o.runChange(tx, env, c.Request)
+			reply, sites = o.runChange(tx, env, c.Request), env.Sites
 		},
 		done: func(err error) {
 			switch {
@@ -156,9 +157,8 @@ func (o *office) change(c call, repairs int) {
 			case c.GetOpenSession() != nil && reply.Failure == nil:
 				// The keeper may be busy with long lists of holds, and commits must not wait.
 				o.tasks.Go(func() { o.Keep(reply.Session, nil); c.answer(reply) })
-			case wire.Sites(reply.Layout.GetSites())&^o.Sites() != 0 && (c.GetSave() != nil || c.GetCreate().GetSave() != nil):
-				o.tasks.Go(func() { o.markFirst(c, reply) })
 			default:
+				reply.Narrow(sites, o.Sites())
 				c.answer(reply)
 			}
 		},
@@ -199,21 +199,6 @@ func (o *office) copyFirst(c call, reply *wire.Reply) {
 		c.from.turnedAway.Store(true)
 		c.refuse(wire.Deposed)
 	}
-}
-
-// markFirst confirms a save once it is marked single-site. A site that was dropped
-// while its record was on its way may have the contents, but not know what they are.
-func (o *office) markFirst(c call, reply *wire.Reply) {
-	reply.Layout.Sites &= uint32(o.Sites())
-	if len(c.GetSave().GetEdits())+len(c.GetCreate().GetSave().GetEdits()) > 0 {
-		mark := func(tx kv.Txn, env catalog.Env) error { return catalog.Straddled(tx, env, reply.Attr.GetIno()) }
-		if o.Update(o.ctx, mark) != nil {
-			c.from.turnedAway.Store(true)
-			c.refuse(wire.Deposed) // it will be sent again, and get its outcome
-			return
-		}
-	}
-	c.answer(reply)
 }
 
 // during returns a context that ends with ctx or with the office.

@@ -68,7 +68,7 @@ func (s *server) answerRead(c call) {
 	}
 	committed := s.ledger.Committed()
 	view := s.ledger.View(horizon)
-	reply := s.runRead(view, s.env(c.from.peer, before.Sites), c.Request)
+	reply := s.runRead(view, s.env(c.from.peer, before.Listed), c.Request)
 	if err := view.Close(); err != nil {
 		s.log.Error("a read failed", "error", err)
 		c.refuse(wire.WrongServer)
@@ -91,6 +91,7 @@ func (s *server) answerRead(c call) {
 				c.refuse(wire.WrongServer)
 				return
 			}
+			reply.Narrow(before.Listed, s.standing.Load().Listed)
 			c.answer(reply)
 		})
 	}
@@ -104,7 +105,7 @@ func (s *server) stillCurrent(before *standing) bool {
 }
 
 func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {
-	env := catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Seal: s.holder.Dialer.Cred.Seal()}
+	env := catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Parted: s.standing.Load().Parted, Seal: s.holder.Dialer.Cred.Seal()}
 	return namespace.Env{Env: env, Peer: peer, GrantSkew: s.grantTime() - env.Now, Lister: s}
 }
 

@@ -108,6 +108,7 @@ func (o *office) runBatch(first *job) {
 	}
 	b := &batch{view: o.ledger.View(ledger.Latest)}
 	tx, env := kv.NewDraft(b.view), o.env(auth.Identity{}, sites)
+	env.Record = b.view.Seq() + 1
 	for j := first; j != nil; j = o.nextInBatch(b, tx) {
 		if j.from != nil && j.from.turnedAway.Load() {
 			j.done(wire.WrongServer)

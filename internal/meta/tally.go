@@ -74,6 +74,8 @@ func (c call) act() fmt.Stringer {
 		return shown
 	case *wire.Request_Switchover:
 		return op.Switchover
+	case *wire.Request_Confine:
+		return op.Confine
 	case *wire.Request_Promote:
 		return op.Promote
 	case *wire.Request_Upkeep:

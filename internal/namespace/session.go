@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/compact"
 	"github.com/twinfs/twinfs/internal/namespace/locks"
@@ -20,6 +21,7 @@ const (
 const (
 	lastSession = 1<<31 - 1
 	sessionSkip = 1 << 22
+	maxSkips    = 16
 	sweepBatch  = 1024 // keys that one EndSession deletes
 )
 
@@ -115,10 +117,26 @@ func (c *call) closeSession() error {
 }
 
 // SkipSessions jumps past the sessions, and so the inodes, that a history which
-// was given up by a forced promotion may have numbered.
+// was given up may have numbered.
 func SkipSessions(tx kv.Txn) {
 	if last, err := loadNumber(tx, []byte{counterTable}); err == nil {
 		storeNumber(tx, []byte{counterTable}, last+sessionSkip)
+	}
+}
+
+// Forsake prepares a history to go on after forced promotions that it knows nothing of,
+// the last of which gave up the given site. Those that were given up have numbered
+// sessions, and so inodes, and have stored copies that may yet be salvaged.
+func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
+	if promotions == 0 {
+		return
+	}
+	// Each earlier promotion made a jump of its own, perhaps from this very number.
+	for range min(promotions, maxSkips) {
+		SkipSessions(tx)
+	}
+	if catalog.KeepStrays(tx, lostSite); promotions > 1 {
+		catalog.KeepStrays(tx, 1-lostSite)
 	}
 }
 

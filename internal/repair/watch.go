@@ -259,17 +259,22 @@ func (r *Repairer) judge(ctx context.Context, id uint32) {
 	}
 }
 
+// UsableStores counts the stores at each site that could take a new copy.
+func (r *Repairer) UsableStores() (usable [2]int) {
+	for _, s := range r.scene.Load().stores {
+		if !s.Down && !s.Gone && !s.Draining && !s.Full {
+			usable[s.Site]++
+		}
+	}
+	return usable
+}
+
 // CanSettle reports whether inline bytes would find the stores that a save to the
 // given sites needs: one at each of two, or two at one.
 func (r *Repairer) CanSettle(sites wire.Sites) bool {
-	var roomy [2]int
-	for _, s := range r.scene.Load().stores {
-		if sites.Has(s.Site) && !s.Down && !s.Gone && !s.Draining && !s.Full {
-			roomy[s.Site]++
-		}
-	}
+	usable := r.UsableStores()
 	if sites == wire.BothSites {
-		return roomy[0] > 0 && roomy[1] > 0
+		return usable[0] > 0 && usable[1] > 0
 	}
-	return roomy[0]+roomy[1] > 1
+	return sites.Has(0) && usable[0] > 1 || sites.Has(1) && usable[1] > 1
 }

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/roster"
@@ -94,6 +96,7 @@ func (r *Replica) bid(now time.Duration, latest *wire.Roster, forced bool) *wire
 		if forced {
 			next.Epoch = (next.Epoch/forcedEpochs + 2) * forcedEpochs
 			next.InSync = uint32(roster.Seats(0).With(r.Seat))
+			next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
 			next.ForcedEpoch, next.ForcedSite = next.Epoch, uint32(r.Seat.Site())
 		}
 	})
@@ -194,6 +197,15 @@ func (r *Replica) Force(now time.Duration) error {
 	r.voter.Force(true)
 	r.Tick(now)
 	return nil
+}
+
+// ForcedSince returns how many forced promotions a journal that ends in the given epoch
+// has missed, the one that made the roster included. It may count too many.
+func ForcedSince(r *wire.Roster, epoch uint64) uint64 {
+	if epoch >= r.ForcedEpoch {
+		return 0
+	}
+	return max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
 }
 
 func (r *Replica) endForce() {

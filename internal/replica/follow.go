@@ -79,7 +79,8 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	if !r.accept(prev, m.Records) {
 		return
 	}
-	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() {
+	// Until it has heard of a site's drop, it would take these commits to be at both.
+	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() && r.voter.Latest().Version >= m.SingleSiteIn {
 		r.journal.Commit(commit)
 	}
 	switch {
@@ -140,12 +141,12 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 	return true
 }
 
-// givenUp reports whether the journal has a record that a forced promotion of the
-// other site left behind. It may have been committed, though a crash has lost the
-// mark that said so. So it is set aside, and not cut.
+// givenUp reports whether the journal has a record that a forced promotion left
+// behind. It may have been committed, though a crash has lost the mark that said so.
+// So it is set aside, and not cut. That holds at the promoted site too, which an
+// earlier promotion may have given up.
 func (r *Replica) givenUp(seq uint64) bool {
-	forced := r.Roster()
-	return seq <= r.lastSeq() && r.epochAt(seq) < forced.ForcedEpoch && r.Seat.Site() != int(forced.ForcedSite)
+	return seq <= r.lastSeq() && r.epochAt(seq) < r.Roster().ForcedEpoch
 }
 
 // Restored ends a Host's Restore, whether it worked or not.

@@ -21,8 +21,16 @@ type membership struct {
 	restUntil time.Duration
 }
 
-// fault says why a follower is holding up commits, or is empty if it is not.
+// fault says why a follower should be dropped, or is empty if it should not.
 func (p *primary) fault(now time.Duration, f *follower) string {
+	if p.dispensable(now, f.seat) && !p.excluded(p.Seat) {
+		return "is left out at an operator's wish"
+	}
+	return p.ailment(now, f)
+}
+
+// ailment says why a follower is holding up commits, or is empty if it is not.
+func (p *primary) ailment(now time.Duration, f *follower) string {
 	switch {
 	case !p.voter.Heard(now, f.seat):
 		return "fell silent"
@@ -107,7 +115,7 @@ func (p *primary) reviewMembers(now time.Duration) {
 			}
 		}
 	}
-	if p.phase != resigning && !p.proposeDrop(now, inSync, faulty&inSync) {
+	if p.phase != resigning && !p.proposeDrop(now, inSync, faulty&inSync) && !p.proposeWish(now) {
 		p.proposeJoin(now, inSync, faulty)
 	}
 }
@@ -118,6 +126,9 @@ func (p *primary) mayJoin(now time.Duration, f *follower) bool {
 	// A site without a store could not take its copy of any save. But if nothing
 	// can be committed, no store can register either.
 	usable := p.waitFor.Sites().Has(site) || p.host.HasStore(site) || !p.writable(now)
+	if p.excluded(f.seat) && !p.waitFor.Sites().Has(site) {
+		usable = !p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
+	}
 	return p.phase != resigning && usable && !f.revoked && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
 		f.matched && f.synced >= p.first && f.next > p.lastSeq() && f.inFlight < flightBytes/2
 }
@@ -161,11 +172,22 @@ func (p *primary) couldSucceed(seat roster.Seat) bool {
 }
 
 func (p *primary) proposeInSync(now time.Duration, seats roster.Seats, reason string) {
-	switch was, is := roster.InSync(p.Roster()).Sites(), seats.Sites(); {
-	case is.Count() < was.Count():
-		reason = fmt.Sprintf("%s: saves are single-site", reason)
-	case is.Count() > was.Count():
-		reason = fmt.Sprintf("%s: saves are two-site again", reason)
+	was, parted := roster.InSync(p.Roster()), p.Roster().Parted
+	switch {
+	case seats.Sites().Count() < was.Sites().Count():
+		reason, parted = fmt.Sprintf("%s: saves are single-site", reason), p.firstUnshared(was&roster.AtSite(1-p.Seat.Site()))
+	case seats.Sites().Count() > was.Sites().Count():
+		reason, parted = fmt.Sprintf("%s: saves are two-site again", reason), 0
 	}
-	p.voter.Propose(now, p.amend(p.Roster(), reason, func(next *wire.Roster) { next.InSync = uint32(seats) }))
+	p.voter.Propose(now, p.amend(p.Roster(), reason, func(next *wire.Roster) { next.InSync, next.Parted = uint32(seats), parted }))
+}
+
+// firstUnshared returns the first record that some in-sync followers may all lack.
+func (p *primary) firstUnshared(seats roster.Seats) uint64 {
+	for seat := range seats.All() {
+		if !p.peers[seat].lacks {
+			return p.journal.Committed() + 1
+		}
+	}
+	return 1
 }

@@ -40,6 +40,7 @@ type primary struct {
 	drafting bool // the next record is between Begin and Propose
 	waitFor  roster.Seats
 	peers    [roster.Witness]*follower
+	wish     *wire.Sites // what an operator has asked to confine the grid to, until the roster says so
 	diskWatch
 }
 
@@ -92,6 +93,9 @@ func (p *primary) review(now time.Duration) {
 		p.candidacy.restUntil = now + 2*stall
 		p.candidacy.hungOn = p.journal.Synced() + 1
 		p.resign(now, 0)
+	}
+	if p.yieldIfExcluded(now); p.primary != p {
+		return
 	}
 	if now >= p.nextBeat {
 		p.beat(now)

@@ -16,7 +16,11 @@ type Standing struct {
 	Primary roster.Seat
 	// Sites are those that a save must reach. A joining site counts at once, and a
 	// leaving one until it has been dropped.
-	Sites    wire.Sites
+	Sites wire.Sites
+	// Listed are those that are sure to have every commit: neither of those counts.
+	// If that is one site, Parted is the first record that the other may lack.
+	Listed   wire.Sites
+	Parted   uint64
 	Writable bool
 	LeftOut  bool
 	// Full means that an awaited server's disk has room only for deletions.
@@ -37,6 +41,10 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	s := Standing{
 		Epoch: committed.Epoch, Primary: roster.Seat(committed.Primary % roster.Voters),
 		Sites: roster.InSync(committed).Sites(), LeftOut: !roster.InSync(committed).Has(r.Seat),
+	}
+	s.Listed, s.Parted = s.Sites, committed.Parted
+	if latest := r.voter.Latest(); s.Listed == wire.BothSites {
+		s.Listed, s.Parted = roster.InSync(latest).Sites(), latest.Parted
 	}
 	if r.Err() != nil || !r.journal.Whole() || r.lastSeq() == 0 {
 		return s
@@ -75,7 +83,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		Serving: standing.Role == wire.Standing_PRIMARY, Writable: standing.Writable,
 		Sites: uint32(roster.InSync(committed).Sites()), Events: committed.Events,
 		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
-		ReadLease: standing.Role == wire.Standing_FOLLOWER,
+		ReadLease: standing.Role == wire.Standing_FOLLOWER, OnlySite: committed.OnlySite,
 	}
 	for seat := range roster.Seat(roster.Voters) {
 		g := r.voter.Gossip(seat)

@@ -183,6 +183,9 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		Prev:   &wire.Position{Epoch: p.epochAt(f.next - 1), Seq: f.next - 1},
 		Revoke: p.phase == resigning, Restore: f.restore, Diverged: f.diverged,
 	}
+	if r := p.Roster(); r.Parted != 0 {
+		m.SingleSiteIn = r.Version
+	}
 	if p.phase != comparing {
 		m.Commit, m.Retain = p.journal.Committed(), p.journal.Retained()
 		f.told = m.Commit

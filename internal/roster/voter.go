@@ -103,6 +103,9 @@ func (v *Voter) Heard(now time.Duration, seat Seat) bool {
 // Gossip returns the last that seat said, or nil.
 func (v *Voter) Gossip(seat Seat) *wire.Gossip { return v.peers[seat].gossip }
 
+// Knows reports whether seat has said that it has the committed roster.
+func (v *Voter) Knows(seat Seat) bool { return v.peers[seat].gossip.GetBaseIndex() >= v.log.base.Index }
+
 // BootOf returns the name of the process that holds seat, or zero.
 func (v *Voter) BootOf(seat Seat) uint64 { return v.peers[seat].boot }
 

@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // The sets of machines that faults are drawn from.
@@ -28,12 +30,16 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 		w.Weather = Weather{Loss: 0.1 * w.random.Float64(), Repeat: 0.02, Straggle: 0.02 * w.random.Float64(), SlowSync: 0.01}
 	}
 	c := &chaos{World: w}
+	operator := rand.New(rand.NewPCG(seed, 1))
 	w.Backup(all...)
 	w.Run(w.between(0, 2*time.Second))
 	for range 4 + w.random.IntN(24) {
 		c.fault()
 		if w.chance(0.6) {
 			c.storeFault()
+		}
+		if operator.IntN(12) == 0 {
+			w.Confine(wire.Sites(operator.IntN(3)))
 		}
 		// Some faults strike in the middle of an election, and others after it.
 		pauses := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second, 4 * time.Second}
@@ -48,7 +54,7 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	w.Weather = Weather{}
 	w.Audit()
 	c.mend()
-	if !w.Until(30*time.Second, w.Healthy) {
+	if !w.Until(30*time.Second, c.unconfinedAndHealthy) {
 		w.referee.failf("the grid did not recover:%s", w.describe())
 	}
 	before := [2]uint64{w.Saves(0), w.Saves(1)}
@@ -69,6 +75,8 @@ type chaos struct {
 	// impaired has the voters that have lost their disks and not caught up since.
 	// The grid survives that for any one voter, or for a site while it is two-site.
 	impaired roster.Seats
+	asked    int // for both sites
+	askAgain time.Duration
 }
 
 func (c *chaos) fault() {
@@ -193,6 +201,17 @@ func (c *chaos) mend() {
 	c.Start(all...)
 	c.StartStores(allStores...)
 	c.FillStores(false, allStores...)
+}
+
+// unconfinedAndHealthy has the operator take back any wish for one site, even one that
+// a primary has yet to commit.
+func (c *chaos) unconfinedAndHealthy() bool {
+	if _, ok := c.Primary(); ok && c.now >= c.askAgain {
+		c.askAgain = c.now + 500*time.Millisecond
+		c.Confine(0)
+		c.asked++
+	}
+	return c.asked > 1 && c.Roster().GetOnlySite() == 0 && c.Healthy()
 }
 
 // describe says what each server is waiting for.

@@ -215,7 +215,7 @@ func (c *client) read() {
 	w.after(w.between(0, 60*time.Millisecond), func() {
 		writer := w.clients[w.random.IntN(len(w.clients))]
 		saved, server := writer.saved, roster.Seat(w.random.IntN(int(W)))
-		lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}, Names: [][]byte{writer.name}}
+		lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}, Names: [][]byte{writer.name}, Open: true}
 		c.ask(server, &wire.Request{AllowStale: true, Op: &wire.Request_Lookup{Lookup: lookup}}, func(reply *wire.Reply) {
 			w.referee.told(writer.name, reply)
 			if errors.Is(reply.Failure.Err(), wire.WrongServer) {
@@ -223,6 +223,7 @@ func (c *client) read() {
 			}
 			if !reply.Stale {
 				w.nodes[server].lastCurrentRead = w.now
+				w.referee.marked(server, reply)
 			}
 			size := reply.Attr.GetSize()
 			if size > writer.sent || size < saved && !reply.Stale && !w.referee.forced {

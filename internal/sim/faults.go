@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
-	"fmt"
-
 	"github.com/twinfs/twinfs/internal/roster"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 func (w *World) each(what string, seats []roster.Seat, do func(*node)) {
@@ -130,6 +130,14 @@ func (w *World) Switchover(site int) {
 	if seat, ok := w.Primary(); ok {
 		p := w.nodes[seat].process
 		p.run(func() { w.notef("switch over to site %d: %v", site, p.replica.Switchover(p.clock(), site)) })
+	}
+}
+
+// Confine asks the primary, if there is one, to go on at one site only, or with zero, at both.
+func (w *World) Confine(only wire.Sites) {
+	if seat, ok := w.Primary(); ok {
+		p := w.nodes[seat].process
+		p.run(func() { w.notef("confine to sites %02b: %v", only, p.replica.Confine(p.clock(), only)) })
 	}
 }
 

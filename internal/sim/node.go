@@ -206,10 +206,8 @@ func (p *process) Restore(from roster.Seat) {
 func (p *process) OpenEpoch(r *wire.Roster) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
 	namespace.Format(tx, int64(p.world.now))
-	if last, _ := p.disk.Last(); last < r.ForcedEpoch {
-		namespace.SkipSessions(tx)
-		catalog.KeepStrays(tx, 1-int(r.ForcedSite))
-	}
+	last, _ := p.disk.Last()
+	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
 	// The stores' first lives begin with the grid, so that their numbers are known.
 	for i := 0; i < storeCount && p.disk.end() == 0; i++ {
 		s := p.world.stores[i]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -31,11 +32,15 @@ type referee struct {
 	deletions map[[2]uint64]bool        // by store and serial
 	storedOn  map[catalog.BlobName]uint // the stores that replies have named or it settled on, a bit each
 	succeeded map[[2]uint64]bool        // changes, by session and id
+	savedIn   map[[2]uint64][2]uint64   // the record that committed a generation, by inode and size
 	harmed    *store                    // the last to lose copies
 }
 
 func newReferee(w *World) referee {
-	return referee{world: w, digest: fnv.New64a(), state: &kv.Memory{}, deletions: map[[2]uint64]bool{}, succeeded: map[[2]uint64]bool{}, storedOn: map[catalog.BlobName]uint{}}
+	return referee{
+		world: w, digest: fnv.New64a(), state: &kv.Memory{}, deletions: map[[2]uint64]bool{}, succeeded: map[[2]uint64]bool{},
+		savedIn: map[[2]uint64][2]uint64{}, storedOn: map[catalog.BlobName]uint{},
+	}
 }
 
 func (r *referee) failf(format string, args ...any) {
@@ -100,6 +105,27 @@ func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
 	}
 }
 
+// noteGenerations looks for the saves that the newest commit made.
+func (r *referee) noteGenerations() {
+	seq := uint64(len(r.commits))
+	for _, c := range r.world.clients {
+		if f, err := namespace.Inspect(r.state, c.ino()); err == nil {
+			if generation := [2]uint64{c.ino(), f.Attr.Size}; r.savedIn[generation] == [2]uint64{} {
+				r.savedIn[generation] = [2]uint64{r.commits[seq-1], seq}
+			}
+		}
+	}
+}
+
+// marked checks that a generation which a current answer puts at both sites has had
+// its record at both.
+func (r *referee) marked(server roster.Seat, reply *wire.Reply) {
+	record, known := r.savedIn[[2]uint64{reply.Attr.GetIno(), reply.Attr.GetSize()}]
+	if on := r.syncedOn[record]; known && !r.forced && wire.Sites(reply.Layout.GetSites()) == wire.BothSites && on.Sites() != wire.BothSites {
+		r.failf("%s says that the save in record %d is at both sites, when only the seats %04b have synced it", names[server], record[1], on)
+	}
+}
+
 // ran checks a save when the rules first accept it. Then, unlike in a replay, the
 // copies that the catalog still counts on must be enough by themselves.
 func (r *referee) ran(req *wire.Request, reply *wire.Reply, sites wire.Sites) {
@@ -135,6 +161,7 @@ func (r *referee) inspect(n *node) {
 	for uint64(len(r.commits)) < d.committed {
 		r.commits = append(r.commits, d.records[len(r.commits)].Epoch)
 		r.state = d.states[len(r.commits)]
+		r.noteGenerations()
 	}
 	if d.committed > 0 && !d.has(r.commits[d.committed-1], d.committed) && !r.forced {
 		r.failf("%s has committed another record at %d", names[n.seat], d.committed)

@@ -28,7 +28,7 @@ func (p *process) serve(req *wire.Request, answer func(*wire.Reply)) {
 
 func (p *process) env(sites wire.Sites) namespace.Env {
 	return namespace.Env{
-		Env:  catalog.Env{Now: int64(p.world.now), Sites: sites, Seal: p.world.seal},
+		Env:  catalog.Env{Now: int64(p.world.now), Sites: sites, Parted: p.standing().Parted, Seal: p.world.seal},
 		Peer: auth.Identity{Role: auth.RoleAdmin, Name: "admin"},
 	}
 }
@@ -37,13 +37,16 @@ func refusal(kind wire.Kind) *wire.Reply { return &wire.Reply{Failure: wire.Fail
 
 func (p *process) read(req *wire.Request, answer func(*wire.Reply)) {
 	standing := p.standing()
-	env, view := p.env(standing.Sites), p.disk.view()
+	env, view := p.env(standing.Listed), p.disk.view()
 	switch current := standing.Current(p.clock()); {
 	case current && standing.Role == wire.Standing_PRIMARY:
 		answer(namespace.Read(p.disk.states[p.disk.committed], env, req))
 	case current:
 		reply := namespace.Read(view, env, req)
-		p.await(view.needs, func() { answer(reply) })
+		p.await(view.needs, func() {
+			reply.Narrow(standing.Listed, p.standing().Listed)
+			answer(reply)
+		})
 	case standing.Role == wire.Standing_NONE:
 		answer(refusal(wire.WrongServer))
 	default:
@@ -82,7 +85,9 @@ func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, s
 	}
 	view := p.disk.view()
 	tx := kv.NewDraft(view)
-	do(tx, p.env(sites))
+	env := p.env(sites)
+	env.Record = p.disk.end() + 1
+	do(tx, env)
 	seq, err := p.replica.Propose(p.clock(), epoch, tx.Changes())
 	if err != nil {
 		return false

@@ -72,3 +72,44 @@ func TestAFullSiteNeverMakesASaveSingleSite(t *testing.T) {
 		s.Quiesce()
 	})
 }
+
+func TestAnOperatorLeavesOutASiteThatHasNoStores(t *testing.T) {
+	tell(t, func(s story) {
+		replacer := s.clients[1]
+		replaces := func() bool {
+			before := replacer.saved
+			return s.Until(2*site, func() bool { return replacer.saved > before+1 })
+		}
+		s.KillStores(0, 1, 2)
+		s.keepsRoster(20 * time.Second)
+		s.expect(!replaces(), "no save through the stores")
+		s.Confine(southOnly)
+		s.expect(replaces(), "saves at Southmere alone")
+
+		s.StartStores(0, 1, 2)
+		s.Kill(S1)
+		s.Start(S1)
+		s.Run(2 * site)
+		s.saves(north, server, southOnly)
+
+		s.Kill(S2) // rather two sites than none
+		s.Run(site)
+		s.saves(north, site, wire.BothSites)
+		s.Start(S2)
+		s.Run(2 * site)
+		s.saves(north, server, southOnly)
+
+		s.Confine(0)
+		s.recovers()
+		s.Quiesce()
+	})
+}
+
+func TestNotEvenAnOperatorGoesSingleSiteWithoutTheWitness(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(W)
+		s.Confine(northOnly) // before it is missed
+		s.Run(site)
+		s.saves(south, server, wire.BothSites)
+	})
+}

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,9 +58,14 @@ func (s story) recovers() {
 func (s story) saves(site int, within time.Duration, sites wire.Sites) {
 	s.t.Helper()
 	end := s.Now() + within
-	s.Run(50 * time.Millisecond) // replies that were already on their way
-	before := s.Saves(site)
-	s.expect(s.Until(end-s.Now(), func() bool { return s.Saves(site) > before }), "a save")
+	s.Run(50 * time.Millisecond) // commits that were already on their way
+	// A client that has lost a reply may be told of an old save much later.
+	before, committed := s.Saves(site), maps.Clone(s.referee.savedIn)
+	fresh := func(c *client) bool {
+		_, old := committed[[2]uint64{c.ino(), c.saved}]
+		return c.machine.Site() == site && c.saved > 0 && !old
+	}
+	s.expect(s.Until(end-s.Now(), func() bool { return s.Saves(site) > before && slices.ContainsFunc(s.clients[:], fresh) }), "a save")
 	s.expect(roster.InSync(s.Roster()).Sites() == sites, "another mode")
 }
 

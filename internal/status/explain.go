@@ -44,12 +44,16 @@ func (s *survey) explain(r *Report) {
 	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {
 			explainServers(r, site)
-			explainStores(r, site)
+			explainStores(r, site, s.otherSite(site))
 		}
 		if wire.Sites(s.best.Debts.GetKeptSites()).Has(i) {
 			r.why("Since a forced promotion or a restore, %s deletes nothing, so that what was given up can be recovered.", site)
 			r.todo("`twinfs salvage` lists and recovers what a forced promotion gave up. When you have what you need from there, run `twinfs node release %s`.", site)
 		}
+	}
+	if r.OnlySite != "" {
+		r.why("An operator has asked %s to go on alone, whenever it can.", r.OnlySite)
+		r.todo("When %s can take its copies again, run `twinfs mode two-site`.", s.otherSite(r.OnlySite))
 	}
 	explainWitness(r)
 	explainDebts(r)
@@ -77,6 +81,7 @@ func (s *survey) explainSingleSite(r *Report) {
 	here, away := r.LeaseSite, s.otherSite(r.LeaseSite)
 	r.Summary = fmt.Sprintf("Saves go on, but reach only %s. They survive the loss of a server, not of that site.", here)
 	switch {
+	case r.OnlySite == here:
 	case r.down(away):
 		r.why("%s is down or out of reach.", away)
 		r.todo("Bring %s back, or mend the path to it. It then catches up by itself.", away)
@@ -149,7 +154,7 @@ func explainServers(r *Report, site string) {
 	}
 }
 
-func explainStores(r *Report, site string) {
+func explainStores(r *Report, site, other string) {
 	if down := r.names("store", site, Down, Gone); len(down) > 0 {
 		r.why("%s down.", are(down))
 		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
@@ -171,6 +176,10 @@ func explainStores(r *Report, site string) {
 	}
 	switch {
 	case r.Mode == TwoSite && usable == 0:
+		if len(r.names("store", site, Unknown)) == 0 {
+			r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)
+			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, other)
+		}
 		r.risk("No store at %s can take a copy, so saves that need one wait or fail.", site)
 	case r.Mode == SingleSite && site == r.LeaseSite && usable < 2:
 		r.risk("A save needs two stores at %s and has %d, so saves wait or fail.", site, usable)

@@ -25,6 +25,7 @@ const (
 	Up         = "up"
 	CatchingUp = "catching-up" // running, but not yet voting or in sync
 	CutOff     = "cut-off"     // out of the primary's reach, which is not for want of running
+	LeftOut    = "left-out"    // running, and kept out of the roster at an operator's wish
 	Down       = "down"
 	Draining   = "draining"
 	Gone       = "gone"    // a store whose copies have been given up
@@ -36,8 +37,10 @@ type Report struct {
 	Mode  Mode   `json:"mode"`
 	Epoch uint64 `json:"epoch"`
 	// Primary and LeaseSite are empty unless a server holds the write lease.
-	Primary         string `json:"primary"`
-	LeaseSite       string `json:"lease_site"`
+	Primary   string `json:"primary"`
+	LeaseSite string `json:"lease_site"`
+	// OnlySite is the site that an operator has asked to go on alone, if any.
+	OnlySite        string `json:"only_site,omitempty"`
 	SingleSiteFiles uint64 `json:"single_site_files"`
 	Console         string `json:"console"`
 	// Gateways has the URL of each, by name.
@@ -119,6 +122,11 @@ func (s *survey) report() *Report {
 	case r.Console != "":
 		r.Console = "https://" + r.Console
 	}
+	for i, site := range s.grid.Sites {
+		if wire.Sites(best.OnlySite).Has(i) {
+			r.OnlySite = site
+		}
+	}
 	if best.Serving {
 		primary, _ := s.grid.Node(best.Server)
 		r.Primary, r.LeaseSite, r.Traffic = best.Server, primary.Site, best.Traffic
@@ -179,12 +187,19 @@ func (s *survey) voter(n config.Node) Node {
 	case s.best.Serving && n.Name == s.best.Server:
 	case s.best.Serving && !seen.GetHeard():
 		node.State = CutOff
+	case s.best.Serving && isMeta && !node.InSync && s.leftOut(n.Site):
+		node.State = LeftOut
 	case s.best.Serving && (seen.GetRecovering() || isMeta && !node.InSync),
 		s.best.Serving && hearer.Server == n.Name && !voterIn(hearer, n.Name).GetWhole(),
 		voterIn(hearer, n.Name).GetRecovering():
 		node.State = CatchingUp
 	}
 	return node
+}
+
+func (s *survey) leftOut(site string) bool {
+	index, _ := s.grid.SiteIndex(site)
+	return s.best.OnlySite != 0 && !wire.Sites(s.best.OnlySite).Has(index)
 }
 
 // stores lists the stores that the primary knows, then those of the

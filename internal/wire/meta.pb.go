@@ -455,6 +455,7 @@ type Request struct {
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
+	//	*Request_Confine
 	//	*Request_GetStatus
 	//	*Request_Promote
 	Op            isRequest_Op `protobuf_oneof:"op"`
@@ -809,6 +810,15 @@ func (x *Request) GetSwitchover() *Switchover {
 	return nil
 }
 
+func (x *Request) GetConfine() *Confine {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Confine); ok {
+			return x.Confine
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetStatus() *GetStatus {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetStatus); ok {
@@ -950,6 +960,10 @@ type Request_Switchover struct {
 	Switchover *Switchover `protobuf:"bytes,72,opt,name=switchover,proto3,oneof"`
 }
 
+type Request_Confine struct {
+	Confine *Confine `protobuf:"bytes,75,opt,name=confine,proto3,oneof"`
+}
+
 type Request_GetStatus struct {
 	// For the very server that is asked, whatever its role.
 	GetStatus *GetStatus `protobuf:"bytes,80,opt,name=get_status,json=getStatus,proto3,oneof"`
@@ -1016,6 +1030,8 @@ func (*Request_KeepAlive) isRequest_Op() {}
 func (*Request_Upkeep) isRequest_Op() {}
 
 func (*Request_Switchover) isRequest_Op() {}
+
+func (*Request_Confine) isRequest_Op() {}
 
 func (*Request_GetStatus) isRequest_Op() {}
 
@@ -3236,6 +3252,52 @@ func (x *Switchover) GetSite() uint32 {
 	return 0
 }
 
+// Confine asks for a roster that leaves one site out, or no longer does. It is
+// answered before that is committed.
+type Confine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OnlySite      uint32                 `protobuf:"varint,1,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // the Sites with the one that stays, or zero for both
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confine) Reset() {
+	*x = Confine{}
+	mi := &file_meta_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confine) ProtoMessage() {}
+
+func (x *Confine) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confine.ProtoReflect.Descriptor instead.
+func (*Confine) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Confine) GetOnlySite() uint32 {
+	if x != nil {
+		return x.OnlySite
+	}
+	return 0
+}
+
 // GetStatus' reply: status.
 type GetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3245,7 +3307,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3319,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3332,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3284,7 +3346,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3358,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3371,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3348,7 +3410,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xa9\x0e\n" +
+	"\aPRIMARY\x10\x03\"\xd9\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -3394,7 +3456,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
 	"\n" +
 	"switchover\x18H \x01(\v2\x15.twinfs.v1.SwitchoverH\x00R\n" +
-	"switchover\x125\n" +
+	"switchover\x12.\n" +
+	"\aconfine\x18K \x01(\v2\x12.twinfs.v1.ConfineH\x00R\aconfine\x125\n" +
 	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromoteB\x04\n" +
@@ -3593,7 +3656,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\" \n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\rR\x04site\"\v\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\"&\n" +
+	"\aConfine\x12\x1b\n" +
+	"\tonly_site\x18\x01 \x01(\rR\bonlySite\"\v\n" +
 	"\tGetStatus\"&\n" +
 	"\aPromote\x12\x1b\n" +
 	"\tlose_site\x18\x01 \x01(\tR\bloseSite2<\n" +
@@ -3613,7 +3678,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Edit_Kind)(0),        // 1: twinfs.v1.Edit.Kind
@@ -3653,38 +3718,39 @@ var file_meta_proto_goTypes = []any{
 	(*TestLock)(nil),      // 35: twinfs.v1.TestLock
 	(*SetLock)(nil),       // 36: twinfs.v1.SetLock
 	(*Switchover)(nil),    // 37: twinfs.v1.Switchover
-	(*GetStatus)(nil),     // 38: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 39: twinfs.v1.Promote
-	(*Position)(nil),      // 40: twinfs.v1.Position
-	(*Caller)(nil),        // 41: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 42: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 43: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 44: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 45: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 46: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 47: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 48: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 49: twinfs.v1.Ref
-	(*Failure)(nil),       // 50: twinfs.v1.Failure
-	(*Attr)(nil),          // 51: twinfs.v1.Attr
-	(*Layout)(nil),        // 52: twinfs.v1.Layout
-	(*Grant)(nil),         // 53: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 54: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 55: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 56: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 57: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 58: twinfs.v1.TrashPage
-	(*Status)(nil),        // 59: twinfs.v1.Status
-	(*BlobID)(nil),        // 60: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 61: twinfs.v1.Receipt
+	(*Confine)(nil),       // 38: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 39: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 40: twinfs.v1.Promote
+	(*Position)(nil),      // 41: twinfs.v1.Position
+	(*Caller)(nil),        // 42: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 43: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 44: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 45: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 46: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 47: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 48: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 49: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 50: twinfs.v1.Ref
+	(*Failure)(nil),       // 51: twinfs.v1.Failure
+	(*Attr)(nil),          // 52: twinfs.v1.Attr
+	(*Layout)(nil),        // 53: twinfs.v1.Layout
+	(*Grant)(nil),         // 54: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 55: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 56: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 57: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 58: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 59: twinfs.v1.TrashPage
+	(*Status)(nil),        // 60: twinfs.v1.Status
+	(*BlobID)(nil),        // 61: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 62: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	8,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	5,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	40, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	41, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	41, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	42, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	7,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	9,  // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	11, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -3696,9 +3762,9 @@ var file_meta_proto_depIdxs = []int32{
 	18, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
 	35, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	19, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	42, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	43, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	44, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	43, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	44, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	45, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
 	20, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	21, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	24, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
@@ -3709,72 +3775,73 @@ var file_meta_proto_depIdxs = []int32{
 	30, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
 	31, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
 	36, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	45, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	46, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	47, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	46, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	47, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	48, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
 	22, // 33: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	48, // 34: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	49, // 34: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
 	37, // 35: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	38, // 36: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	39, // 37: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	49, // 38: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	50, // 39: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	51, // 40: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	52, // 41: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	53, // 42: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	14, // 43: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	34, // 44: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	54, // 45: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	55, // 46: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	56, // 47: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	57, // 48: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	58, // 49: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	59, // 50: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	10, // 51: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	49, // 52: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	41, // 53: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	49, // 54: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	49, // 55: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	49, // 56: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	53, // 57: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	51, // 58: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	49, // 59: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	49, // 60: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	53, // 61: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	49, // 62: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	49, // 63: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	23, // 64: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	49, // 65: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	31, // 66: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	49, // 67: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	49, // 68: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	49, // 69: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	49, // 70: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	49, // 71: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	49, // 72: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	28, // 73: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	49, // 74: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	49, // 75: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	53, // 76: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	32, // 77: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	33, // 78: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	28, // 79: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	60, // 80: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	61, // 81: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 82: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 83: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	49, // 84: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	34, // 85: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	49, // 86: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	34, // 87: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	53, // 88: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 89: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 90: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	90, // [90:91] is the sub-list for method output_type
-	89, // [89:90] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	38, // 36: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	39, // 37: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	40, // 38: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	50, // 39: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	51, // 40: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	52, // 41: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	53, // 42: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	54, // 43: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	14, // 44: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	34, // 45: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	55, // 46: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	56, // 47: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	57, // 48: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	58, // 49: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	59, // 50: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	60, // 51: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	10, // 52: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	50, // 53: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	42, // 54: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	50, // 55: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	50, // 56: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	50, // 57: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	54, // 58: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	52, // 59: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	50, // 60: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	50, // 61: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	54, // 62: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	50, // 63: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	50, // 64: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	23, // 65: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	50, // 66: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	31, // 67: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	50, // 68: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	50, // 69: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	50, // 70: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	50, // 71: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	50, // 72: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	50, // 73: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	28, // 74: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	50, // 75: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	50, // 76: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	54, // 77: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	32, // 78: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	33, // 79: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	28, // 80: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	61, // 81: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	62, // 82: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 83: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 84: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	50, // 85: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	34, // 86: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	50, // 87: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	34, // 88: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	54, // 89: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 90: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 91: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	91, // [91:92] is the sub-list for method output_type
+	90, // [90:91] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3817,6 +3884,7 @@ func file_meta_proto_init() {
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
+		(*Request_Confine)(nil),
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
 	}
@@ -3828,7 +3896,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

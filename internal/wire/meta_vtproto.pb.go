@@ -382,6 +382,15 @@ func (m *Request_Switchover) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Confine) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Confine)(nil)
+	}
+	r := new(Request_Confine)
+	r.Confine = m.Confine.CloneVT()
+	return r
+}
+
 func (m *Request_GetStatus) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_GetStatus)(nil)
@@ -1150,6 +1159,23 @@ func (m *Switchover) CloneVT() *Switchover {
 }
 
 func (m *Switchover) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Confine) CloneVT() *Confine {
+	if m == nil {
+		return (*Confine)(nil)
+	}
+	r := new(Confine)
+	r.OnlySite = m.OnlySite
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Confine) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2071,6 +2097,31 @@ func (this *Request_Switchover) EqualVT(thatIface isRequest_Op) bool {
 		}
 		if q == nil {
 			q = &Switchover{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_Confine) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Confine)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Confine, that.Confine; p != q {
+		if p == nil {
+			p = &Confine{}
+		}
+		if q == nil {
+			q = &Confine{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3109,6 +3160,25 @@ func (this *Switchover) EqualVT(that *Switchover) bool {
 
 func (this *Switchover) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Switchover)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *Confine) EqualVT(that *Confine) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.OnlySite != that.OnlySite {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Confine) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Confine)
 	if !ok {
 		return false
 	}
@@ -4222,6 +4292,33 @@ func (m *Request_Switchover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_Confine) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Confine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Confine != nil {
+		size, err := m.Confine.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xda
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xda
 	}
 	return len(dAtA) - i, nil
 }
@@ -6409,6 +6506,44 @@ func (m *Switchover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Confine) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Confine) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Confine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlySite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlySite))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *GetStatus) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7002,6 +7137,20 @@ func (m *Request_Switchover) SizeVT() (n int) {
 	_ = l
 	if m.Switchover != nil {
 		l = m.Switchover.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_Confine) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Confine != nil {
+		l = m.Confine.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -7815,6 +7964,19 @@ func (m *Switchover) SizeVT() (n int) {
 	_ = l
 	if m.Site != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Site))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Confine) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.OnlySite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlySite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9748,6 +9910,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Request_Switchover{Switchover: v}
+			}
+			iNdEx = postIndex
+		case 75:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Confine", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Confine); ok {
+				if err := oneof.Confine.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Confine{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_Confine{Confine: v}
 			}
 			iNdEx = postIndex
 		case 80:
@@ -14952,6 +15155,76 @@ func (m *Switchover) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Site |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Confine) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Confine: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Confine: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlySite", wireType)
+			}
+			m.OnlySite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnlySite |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -152,6 +152,8 @@ type Roster struct {
 	ForcedEpoch   uint64                 `protobuf:"varint,5,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"` // the last epoch that an operator forced
 	ForcedSite    uint32                 `protobuf:"varint,6,opt,name=forced_site,json=forcedSite,proto3" json:"forced_site,omitempty"`    // and the site that was promoted then
 	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
+	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                     // while it is single-site, the first record that the other site may lack
+	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // as Sites: an operator wants the other left out, if this one can do alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,20 @@ func (x *Roster) GetEvents() []*Event {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *Roster) GetParted() uint64 {
+	if x != nil {
+		return x.Parted
+	}
+	return 0
+}
+
+func (x *Roster) GetOnlySite() uint32 {
+	if x != nil {
+		return x.OnlySite
+	}
+	return 0
 }
 
 // RosterEntry is a Raft entry. The entry that opens a term has no roster.
@@ -645,10 +661,11 @@ type Append struct {
 	Beat          bool                   `protobuf:"varint,8,opt,name=beat,proto3" json:"beat,omitempty"`                            // answer even if there is nothing new
 	LeaseFrom     int64                  `protobuf:"varint,9,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"` // a read lease, from an Ack's sent
 	LeaseNanos    int64                  `protobuf:"varint,10,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
-	Revoke        bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                        // no more reads in this epoch
-	Restore       bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                      // the journal no longer reaches back to prev: fetch the state
-	Diverged      bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                    // the follower has commits that the primary's history lacks
-	GrantTime     int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"` // in a beat, the clock by which grants expire
+	Revoke        bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                                   // no more reads in this epoch
+	Restore       bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                                 // the journal no longer reaches back to prev: fetch the state
+	Diverged      bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                               // the follower has commits that the primary's history lacks
+	GrantTime     int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"`            // in a beat, the clock by which grants expire
+	SingleSiteIn  uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the roster's version, if it is single-site
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +794,13 @@ func (x *Append) GetDiverged() bool {
 func (x *Append) GetGrantTime() int64 {
 	if x != nil {
 		return x.GrantTime
+	}
+	return 0
+}
+
+func (x *Append) GetSingleSiteIn() uint64 {
+	if x != nil {
+		return x.SingleSiteIn
 	}
 	return 0
 }
@@ -964,7 +988,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ato_boot\x18\x03 \x01(\x06R\x06toBoot\x12)\n" +
 	"\x06gossip\x18\x04 \x01(\v2\x11.twinfs.v1.GossipR\x06gossip\x12)\n" +
 	"\x06append\x18\x05 \x01(\v2\x11.twinfs.v1.AppendR\x06append\x12 \n" +
-	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\"\xd9\x01\n" +
+	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\"\x8e\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -973,7 +997,9 @@ const file_peer_proto_rawDesc = "" +
 	"\fforced_epoch\x18\x05 \x01(\x04R\vforcedEpoch\x12\x1f\n" +
 	"\vforced_site\x18\x06 \x01(\rR\n" +
 	"forcedSite\x12(\n" +
-	"\x06events\x18\a \x03(\v2\x10.twinfs.v1.EventR\x06events\"b\n" +
+	"\x06events\x18\a \x03(\v2\x10.twinfs.v1.EventR\x06events\x12\x16\n" +
+	"\x06parted\x18\b \x01(\x04R\x06parted\x12\x1b\n" +
+	"\tonly_site\x18\t \x01(\rR\bonlySite\"b\n" +
 	"\vRosterEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
@@ -1017,7 +1043,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
 	"\awilling\x18\x04 \x01(\bR\awilling\x12\x12\n" +
-	"\x04hung\x18\x05 \x01(\bR\x04hung\"\x91\x03\n" +
+	"\x04hung\x18\x05 \x01(\bR\x04hung\"\xb7\x03\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1036,7 +1062,8 @@ const file_peer_proto_rawDesc = "" +
 	"\arestore\x18\f \x01(\bR\arestore\x12\x1a\n" +
 	"\bdiverged\x18\r \x01(\bR\bdiverged\x12\x1d\n" +
 	"\n" +
-	"grant_time\x18\x0e \x01(\x03R\tgrantTime\"\xc2\x02\n" +
+	"grant_time\x18\x0e \x01(\x03R\tgrantTime\x12$\n" +
+	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\"\xc2\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +

@@ -69,6 +69,8 @@ func (m *Roster) CloneVT() *Roster {
 	r.InSync = m.InSync
 	r.ForcedEpoch = m.ForcedEpoch
 	r.ForcedSite = m.ForcedSite
+	r.Parted = m.Parted
+	r.OnlySite = m.OnlySite
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*Event, len(rhs))
 		for k, v := range rhs {
@@ -218,6 +220,7 @@ func (m *Append) CloneVT() *Append {
 	r.Restore = m.Restore
 	r.Diverged = m.Diverged
 	r.GrantTime = m.GrantTime
+	r.SingleSiteIn = m.SingleSiteIn
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -376,6 +379,12 @@ func (this *Roster) EqualVT(that *Roster) bool {
 				return false
 			}
 		}
+	}
+	if this.Parted != that.Parted {
+		return false
+	}
+	if this.OnlySite != that.OnlySite {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -632,6 +641,9 @@ func (this *Append) EqualVT(that *Append) bool {
 	if this.GrantTime != that.GrantTime {
 		return false
 	}
+	if this.SingleSiteIn != that.SingleSiteIn {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -866,6 +878,16 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlySite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlySite))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Parted != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Parted))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Events) > 0 {
 		for iNdEx := len(m.Events) - 1; iNdEx >= 0; iNdEx-- {
@@ -1327,6 +1349,11 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SingleSiteIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SingleSiteIn))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.GrantTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantTime))
 		i--
@@ -1666,6 +1693,12 @@ func (m *Roster) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Parted != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Parted))
+	}
+	if m.OnlySite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlySite))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1867,6 +1900,9 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.GrantTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantTime))
+	}
+	if m.SingleSiteIn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SingleSiteIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2358,6 +2394,44 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parted", wireType)
+			}
+			m.Parted = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Parted |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlySite", wireType)
+			}
+			m.OnlySite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnlySite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3689,6 +3763,25 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GrantTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SingleSiteIn", wireType)
+			}
+			m.SingleSiteIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SingleSiteIn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

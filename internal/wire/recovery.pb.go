@@ -540,6 +540,7 @@ type Diverged struct {
 	Last          *Position              `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
 	Fork          uint64                 `protobuf:"varint,3,opt,name=fork,proto3" json:"fork,omitempty"`      // the last record that it shares with the grid's history
 	Failure       *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"` // it cannot be opened
+	Epochs        []*Position            `protobuf:"bytes,5,rep,name=epochs,proto3" json:"epochs,omitempty"`   // the first record of each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -598,6 +599,13 @@ func (x *Diverged) GetFork() uint64 {
 func (x *Diverged) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *Diverged) GetEpochs() []*Position {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -940,12 +948,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\fR\x06detail\"\x0e\n" +
 	"\fListDiverged\"A\n" +
 	"\fDivergedList\x121\n" +
-	"\thistories\x18\x01 \x03(\v2\x13.twinfs.v1.DivergedR\thistories\"\x8d\x01\n" +
+	"\thistories\x18\x01 \x03(\v2\x13.twinfs.v1.DivergedR\thistories\"\xba\x01\n" +
 	"\bDiverged\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12'\n" +
 	"\x04last\x18\x02 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x12\n" +
 	"\x04fork\x18\x03 \x01(\x04R\x04fork\x12,\n" +
-	"\afailure\x18\x04 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"B\n" +
+	"\afailure\x18\x04 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12+\n" +
+	"\x06epochs\x18\x05 \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\"B\n" +
 	"\fReadDiverged\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\bR\bcontents\"\xb7\x01\n" +
@@ -1024,24 +1033,25 @@ var file_recovery_proto_depIdxs = []int32{
 	8,  // 5: twinfs.v1.DivergedList.histories:type_name -> twinfs.v1.Diverged
 	15, // 6: twinfs.v1.Diverged.last:type_name -> twinfs.v1.Position
 	16, // 7: twinfs.v1.Diverged.failure:type_name -> twinfs.v1.Failure
-	11, // 8: twinfs.v1.Salvaged.file:type_name -> twinfs.v1.DivergedFile
-	17, // 9: twinfs.v1.Salvaged.chunk:type_name -> twinfs.v1.Chunk
-	16, // 10: twinfs.v1.Salvaged.failure:type_name -> twinfs.v1.Failure
-	1,  // 11: twinfs.v1.DivergedFile.change:type_name -> twinfs.v1.DivergedFile.Change
-	18, // 12: twinfs.v1.DivergedFile.attr:type_name -> twinfs.v1.Attr
-	2,  // 13: twinfs.v1.Fsck.Examine:input_type -> twinfs.v1.ExamineStep
-	6,  // 14: twinfs.v1.Salvage.List:input_type -> twinfs.v1.ListDiverged
-	9,  // 15: twinfs.v1.Salvage.Read:input_type -> twinfs.v1.ReadDiverged
-	12, // 16: twinfs.v1.Backup.Take:input_type -> twinfs.v1.TakeBackup
-	3,  // 17: twinfs.v1.Fsck.Examine:output_type -> twinfs.v1.Examination
-	7,  // 18: twinfs.v1.Salvage.List:output_type -> twinfs.v1.DivergedList
-	10, // 19: twinfs.v1.Salvage.Read:output_type -> twinfs.v1.Salvaged
-	19, // 20: twinfs.v1.Backup.Take:output_type -> twinfs.v1.StateChunk
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 8: twinfs.v1.Diverged.epochs:type_name -> twinfs.v1.Position
+	11, // 9: twinfs.v1.Salvaged.file:type_name -> twinfs.v1.DivergedFile
+	17, // 10: twinfs.v1.Salvaged.chunk:type_name -> twinfs.v1.Chunk
+	16, // 11: twinfs.v1.Salvaged.failure:type_name -> twinfs.v1.Failure
+	1,  // 12: twinfs.v1.DivergedFile.change:type_name -> twinfs.v1.DivergedFile.Change
+	18, // 13: twinfs.v1.DivergedFile.attr:type_name -> twinfs.v1.Attr
+	2,  // 14: twinfs.v1.Fsck.Examine:input_type -> twinfs.v1.ExamineStep
+	6,  // 15: twinfs.v1.Salvage.List:input_type -> twinfs.v1.ListDiverged
+	9,  // 16: twinfs.v1.Salvage.Read:input_type -> twinfs.v1.ReadDiverged
+	12, // 17: twinfs.v1.Backup.Take:input_type -> twinfs.v1.TakeBackup
+	3,  // 18: twinfs.v1.Fsck.Examine:output_type -> twinfs.v1.Examination
+	7,  // 19: twinfs.v1.Salvage.List:output_type -> twinfs.v1.DivergedList
+	10, // 20: twinfs.v1.Salvage.Read:output_type -> twinfs.v1.Salvaged
+	19, // 21: twinfs.v1.Backup.Take:output_type -> twinfs.v1.StateChunk
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

@@ -37,6 +37,7 @@ type Status struct {
 	Committed     *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
 	WaitingFor    string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
 	ReadLease     bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
+	OnlySite      uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the roster
 	Traffic       *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores  uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`  // the Sites from which no store's last heartbeat has come here on time
 	HungUpStores  []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"` // their streams have ended since they were last heard
@@ -165,6 +166,13 @@ func (x *Status) GetReadLease() bool {
 		return x.ReadLease
 	}
 	return false
+}
+
+func (x *Status) GetOnlySite() uint32 {
+	if x != nil {
+		return x.OnlySite
+	}
+	return 0
 }
 
 func (x *Status) GetTraffic() *Traffic {
@@ -481,7 +489,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x9f\x05\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xbc\x05\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -498,7 +506,8 @@ const file_status_proto_rawDesc = "" +
 	"\vwaiting_for\x18\f \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +
 	"\n" +
-	"read_lease\x18( \x01(\bR\treadLease\x12,\n" +
+	"read_lease\x18( \x01(\bR\treadLease\x12\x1b\n" +
+	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +
 	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x126\n" +

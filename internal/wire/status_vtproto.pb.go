@@ -36,6 +36,7 @@ func (m *Status) CloneVT() *Status {
 	r.Committed = m.Committed.CloneVT()
 	r.WaitingFor = m.WaitingFor
 	r.ReadLease = m.ReadLease
+	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
 	r.LinkPolicy = m.LinkPolicy.CloneVT()
@@ -255,6 +256,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.WaitingFor != that.WaitingFor {
+		return false
+	}
+	if this.OnlySite != that.OnlySite {
 		return false
 	}
 	if !this.Traffic.EqualVT(that.Traffic) {
@@ -534,6 +538,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.OnlySite != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OnlySite))
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.WaitingFor) > 0 {
 		i -= len(m.WaitingFor)
@@ -965,6 +974,9 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.WaitingFor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OnlySite != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OnlySite))
 	}
 	if m.Traffic != nil {
 		l = m.Traffic.SizeVT()
@@ -1471,6 +1483,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WaitingFor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlySite", wireType)
+			}
+			m.OnlySite = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OnlySite |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Traffic", wireType)

@@ -80,7 +80,7 @@ func (r *Request) Class() Class {
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
 		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change
-	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover:
+	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_Confine:
 		return ForPrimary
 	case *Request_GetStatus, *Request_Promote:
 		return ForServer
@@ -99,4 +99,12 @@ func (r *Request) Names() (dir *Ref, name []byte) {
 		return op.Rename.GetToDir(), op.Rename.GetToName()
 	}
 	return nil, nil
+}
+
+// Narrow takes a site out of a reply's mark if it was dropped while the reply waited
+// for a commit, which may then have been made without it.
+func (r *Reply) Narrow(before, now Sites) {
+	if r.Layout != nil {
+		r.Layout.Sites &^= uint32(before &^ now)
+	}
 }

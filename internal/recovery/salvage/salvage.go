@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -58,6 +60,20 @@ func Find(ctx context.Context, dialer *transport.Dialer) (histories []History, t
 	return histories, trouble
 }
 
+// Distinct leaves out each history that is the beginning of an earlier one in the list,
+// as those of a site's two servers usually are. Each promotion can leave one more.
+func Distinct(histories []History) (distinct []History) {
+	for _, h := range histories {
+		covers := func(other History) bool {
+			return replica.CommonPrefix(h.Epochs, h.Last.GetSeq(), other.Epochs, other.Last.GetSeq()) == h.Last.GetSeq()
+		}
+		if !slices.ContainsFunc(distinct, covers) {
+			distinct = append(distinct, h)
+		}
+	}
+	return distinct
+}
+
 func ask(ctx context.Context, dialer *transport.Dialer, server config.Node) (*wire.DivergedList, error) {
 	conn, err := dialer.Dial(server)
 	if err != nil {
@@ -77,6 +93,7 @@ type Item struct {
 	UID       uint32 `json:"uid"`
 	Recovered bool   `json:"recovered"`
 	Error     string `json:"error,omitempty"`
+	History   string `json:"history"`
 }
 
 // recoverable reports whether there is anything to copy that the grid lacks.
@@ -89,8 +106,8 @@ func recoverable(f *wire.DivergedFile) bool {
 const savesInFlight = 64
 
 // Read reports each item of a history, one call at a time. Unless to is nil, it
-// first recovers the item there.
-func Read(ctx context.Context, dialer *transport.Dialer, h History, to Destination, report func(Item)) error {
+// first recovers the item there, in the folder under if that is not empty.
+func Read(ctx context.Context, dialer *transport.Dialer, h History, to Destination, under string, report func(Item)) error {
 	conn, err := dialer.Dial(h.Server)
 	if err != nil {
 		return err
@@ -105,7 +122,7 @@ func Read(ctx context.Context, dialer *transport.Dialer, h History, to Destinati
 	saves.SetLimit(savesInFlight)
 	defer saves.Wait()
 	for {
-		r, err := receive(stream, to)
+		r, err := receive(stream, to, under)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -113,6 +130,7 @@ func Read(ctx context.Context, dialer *transport.Dialer, h History, to Destinati
 		}
 		saves.Go(func() error {
 			item := r.finish()
+			item.History = h.Name()
 			reporting.Lock()
 			defer reporting.Unlock()
 			report(item)
@@ -122,7 +140,7 @@ func Read(ctx context.Context, dialer *transport.Dialer, h History, to Destinati
 }
 
 // receive takes one file from the stream.
-func receive(stream wire.Salvage_ReadClient, to Destination) (*rescue, error) {
+func receive(stream wire.Salvage_ReadClient, to Destination, under string) (*rescue, error) {
 	part, err := stream.Recv()
 	if err != nil {
 		return nil, err
@@ -130,7 +148,7 @@ func receive(stream wire.Salvage_ReadClient, to Destination) (*rescue, error) {
 	if part.GetFile().GetAttr() == nil {
 		return nil, wire.Errorf(wire.Invalid, "the server sent contents without their file")
 	}
-	r := &rescue{file: part.File, name: strings.TrimPrefix(string(part.File.Path), "/")}
+	r := &rescue{file: part.File, name: path.Join(under, strings.TrimPrefix(string(part.File.Path), "/"))}
 	if recoverable(r.file) {
 		r.to = to
 	}

@@ -55,7 +55,7 @@ func (s *Service) open(folder string) (*ledger.Ledger, *wire.Diverged, error) {
 	epoch, seq := old.Last()
 	_, now := s.Ledger.Last()
 	fork := replica.CommonPrefix(old.Epochs(), seq, s.Ledger.Epochs(), now)
-	return old, &wire.Diverged{Folder: folder, Last: &wire.Position{Epoch: epoch, Seq: seq}, Fork: fork}, nil
+	return old, &wire.Diverged{Folder: folder, Last: &wire.Position{Epoch: epoch, Seq: seq}, Fork: fork, Epochs: old.Epochs()}, nil
 }
 
 // List implements wire.SalvageServer.

@@ -1,0 +1,41 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func TestAnOperatorGoesOnWithoutASiteWhoseStoresHaveDied(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.fill("before", 4)
+	g.waitForOneCopyAtEachSite()
+	stores := g.storesAt(gridtest.North) // the lease holder's
+	g.Kill(stores...)
+	err := g.north.WriteFile(g.ctx, "refused", noise(1<<20), 0o644)
+	wantPhrases(t, fmt.Sprint(err), "could not be stored at northgate", "twinfs status")
+	wantPhrases(t, g.Run("status"), "two-site", "Saves fail")
+	output, err := g.Try("mode", "single-site", gridtest.North)
+	wantPhrases(t, fmt.Sprint(output, err), "two running stores")
+
+	wantPhrases(t, g.Run("mode", "single-site", gridtest.South), "southmere holds the lease", "single-site")
+	g.save("alone", noise(1<<20))
+	if info, err := g.north.Stat(g.ctx, "alone"); err != nil || !slices.Equal(info.Sites(), []string{gridtest.South}) {
+		t.Errorf("it is %v, %v", info, err)
+	}
+	g.readAll(gridtest.North)
+	g.Start(stores...)
+	g.WaitFor("the stores, and still one site", func(r *status.Report) bool {
+		down := func(n status.Node) bool { return n.State != status.Up && n.State != status.LeftOut }
+		return r.Mode == status.SingleSite && r.OnlySite == gridtest.South && !slices.ContainsFunc(r.Nodes, down)
+	})
+
+	g.Run("mode", "two-site")
+	g.WaitHealthy()
+	g.Kill(gridtest.South)
+	g.readAll(gridtest.North)
+}

@@ -1,0 +1,66 @@
+package test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// Southmere goes on alone, and is given up. Northgate goes on alone, and is given up in
+// turn for a server at Southmere that was away even earlier. So two histories are lost.
+func TestWhatTwoForcedPromotionsGaveUpIsAllSalvaged(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.fill("shared", 4)
+	g.waitForOneCopyAtEachSite()
+	g.SaveDisk("southmere-meta2", "early")
+	lost := map[string][]byte{"south": noise(1 << 20), "north": noise(1 << 20)}
+	goOnAlone := func(site, file string, data []byte) {
+		g.WaitFor("single-site mode", inMode(status.SingleSite))
+		g.north = g.Client(site)
+		g.must(g.north.WriteFile(g.ctx, file, data, 0o644))
+	}
+	promote := func(site, lose string) {
+		gridtest.Eventually(t, "the promotion", func() error {
+			_, err := g.Try("promote", site, "--lose", lose)
+			return err
+		})
+	}
+
+	g.Kill(gridtest.North)
+	goOnAlone(gridtest.South, "south", lost["south"])
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	promote(gridtest.North, gridtest.South)
+	goOnAlone(gridtest.North, "north", lost["north"])
+	g.Kill(gridtest.North)
+
+	g.SaveDisk("southmere-meta1", "lost")
+	g.Rollback("southmere-meta2", "early")
+	g.Wipe("southmere-meta1")
+	g.Start(gridtest.South)
+	promote(gridtest.South, gridtest.North)
+	goOnAlone(gridtest.South, "third", noise(1<<20)) // it would have had the inode of "north"
+	g.Rollback("southmere-meta1", "lost")
+	g.Start("southmere-meta1", gridtest.North)
+	g.WaitHealthy()
+	wantPhrases(t, g.Run("status"), "twinfs node release northgate", "twinfs node release southmere")
+
+	listing := g.Run("salvage", "--json")
+	wantPhrases(t, listing, `"change":"new","path":"/south"`, `"change":"new","path":"/north"`)
+	local := filepath.Join(t.TempDir(), "salvaged")
+	g.Run("salvage", local)
+	for name, want := range lost {
+		found, _ := filepath.Glob(filepath.Join(local, "*", "*", name))
+		if len(found) != 1 {
+			t.Fatalf("%s came back as %v", name, found)
+		}
+		if got, err := os.ReadFile(found[0]); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s came back with %d bytes: %v", name, len(got), err)
+		}
+	}
+}

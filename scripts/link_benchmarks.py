@@ -18,6 +18,8 @@ import tempfile
 import threading
 import time
 
+BACKLOG_FILE = 128 << 10
+
 
 class Grid:
     """A grid from `twinfs up`."""
@@ -69,7 +71,7 @@ def million(g):
 
 def backlog(g, seconds):
     """Returns the flags for files that would fill the link for so long."""
-    return "--size=128KiB", f"--files={int(g.mbit * seconds)}"
+    return f"--size={BACKLOG_FILE}", f"--files={int(g.mbit * seconds * 1e6 / 8 / BACKLOG_FILE)}"
 
 
 def catch_up(g):
@@ -78,6 +80,32 @@ def catch_up(g):
 
 def live(g):
     return g.bench("catchup", *backlog(g, 6), f"--live-mbit={g.mbit / 2}", "--live-size=256KiB")
+
+
+def share(g):
+    """Changes repair's share while saves want the whole link, and notes what it gets, in percent."""
+
+    def owed():
+        report = json.loads(subprocess.run([*g.command, "status", "--json"], capture_output=True).stdout or "{}")
+        return report.get("mode") == "two-site" and report["single_site_files"]
+
+    def steer():
+        while not owed():
+            time.sleep(0.2)
+        for percent in 10, 50, 90, 10:
+            subprocess.run([*g.command, "link", f"--repair-percent={percent}"], check=True, capture_output=True)
+            time.sleep(1)
+            before, began = owed(), time.monotonic()
+            time.sleep(4)
+            mbit = (before - owed()) * BACKLOG_FILE * 8e-6 / (time.monotonic() - began)
+            figures.append({"name": f"set to {percent}", "value": round(100 * mbit / g.mbit)})
+        subprocess.run([*g.command, "link", "--repair-percent=99"], check=True, capture_output=True)
+
+    figures = []
+    threading.Thread(target=steer, daemon=True).start()
+    course = g.bench("catchup", *backlog(g, 10), f"--live-mbit={2 * g.mbit}", "--live-size=4MiB")
+    course["figures"] += figures
+    return course
 
 
 def run(twinfs, spec):
@@ -92,9 +120,9 @@ def run(twinfs, spec):
     return course
 
 
-ROWS = {row.__name__: row for row in (storm, uncapped, destroyed, rivals, million, catch_up, live)}
+ROWS = {row.__name__: row for row in (storm, uncapped, destroyed, rivals, million, catch_up, live, share)}
 STANDARD = [f"{row},{mbit},{loss}" for row in ("storm", "live") for mbit in (500, 2000) for loss in (0, 0.1, 1)]
-STANDARD += ["destroyed,1000,0", "rivals,1000,0", "catch_up,2000,0", "million,2000,0", "uncapped,0,0"]
+STANDARD += ["destroyed,1000,0", "rivals,1000,0", "catch_up,2000,0", "million,2000,0", "share,1000,0", "uncapped,0,0"]
 
 
 def main(twinfs, *specs):

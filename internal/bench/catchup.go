@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// The quiet figures leave out a new grid's first moments, which would flatter the rest.
+	warmFor  = 2 * time.Second
 	quietFor = 5 * time.Second
 	// stuckAfter is how long a grid may show no change before a run gives up.
 	stuckAfter = 2 * time.Minute
@@ -34,9 +36,9 @@ func (u CatchUp) Run(ctx context.Context) (*Course, error) {
 		return nil, err
 	}
 	if u.LiveMbit > 0 {
-		brief, cancel := context.WithTimeout(ctx, quietFor)
+		brief, cancel := context.WithTimeout(ctx, warmFor+quietFor)
 		defer cancel()
-		began := time.Now()
+		began := time.Now().Add(warmFor)
 		if err := quiet.work(brief); err != nil {
 			return nil, err
 		}

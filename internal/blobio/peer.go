@@ -48,13 +48,14 @@ type peer struct {
 	// spare connects only when a ping is overdue. On a slow link that ping may just
 	// be waiting behind our own data.
 	spare wire.StoreClient
-	// wide connects only when there are many large reads at once. One connection is
+	// wide connects only when there are many large transfers at once. One connection is
 	// decrypted by one processor.
 	wide [wideConns]*grpc.ClientConn
 
-	reads atomic.Uint32 // large ones, ever
-	load  atomic.Int32  // operations in progress
-	heard atomic.Bool   // since the last tick
+	reads   atomic.Uint32 // large ones, ever
+	uploads atomic.Uint32 // likewise, beside other work
+	load    atomic.Int32  // operations in progress
+	heard   atomic.Bool   // since the last tick
 
 	mu      sync.Mutex
 	alive   lifetime // ends, and is replaced, when the store is given up
@@ -136,6 +137,19 @@ func (p *peer) forRead() wire.StoreClient {
 		return p.bulk
 	}
 	return wire.NewStoreClient(conn)
+}
+
+// forUpload returns the connection for a large upload. Those that cross the link
+// together are spread out, since each lost packet slows all that share its connection.
+func (p *peer) forUpload() wire.StoreClient {
+	if !p.far || p.load.Load() == 1 {
+		return p.bulk
+	}
+	turn := p.uploads.Add(1) % (wideConns + 1)
+	if turn == wideConns || p.wide[turn].GetState() == connectivity.TransientFailure {
+		return p.bulk
+	}
+	return wire.NewStoreClient(p.wide[turn])
 }
 
 func (p *peer) atRest() bool {

@@ -103,7 +103,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 		return nil, err
 	}
 	s := &Stream{op: op, flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
-	if s.parts, err = op.peer.bulk.Upload(op); err != nil {
+	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {
 		err = s.Send(&wire.UploadPart{Header: header})

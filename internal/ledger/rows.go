@@ -12,7 +12,7 @@ const (
 	// There is a slot for each this many bytes of Options.CacheBytes.
 	bytesPerSlot = 2048
 	// maxSlots bounds the collector's work: rows are on the heap, and blocks are not.
-	maxSlots = 1 << 17
+	maxSlots = 1 << 18
 )
 
 // rows remembers what Pebble holds for recently used keys, and which it lacks. A
@@ -27,6 +27,7 @@ type rows []rowSlot
 type rowSlot struct {
 	written atomic.Uint64
 	row     atomic.Pointer[row]
+	used    atomic.Bool // the row has served since another was last offered
 }
 
 type row struct {
@@ -47,7 +48,19 @@ func (s *rowSlot) find(key []byte, seq uint64) *row {
 	if found == nil || !bytes.Equal(found.key, key) || s.written.Load() > min(seq, found.asOf) {
 		return nil
 	}
+	if !s.used.Load() {
+		s.used.Store(true)
+	}
 	return found
+}
+
+// offer is keep, except that a row in use gets a second chance. Otherwise files that
+// are each read once would push out the directories above them.
+func (s *rowSlot) offer(key, value []byte, seq uint64) []byte {
+	if s.used.Swap(false) {
+		return bytes.Clone(value)
+	}
+	return s.keep(key, value, seq)
 }
 
 // keep remembers a key's value as of a record, if it is small, and returns a copy.

@@ -19,3 +19,20 @@ func TestARowServesOnlySnapshotsOnItsSideOfAWrite(t *testing.T) {
 		t.Error("a put outlived a delete in the same record")
 	}
 }
+
+func TestARowInUseOutlastsKeysThatAreReadOnce(t *testing.T) {
+	var s rowSlot
+	dir := []byte("dir")
+	s.offer(dir, []byte{}, 1)
+	for _, file := range []string{"a", "b", "c"} {
+		if s.find(dir, 1) == nil {
+			t.Fatalf("the directory had gone before %s was read", file)
+		}
+		if value := s.offer([]byte(file), []byte{}, 1); value == nil {
+			t.Fatal("an empty value came back as none")
+		}
+	}
+	if s.offer([]byte("d"), nil, 1); s.find([]byte("d"), 1) == nil {
+		t.Error("a row that was no longer used kept its slot")
+	}
+}

@@ -115,12 +115,12 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	}
 	value, closer, err := v.base.snapshot.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return slot.keep(key, nil, v.base.seq), false
+		return slot.offer(key, nil, v.base.seq), false
 	} else if err != nil {
 		v.fail(err)
 		return nil, false
 	}
-	value = slot.keep(key, notNil(value), v.base.seq)
+	value = slot.offer(key, notNil(value), v.base.seq)
 	v.fail(closer.Close())
 	return value, true
 }

@@ -7,10 +7,15 @@ import (
 	"runtime/metrics"
 )
 
-// garbageRoom is how much garbage may build up between two collections, however
-// small the live heap is. A node holds little and allocates much, so by Go's own
-// rule it would collect dozens of times a second.
-const garbageRoom = 96 << 20
+// Go lets as much garbage build up between two collections as there is live heap.
+// These bound that.
+const (
+	// Most nodes hold little and allocate much, and would collect dozens of times a second.
+	leastRoom = 96 << 20
+	// Without cgo a metadata server's cache is on the heap, and would be paid for twice.
+	// It holds few pointers, so collecting more often is cheap.
+	mostRoom = 1 << 30
+)
 
 // paceCollector sets the collector's target now, and again after each collection.
 // An operator's GOGC is left alone.
@@ -20,7 +25,12 @@ func paceCollector() {
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	const leastHeap = 4 << 20 // the runtime's own floor, which it scales likewise
-	debug.SetGCPercent(max(100, int(100*garbageRoom/max(live[0].Value.Uint64(), leastHeap))))
+	debug.SetGCPercent(garbagePercent(live[0].Value.Uint64()))
 	runtime.AddCleanup(new([32]byte), func(struct{}) { paceCollector() }, struct{}{})
+}
+
+func garbagePercent(live uint64) int {
+	live = max(live, 4<<20) // the runtime's own floor, which it scales likewise
+	// A quarter at least, so that the cost for each byte allocated stays bounded.
+	return max(25, int(100*min(max(live, leastRoom), mostRoom)/live))
 }

@@ -9,8 +9,6 @@ import (
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -114,45 +112,4 @@ func (h *host) Fetch(follower roster.Seat, from uint64, maxBytes int) {
 		}
 		s.step(func(r *replica.Replica, now time.Duration) { r.Fetched(now, follower, from, records) })
 	})
-}
-
-func (h *host) Restore(from roster.Seat) {
-	s, since := (*server)(h), h.ledger.Committed()
-	s.tasks.Go(func() {
-		began := time.Now()
-		if err := s.importFrom(from, since); err != nil {
-			s.log.Warn("fetching the state failed", "error", err)
-			wait.Sleep(s.ctx, roster.Lease/4)
-		} else {
-			s.log.Info("fetched the state", "since", since, "seq", s.ledger.Committed(), "took", time.Since(began))
-		}
-		s.step((*replica.Replica).Restored)
-	})
-}
-
-func (s *server) importFrom(from roster.Seat, since uint64) error {
-	conn, err := s.holder.Dial(from, transport.State)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	stream, err := wire.NewStateClient(conn).Export(s.ctx, &wire.ExportRequest{Since: since})
-	if err != nil {
-		return transport.FromError(err)
-	}
-	return s.ledger.Import(s.ctx, stream.Recv)
-}
-
-// Export implements wire.StateServer.
-func (s *server) Export(req *wire.ExportRequest, stream wire.State_ExportServer) error {
-	from, err := s.holder.SeatOf(stream.Context())
-	if err != nil || from == roster.Witness {
-		return transport.Error(wire.Errorf(wire.Unauthorized, "only a metadata server may fetch the state"))
-	}
-	return transport.Error(s.ledger.Export(stream.Context(), req.Since, func(chunk *wire.StateChunk) error {
-		if err := s.paceCatchUp(stream.Context(), from, chunk.SizeVT()); err != nil {
-			return err
-		}
-		return stream.Send(chunk)
-	}))
 }

@@ -30,6 +30,7 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/meta/ferry"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
@@ -53,6 +54,7 @@ type server struct {
 	holder *seat.Holder
 	ledger *ledger.Ledger
 	leases *pathlease.Table
+	ferry  *ferry.Ferry
 	log    *slog.Logger
 
 	coordinator *pace.Coordinator
@@ -117,6 +119,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan call, readQueue), leases: pathlease.New(holder.Now())}
+	s.ferry = ferry.New()
 	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
 	// The server outlives stop for as long as it takes to hand over.
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))

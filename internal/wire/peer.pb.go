@@ -932,7 +932,9 @@ func (x *Ack) GetEpochs() []*Position {
 
 type ExportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"` // the asker has every commit through here
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`   // the asker has every commit through here
+	Packed        bool                   `protobuf:"varint,2,opt,name=packed,proto3" json:"packed,omitempty"` // it can take packed chunks
+	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`     // for Ride: the seat whose state it wants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -970,6 +972,20 @@ func (*ExportRequest) Descriptor() ([]byte, []int) {
 func (x *ExportRequest) GetSince() uint64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *ExportRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
+func (x *ExportRequest) GetFrom() uint32 {
+	if x != nil {
+		return x.From
 	}
 	return 0
 }
@@ -1077,13 +1093,16 @@ const file_peer_proto_rawDesc = "" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +
-	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochsJ\x04\b\f\x10\r\"%\n" +
+	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochsJ\x04\b\f\x10\r\"Q\n" +
 	"\rExportRequest\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05since2?\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x16\n" +
+	"\x06packed\x18\x02 \x01(\bR\x06packed\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from2?\n" +
 	"\x04Peer\x127\n" +
-	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x012D\n" +
+	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x012\x7f\n" +
 	"\x05State\x12;\n" +
-	"\x06Export\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"\x06Export\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01\x129\n" +
+	"\x04Ride\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1133,10 +1152,12 @@ var file_peer_proto_depIdxs = []int32{
 	11, // 15: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
 	1,  // 16: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
 	9,  // 17: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
-	0,  // 18: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	13, // 19: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
+	9,  // 18: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
+	0,  // 19: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	13, // 20: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	13, // 21: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name

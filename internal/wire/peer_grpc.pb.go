@@ -121,6 +121,7 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	State_Export_FullMethodName = "/twinfs.v1.State/Export"
+	State_Ride_FullMethodName   = "/twinfs.v1.State/Ride"
 )
 
 // StateClient is the client API for State service.
@@ -130,6 +131,8 @@ const (
 // State is how a metadata server fetches another's namespace.
 type StateClient interface {
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error)
+	// Ride passes on, packed, an export that this server is about to fetch for itself.
+	Ride(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error)
 }
 
 type stateClient struct {
@@ -159,6 +162,25 @@ func (c *stateClient) Export(ctx context.Context, in *ExportRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type State_ExportClient = grpc.ServerStreamingClient[StateChunk]
 
+func (c *stateClient) Ride(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &State_ServiceDesc.Streams[1], State_Ride_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExportRequest, StateChunk]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type State_RideClient = grpc.ServerStreamingClient[StateChunk]
+
 // StateServer is the server API for State service.
 // All implementations must embed UnimplementedStateServer
 // for forward compatibility.
@@ -166,6 +188,8 @@ type State_ExportClient = grpc.ServerStreamingClient[StateChunk]
 // State is how a metadata server fetches another's namespace.
 type StateServer interface {
 	Export(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error
+	// Ride passes on, packed, an export that this server is about to fetch for itself.
+	Ride(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error
 	mustEmbedUnimplementedStateServer()
 }
 
@@ -178,6 +202,9 @@ type UnimplementedStateServer struct{}
 
 func (UnimplementedStateServer) Export(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
+}
+func (UnimplementedStateServer) Ride(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error {
+	return status.Error(codes.Unimplemented, "method Ride not implemented")
 }
 func (UnimplementedStateServer) mustEmbedUnimplementedStateServer() {}
 func (UnimplementedStateServer) testEmbeddedByValue()               {}
@@ -211,6 +238,17 @@ func _State_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type State_ExportServer = grpc.ServerStreamingServer[StateChunk]
 
+func _State_Ride_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StateServer).Ride(m, &grpc.GenericServerStream[ExportRequest, StateChunk]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type State_RideServer = grpc.ServerStreamingServer[StateChunk]
+
 // State_ServiceDesc is the grpc.ServiceDesc for State service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -222,6 +260,11 @@ var State_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Export",
 			Handler:       _State_Export_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Ride",
+			Handler:       _State_Ride_Handler,
 			ServerStreams: true,
 		},
 	},

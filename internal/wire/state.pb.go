@@ -29,6 +29,7 @@ type StateChunk struct {
 	Changes       []byte                 `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`     // a kv.Changes; keys rise through the whole stream
 	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"` // CRC-32C of the stream so far, this chunk included
 	Last          bool                   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	Packed        []byte                 `protobuf:"bytes,5,opt,name=packed,proto3" json:"packed,omitempty"` // between servers, changes may travel here, as a block of S2
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +90,13 @@ func (x *StateChunk) GetLast() bool {
 		return x.Last
 	}
 	return false
+}
+
+func (x *StateChunk) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
 }
 
 // StateHead says what a stream of StateChunks holds.
@@ -156,13 +164,14 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x80\x01\n" +
+	"\vstate.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x98\x01\n" +
 	"\n" +
 	"StateChunk\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x14.twinfs.v1.StateHeadR\x04head\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"`\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x12\x16\n" +
+	"\x06packed\x18\x05 \x01(\fR\x06packed\"`\n" +
 	"\tStateHead\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12+\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x13.twinfs.v1.PositionR\x06epochs\x12\x14\n" +

@@ -62,6 +62,21 @@ func TestALoadedNamespaceKeepsEveryRule(t *testing.T) {
 	}
 }
 
+func TestASiteCatchesUpWithAnOutageMadeInBulk(t *testing.T) {
+	gridtest.Long(t)
+	const loaded, missed = 1000, 110_000
+	g := startCopyGrid(t, "--set=journal_bytes=4MiB")
+	g.load(loaded, 0)
+	g.Stop()
+	g.must(bulk.Outage(g.ctx, g.Config(), missed, gridtest.South))
+	g.Up()
+	// The debts stay, since there are no contents to copy.
+	g.WaitFor("every server to be in sync", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == missed })
+	if r := g.fsck("--limit=1"); r.Counts[fsck.Differs]+r.Counts[fsck.Inconsistent] != 0 || r.Counts[fsck.Lost] != loaded+missed {
+		t.Errorf("fsck should miss only the contents: %+v", r)
+	}
+}
+
 // atOnce runs do for each name, many at a time.
 func (g *copyGrid) atOnce(names []string, do func(name string) error) {
 	g.t.Helper()

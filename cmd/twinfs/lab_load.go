@@ -14,14 +14,18 @@ import (
 )
 
 func (v *labVerbs) load() *cobra.Command {
-	return &cobra.Command{
+	var away string
+	cmd := &cobra.Command{
 		Use:   "load COUNT",
 		Short: "Put a large made-up namespace in a stopped grid, for benchmarks",
 		Long: `Put a large made-up namespace under /` + bulk.Root + ` in a stopped grid, for benchmarks.
 
 The files have real metadata and no contents: they can be listed, overwritten and
 removed, but not read. First run the grid and save enough for every store to have
-held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.`,
+held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.
+
+With --away, it adds to a load that has just been made, as an outage would: only the
+other site's servers get the new files, and each is owed a copy. Start that site first.`,
 		Example: "  twinfs lab load 10000000 --dir twinfs-grid",
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -37,11 +41,18 @@ held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.`,
 				return err
 			}
 			began := time.Now()
-			if err := bulk.Load(cmd.Context(), grid, files); err != nil {
+			if away == "" {
+				err = bulk.Load(cmd.Context(), grid, files)
+			} else {
+				err = bulk.Outage(cmd.Context(), grid, files, away)
+			}
+			if err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "loaded %s in %s\n", human.Count(files, "file"), human.Duration(time.Since(began)))
 			return err
 		},
 	}
+	cmd.Flags().StringVar(&away, "away", "", "add the files behind the back of this `SITE`")
+	return cmd
 }

@@ -41,6 +41,11 @@ const (
 // Load adds files to a small grid whose nodes are all on this machine, and stopped.
 // Each of its stores must have held a copy at some time. NamesOf gives their paths.
 func Load(ctx context.Context, grid *config.Grid, files int) error {
+	return withLedgers(grid, func(dirs []string) error { return load(ctx, grid, dirs, files) })
+}
+
+// withLedgers gives use the ledgers' folders, by seat, while no server can start.
+func withLedgers(grid *config.Grid, use func(dirs []string) error) error {
 	var dirs []string
 	for _, node := range grid.Metas() {
 		claim, err := config.ClaimDataDir(node.Data, grid.ID, node.Name)
@@ -50,6 +55,10 @@ func Load(ctx context.Context, grid *config.Grid, files int) error {
 		defer claim.Close()
 		dirs = append(dirs, filepath.Join(node.Data, meta.LedgerDir))
 	}
+	return use(dirs)
+}
+
+func load(ctx context.Context, grid *config.Grid, dirs []string, files int) error {
 	base, head, err := readNewest(dirs)
 	if err != nil {
 		return err
@@ -106,8 +115,13 @@ func everything(r kv.Reader) (keys kv.Changes) {
 
 // generate gives the builder most of the new keys, and adds the rest to base.
 func generate(ctx context.Context, base *kv.Memory, files int, builder *ledger.Builder) error {
-	projects, stage, err := prepare(base, files)
-	if err != nil {
+	tx := kv.NewDraft(base)
+	projects, standIns, err := prepare(tx, 0, files, wire.BothSites)
+	if err := errors.Join(err, base.Apply(tx.Changes())); err != nil {
+		return err
+	}
+	stage := base.Clone()
+	if err := stage.Apply(standIns); err != nil {
 		return err
 	}
 	workers := runtime.GOMAXPROCS(0)
@@ -119,8 +133,11 @@ func generate(ctx context.Context, base *kv.Memory, files int, builder *ledger.B
 		shares = append(shares, s)
 		group.Go(func() error {
 			for _, p := range some {
-				keys, err := p.fill(ctx, s.base)
-				if err := errors.Join(err, keys.Each(s.add)); err != nil {
+				filled, err := p.fill(ctx, s.base)
+				if err == nil {
+					err = filled.Changes().Each(s.add)
+				}
+				if err != nil {
 					return errors.Join(err, s.close())
 				}
 			}

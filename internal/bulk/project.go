@@ -35,24 +35,24 @@ type project struct {
 	first, files int // its share of the load
 }
 
-// prepare adds to base all that the projects share. It returns them with the state
-// to build on, which is base with stores that take the loaded copies.
-func prepare(base *kv.Memory, files int) (projects []*project, stage *kv.Memory, err error) {
-	stores, standIns, err := prepareStores(base)
+// prepare writes all that is shared by the projects of the files from first up to end.
+// Those are to be filled with standIns in force: stores that take the loaded copies.
+func prepare(tx kv.Txn, first, end int, sites wire.Sites) (projects []*project, standIns kv.Changes, err error) {
+	stores, standIns, err := prepareStores(tx)
 	if err != nil {
 		return nil, nil, err
 	}
-	seal, tx := auth.NewSeal(make([]byte, 32)), kv.NewDraft(base)
-	var root *wire.Ref
-	for first := 0; first < files; first += projectFiles {
-		n := len(projects)
+	seal := auth.NewSeal(make([]byte, 32))
+	root := findRoot(tx, seal).Ref()
+	for ; first < end; first += projectFiles {
+		n := first / projectFiles
 		p := &project{
 			env: namespace.Env{
-				Env:  catalog.Env{Now: time.Now().UnixNano(), Sites: wire.BothSites, Seal: seal},
+				Env:  catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Seal: seal},
 				Peer: auth.Identity{Role: auth.RoleAdmin, Name: fmt.Sprint("bulk", n)},
 			},
 			random: rand.New(rand.NewPCG(uint64(n), 0)), stores: stores, uid: firstUID + uint32(n),
-			first: first, files: min(projectFiles, files-first),
+			first: first, files: min(projectFiles, end-first),
 		}
 		opened, err := p.do(tx, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
 		if p.session = opened.Session; err == nil && n == 0 {
@@ -67,30 +67,30 @@ func prepare(base *kv.Memory, files int) (projects []*project, stage *kv.Memory,
 		}
 		projects = append(projects, p)
 	}
-	if err := base.Apply(tx.Changes()); err != nil {
-		return nil, nil, err
-	}
-	stage = base.Clone()
-	return projects, stage, stage.Apply(standIns)
+	return projects, standIns, nil
+}
+
+// findRoot returns the directory of an earlier load, or nil.
+func findRoot(r kv.Reader, seal *auth.Seal) *wire.Attr {
+	env := namespace.Env{Env: catalog.Env{Seal: seal}, Peer: auth.Identity{Role: auth.RoleAdmin}}
+	op := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}, Names: [][]byte{[]byte(Root)}}
+	return namespace.Read(r, env, &wire.Request{Caller: &wire.Caller{}, Op: &wire.Request_Lookup{Lookup: op}}).Attr
 }
 
 // prepareStores returns each site's stores, and the keys of stand-ins for them.
-func prepareStores(base *kv.Memory) (bySite [2][]uint32, standIns kv.Changes, err error) {
-	table, err := catalog.Table(base)
+func prepareStores(tx kv.Txn) (bySite [2][]uint32, standIns kv.Changes, err error) {
+	table, err := catalog.Table(tx)
 	if err != nil {
 		return bySite, nil, err
 	}
 	fresh := kv.NewDraft(&kv.Memory{})
 	for _, s := range table {
 		used := s.Floor > firstSerial
-		err := base.Update(func(tx kv.Txn) error {
-			if err := catalog.EachEntry(tx, s.ID, 0, func(catalog.Entry) bool { used = true; return false }); err != nil {
-				return err
-			}
+		err := catalog.EachEntry(tx, s.ID, 0, func(catalog.Entry) bool { used = true; return false })
+		if err == nil && s.Floor < firstSerial {
 			// Below its floor, the catalog forgets that a new store had nothing.
-			_, err := catalog.Sweep(tx, catalog.Env{}, catalog.Listing{Store: s, Through: firstSerial})
-			return err
-		})
+			_, err = catalog.Sweep(tx, catalog.Env{}, catalog.Listing{Store: s, Through: firstSerial})
+		}
 		if err == nil && !used {
 			err = fmt.Errorf("%s has never held a copy; save some large files first", s.Name)
 		}
@@ -105,8 +105,8 @@ func prepareStores(base *kv.Memory) (bySite [2][]uint32, standIns kv.Changes, er
 	return bySite, fresh.Changes(), nil
 }
 
-// fill makes the project's files, and returns the keys that this changed.
-func (p *project) fill(ctx context.Context, base kv.Reader) (kv.Changes, error) {
+// fill makes the project's files, and returns base with them.
+func (p *project) fill(ctx context.Context, base kv.Reader) (*kv.Draft, error) {
 	tx, folders := kv.NewDraft(base), layOut(p.first, p.files)
 	refs := map[*folder]*wire.Ref{folders[0]: p.top}
 	for _, f := range folders[1:] {
@@ -125,7 +125,7 @@ func (p *project) fill(ctx context.Context, base kv.Reader) (kv.Changes, error) 
 			return nil, err
 		}
 	}
-	return tx.Changes(), nil
+	return tx, nil
 }
 
 func (p *project) do(tx kv.Txn, req *wire.Request) (*wire.Reply, error) {
@@ -144,12 +144,25 @@ func (p *project) mkdir(tx kv.Txn, in *wire.Ref, name string, perm uint32) (*wir
 	return reply.Attr.Ref(), err
 }
 
+// place chooses a store at each site, or two at the only one.
+func (p *project) place() (chosen [2]uint32) {
+	for site, stores := range p.stores {
+		switch i := p.random.IntN(len(stores)); {
+		case p.env.Sites == wire.BothSites:
+			chosen[site] = stores[i]
+		case p.env.Sites.Has(site):
+			chosen = [2]uint32{stores[i], stores[(i+1)%len(stores)]}
+		}
+	}
+	return chosen
+}
+
 // save makes the load's nth file.
 func (p *project) save(tx kv.Txn, in *wire.Ref, name string, n int) error {
 	ino := p.nextIno()
 	upload := &wire.Upload{Id: &wire.BlobID{Session: p.session, Number: p.changes}, Size: fileSize(p.random), Checksum: p.random.Uint32()}
-	for _, stores := range p.stores {
-		held := &wire.Copy{Store: stores[p.random.IntN(len(stores))], Serial: uint64(n) + 1}
+	for _, store := range p.place() {
+		held := &wire.Copy{Store: store, Serial: uint64(n) + 1}
 		receipt := &wire.Receipt{Ino: ino, Blob: upload.Id, Size: upload.Size, Checksum: upload.Checksum, Copy: held}
 		p.env.Seal.SealReceipt(receipt)
 		upload.Receipts = append(upload.Receipts, receipt)

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -101,6 +103,27 @@ func (k *books) nextPlace() uint64 {
 	t := k.totals()
 	t.place++
 	return t.place
+}
+
+// SkipPlaces and AddTotals let a bulk load make debts side by side. Each part skips
+// the places of those before it, and what it added to the totals is summed afterwards.
+func SkipPlaces(tx kv.Txn, places uint64) error {
+	k := writing(tx)
+	k.totals().place += places
+	return k.close()
+}
+
+// AddTotals adds to tx's totals the difference between two other states'.
+func AddTotals(tx kv.Txn, before, after kv.Reader) error {
+	k, from, to := writing(tx), reading(before), reading(after)
+	t, minus, plus := k.totals(), from.totals(), to.totals()
+	t.files.replace(minus.files, plus.files)
+	t.place = max(t.place, plus.place)
+	t.bytes += plus.bytes - minus.bytes
+	t.untidy += plus.untidy - minus.untidy
+	t.dead += plus.dead - minus.dead
+	t.inline += plus.inline - minus.inline
+	return cmp.Or(from.close(), to.close(), k.close())
 }
 
 // account moves a blob between queues and counters.

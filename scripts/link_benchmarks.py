@@ -12,6 +12,7 @@ import contextlib
 import json
 import os
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -65,8 +66,16 @@ def rivals(g):
     return g.bench("storm", "--rivals=2", "--size=8MiB", "--limit=10s")
 
 
-def million(g):
-    return g.bench("catchup", "--files=1000000", "--workers=256", "--dirs=1024")
+def million(g, *flags):
+    return g.bench("catchup", "--files=1000000", "--workers=256", "--dirs=1024", *flags)
+
+
+def half_the_link(g):
+    return f"--live-mbit={g.mbit / 2}", "--live-size=256KiB"
+
+
+def million_live(g):
+    return million(g, *half_the_link(g))
 
 
 def backlog(g, seconds):
@@ -79,26 +88,28 @@ def catch_up(g):
 
 
 def live(g):
-    return g.bench("catchup", *backlog(g, 6), f"--live-mbit={g.mbit / 2}", "--live-size=256KiB")
+    return g.bench("catchup", *backlog(g, 6), *half_the_link(g))
 
 
 def share(g):
     """Changes repair's share while saves want the whole link, and notes what it gets, in percent."""
 
-    def owed():
-        report = json.loads(subprocess.run([*g.command, "status", "--json"], capture_output=True).stdout or "{}")
-        return report.get("mode") == "two-site" and report["single_site_files"]
+    def repair_mbit():
+        report = json.loads(subprocess.run([*g.command, "status", "--json"], capture_output=True).stdout)
+        shares = [s for d in report["link"]["directions"] for s in d["shares"]]
+        return sum(s["bytes_per_s"] for s in shares if s["class"] == "repair") * 8e-6
 
     def steer():
-        while not owed():
+        while not repair_mbit():
             time.sleep(0.2)
         for percent in 10, 50, 90, 10:
             subprocess.run([*g.command, "link", f"--repair-percent={percent}"], check=True, capture_output=True)
             time.sleep(1)
-            before, began = owed(), time.monotonic()
-            time.sleep(4)
-            mbit = (before - owed()) * BACKLOG_FILE * 8e-6 / (time.monotonic() - began)
-            figures.append({"name": f"set to {percent}", "value": round(100 * mbit / g.mbit)})
+            samples = []
+            for _ in range(6):
+                time.sleep(0.5)
+                samples.append(repair_mbit())
+            figures.append({"name": f"set to {percent}", "value": round(100 * statistics.mean(samples) / g.mbit)})
         subprocess.run([*g.command, "link", "--repair-percent=99"], check=True, capture_output=True)
 
     figures = []
@@ -120,9 +131,9 @@ def run(twinfs, spec):
     return course
 
 
-ROWS = {row.__name__: row for row in (storm, uncapped, destroyed, rivals, million, catch_up, live, share)}
+ROWS = {row.__name__: row for row in (storm, uncapped, destroyed, rivals, million, million_live, catch_up, live, share)}
 STANDARD = [f"{row},{mbit},{loss}" for row in ("storm", "live") for mbit in (500, 2000) for loss in (0, 0.1, 1)]
-STANDARD += ["destroyed,1000,0", "rivals,1000,0", "catch_up,2000,0", "million,2000,0", "share,1000,0", "uncapped,0,0"]
+STANDARD += ["destroyed,1000,0", "rivals,1000,0", "catch_up,2000,0", "million,2000,0", "million_live,2000,0", "share,1000,0", "uncapped,0,0"]
 
 
 def main(twinfs, *specs):

@@ -110,14 +110,14 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 	}
 	router := route.New(route.Options{Dialer: dialer})
 	defer router.Close()
-	if i < c.Holding {
-		holds := []*wire.Hold{{Ino: rand.Uint64()}}
-		router.SetHolds(func() []*wire.Hold { return holds })
-	}
 	for {
-		_, err := router.Session(ctx)
+		session, err := router.Session(ctx)
 		switch {
 		case err == nil:
+			if i < c.Holding {
+				holds := []*wire.Hold{{Ino: session.NewIno()}}
+				router.SetHolds(func() []*wire.Hold { return holds })
+			}
 			c.connected.Add(1)
 			<-ctx.Done()
 			return nil

@@ -207,19 +207,15 @@ func (e *Engine) allViews() []*view {
 
 // holds lists the open files. A hold also keeps their uploads from being swept.
 func (e *Engine) holds() []*wire.Hold {
-	oldest := map[uint64]uint64{}
+	holds := map[uint64]*wire.Hold{}
 	for _, v := range e.allViews() {
 		v.mu.Lock()
-		if version, ok := oldest[v.ino]; !ok || v.base.held < version {
-			oldest[v.ino] = v.base.held
-		}
+		hold := cmp.Or(holds[v.ino], &wire.Hold{Ino: v.ino, Version: v.base.held})
+		hold.Version, hold.Ticket = min(hold.Version, v.base.held), cmp.Or(hold.Ticket, v.base.attr.GetTicket())
+		holds[v.ino] = hold
 		v.mu.Unlock()
 	}
-	holds := make([]*wire.Hold, 0, len(oldest))
-	for ino, version := range oldest {
-		holds = append(holds, &wire.Hold{Ino: ino, Version: version})
-	}
-	return holds
+	return slices.Collect(maps.Values(holds))
 }
 
 func interrupted(ctx context.Context) error {

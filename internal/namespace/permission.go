@@ -96,6 +96,17 @@ func (c *call) checkTicket(ref *wire.Ref) error {
 	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
 }
 
+// VoidFalseHolds empties the holds on inodes that a session neither numbered nor has a
+// ticket for. They stay in the list, so as to count against its limit.
+func VoidFalseHolds(env Env, session uint64, holds []*wire.Hold) {
+	holder := env.Peer.Holder()
+	for i, h := range holds {
+		if wire.SessionOf(h.GetIno()) != session && h.GetTicket() != env.Seal.Ticket(holder, h.GetIno()) {
+			holds[i] = nil
+		}
+	}
+}
+
 func (c *call) load(ref *wire.Ref) (*inode, error) {
 	if err := c.checkTicket(ref); err != nil {
 		return nil, err

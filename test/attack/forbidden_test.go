@@ -2,6 +2,7 @@ package attack
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -277,4 +278,24 @@ func TestAUsersMountIsThatUserWhoeverRunsIt(t *testing.T) {
 		}
 	}
 	g.unharmed(t)
+}
+
+func TestAHoldWithoutATicketKeepsNothing(t *testing.T) {
+	g := newTarget(t, "--set=grace=1s")
+	ada, m := g.connect(t, "ada"), g.connect(t, "mallory")
+	remove := func(name string) { ada.must(&wire.Remove{Dir: root, Name: []byte(name)}) }
+	kept := ada.must(&wire.Create{Dir: root, Name: []byte("kept"), Ino: ada.session<<32 | 1, Mode: 0o644}).Attr
+	hers, shown := ada.lookup("secret"), m.lookup("kept")
+	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: hers.Ino, Ticket: hers.Ticket}, {Ino: shown.Ino, Ticket: shown.Ticket}}}
+	m.must(keep)
+	remove("kept")
+	remove("secret")
+	gridtest.Eventually(t, "her file to be reclaimed", func() error {
+		m.must(keep)
+		if _, err := ada.do(&wire.GetAttr{File: hers.Ref()}); err == nil {
+			return errors.New("it is still there")
+		}
+		return nil
+	})
+	ada.must(&wire.GetAttr{File: kept.Ref()})
 }

@@ -95,7 +95,7 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 	case listed && t.json:
 		t.Changed = func(c mirror.Change) { writeJSON(out, c) }
 	case listed:
-		t.Changed = func(c mirror.Change) { fmt.Fprintf(out, "%-6s %s\n", c.Action, printable(c.Path)) }
+		t.Changed = func(c mirror.Change) { fmt.Fprintf(out, "%-6s %s\n", c.Action, human.Printable(c.Path)) }
 	}
 	job, start, hide := mirror.New(c, t.Options), time.Now(), func() {}
 	if t.Changed == nil && term.IsTerminal(int(os.Stderr.Fd())) {

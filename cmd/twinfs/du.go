@@ -32,7 +32,7 @@ func duCommand(a *app) *cobra.Command {
 			case *asJSON:
 				err = writeJSON(cmd.OutOrStdout(), map[string]any{"path": name, "bytes": u.Bytes, "files": u.Files, "unreadable": u.Unreadable})
 			default:
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), printable(name))
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%10s  %16s  %s\n", human.Bytes(u.Bytes), human.Count(u.Files, "file"), human.Printable(name))
 			}
 			if err != nil {
 				return err

@@ -9,15 +9,13 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/human"
 )
 
 func init() { register(groupFiles, lsCommand) }
@@ -38,7 +36,7 @@ func lsCommand(a *app) *cobra.Command {
 		out := bufio.NewWriter(cmd.OutOrStdout())
 		show := func(name string, info *client.Info) error {
 			if !*asJSON && !*long {
-				_, err := fmt.Fprintln(out, printable(info.Name()))
+				_, err := fmt.Fprintln(out, human.Printable(info.Name()))
 				return err
 			}
 			d, err := describeFile(ctx, c, name, info)
@@ -121,18 +119,10 @@ func describeFile(ctx context.Context, c *client.Client, name string, info *clie
 }
 
 func (d fileDescription) writeLine(w io.Writer) error {
-	name := printable(d.Name)
+	name := human.Printable(d.Name)
 	if d.Target != "" {
-		name += " -> " + printable(d.Target)
+		name += " -> " + human.Printable(d.Target)
 	}
 	_, err := fmt.Fprintf(w, "%-11s %5d %5d %12d %s %s\n", d.Mode, d.UID, d.GID, d.Size, d.Modified.Format("2006-01-02 15:04"), name)
 	return err
-}
-
-// printable quotes a name that could otherwise send commands to a terminal.
-func printable(name string) string {
-	if strings.ContainsFunc(name, unicode.IsControl) {
-		return strconv.Quote(name)
-	}
-	return name
 }

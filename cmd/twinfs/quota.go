@@ -152,7 +152,7 @@ func quotaCells(q client.Quota, name string) string {
 		notes = append(notes, "trash keeps "+human.Duration(q.Trash))
 	}
 	return strings.Join([]string{
-		q.Kind, printable(name), human.Bytes(q.Bytes), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),
+		q.Kind, human.Printable(name), human.Bytes(q.Bytes), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),
 		human.Number(q.Files), orDash(q.MaxFiles, human.Number(q.MaxFiles)),
 		orDash(q.DeletedFiles, human.Bytes(q.DeletedBytes)+" in "+human.Count(q.DeletedFiles, "file")), strings.Join(notes, ", "),
 	}, "\t")

@@ -15,7 +15,6 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/recovery/salvage"
 	"github.com/twinfs/twinfs/internal/transport"
 )
@@ -100,12 +99,12 @@ func runSalvage(cmd *cobra.Command, dialer *transport.Dialer, h salvage.History,
 	var printErr error
 	out := cmd.OutOrStdout()
 	err := salvage.Read(cmd.Context(), dialer, h, to, under, func(item salvage.Item) {
-		line := fmt.Sprintf("%-8s %10s  %s", item.Change, human.Bytes(item.Size), fsck.Printable(item.Path))
+		line := fmt.Sprintf("%-8s %10s  %s", item.Change, human.Bytes(item.Size), human.Printable(item.Path))
 		if found++; item.Recovered {
 			recovered++
 		} else if item.Error != "" {
 			failed++
-			line += "  NOT RECOVERED: " + fsck.Printable(item.Error)
+			line += "  NOT RECOVERED: " + human.Printable(item.Error)
 		}
 		if asJSON {
 			printErr = cmp.Or(printErr, json.NewEncoder(out).Encode(item))

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/human"
 )
 
 func init() { register(groupFiles, statCommand) }
@@ -52,10 +53,10 @@ func statCommand(a *app) *cobra.Command {
 func (d fileDescription) writeFields(w io.Writer) error {
 	var text strings.Builder
 	field := func(name string, value any) { fmt.Fprintf(&text, "%-11s %v\n", name, value) }
-	field("path", printable(d.Path))
+	field("path", human.Printable(d.Path))
 	field("type", d.Type)
 	if d.Target != "" {
-		field("target", printable(d.Target))
+		field("target", human.Printable(d.Target))
 	}
 	field("size", d.Size)
 	field("mode", d.Mode)

@@ -125,7 +125,7 @@ func trashListCommand(a *app) *cobra.Command {
 					size = "directory"
 				}
 				left := human.Duration(max(time.Until(t.Expires), 0))
-				_, err = fmt.Fprintf(out, columns, t.Deleted.Format(time.DateTime), left, t.DeletedBy, size, t.Inode, printable(t.Path))
+				_, err = fmt.Fprintf(out, columns, t.Deleted.Format(time.DateTime), left, t.DeletedBy, size, t.Inode, human.Printable(t.Path))
 			}
 			if err != nil {
 				return err

@@ -17,12 +17,9 @@ const stillHereEvery = 10 * time.Second
 // put sends the whole of a small source in one request.
 func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
 	if u.small == nil {
-		data, ok := u.Source.(byteSource)
-		if !ok {
-			data = make([]byte, u.size)
-			if err := readSource(u.Source, data, 0); err != nil {
-				return nil, err
-			}
+		data := make([]byte, u.size)
+		if err := readSource(u.Source, data, 0); err != nil {
+			return nil, err
 		}
 		u.small = &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
 	}

@@ -23,7 +23,7 @@ func (id BlobID) append(b []byte, ino uint64) []byte {
 }
 
 func (d *decoder) blobID(ino uint64) BlobID {
-	return BlobID{Session: d.uint() ^ wire.SessionOf(ino), Number: d.uint()}
+	return BlobID{Session: d.Uint() ^ wire.SessionOf(ino), Number: d.Uint()}
 }
 
 // BlobName names a blob among those of all files.
@@ -171,16 +171,16 @@ func (b *Blob) append(v []byte) []byte {
 }
 
 func (d *decoder) blob(ino uint64) *Blob {
-	b := &Blob{BlobName: BlobName{ino, d.blobID(ino)}, Size: d.uint()}
-	b.live = b.Size - d.uint() // a range used twice makes live the larger, and the difference wraps
+	b := &Blob{BlobName: BlobName{ino, d.blobID(ino)}, Size: d.Uint()}
+	b.live = b.Size - d.Uint() // a range used twice makes live the larger, and the difference wraps
 	b.Checksum = uint32(d.upTo(math.MaxUint32))
 	b.Inline = wire.Sites(d.upTo(uint64(wire.BothSites)))
-	b.place = d.uint()
+	b.place = d.Uint()
 	b.Copies = make([]Copy, d.count())
 	for i := range b.Copies {
 		c := &b.Copies[i]
 		c.Store = uint32(d.upTo(math.MaxUint32))
-		c.Serial = d.uint()<<lifeShift | d.upTo(1<<lifeShift-1)
+		c.Serial = d.Uint()<<lifeShift | d.upTo(1<<lifeShift-1)
 		var second bool
 		if d.bits(&second, &c.Damaged, &c.Leaving); second {
 			c.Site = 1

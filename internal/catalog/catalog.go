@@ -38,6 +38,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -90,14 +91,14 @@ func (c *Contents) Append(b []byte) []byte {
 
 // DecodeContents is the inverse of Append.
 func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
-	d := decoder{rest: b}
-	c.Size = d.uint()
-	holes, stamp := d.uint(), d.uint()
+	d := decoder{compact.Fields(b)}
+	c.Size = d.Uint()
+	holes, stamp := d.Uint(), d.Uint()
 	c.Stored, c.Generation, c.Replaced = c.Size-holes, stamp>>1, stamp&1 != 0
-	if d.bad || holes > c.Size {
+	if d.Failed() || holes > c.Size {
 		return Contents{}, nil, wire.Errorf(wire.Damaged, "an inode's summary of its contents cannot be decoded")
 	}
-	return c, d.rest, nil
+	return c, d.Rest(), nil
 }
 
 // books is one call's hold on the catalog. It caches what the call has decoded,
@@ -131,9 +132,9 @@ func (k *books) broken(key []byte) {
 
 // decode runs read over a stored value, and reports whether it was well formed.
 func (k *books) decode(key, value []byte, read func(*decoder)) bool {
-	d := decoder{rest: value}
-	if d.uint() == format {
-		if read(&d); !d.bad && len(d.rest) == 0 {
+	d := decoder{compact.Fields(value)}
+	if d.Uint() == format {
+		if read(&d); !d.Failed() && !d.More() {
 			return true
 		}
 	}

@@ -1,6 +1,10 @@
 package catalog
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/twinfs/twinfs/internal/kv/compact"
+)
 
 // format opens every value. The rest is mostly unsigned varints. Checksums are
 // the business of the journal and of the database below the keys.
@@ -27,45 +31,30 @@ func packBits(flags ...bool) (bits uint64) {
 	return bits
 }
 
-// A decoder takes values from the front of rest. Once it is bad it returns zeros.
-type decoder struct {
-	rest []byte
-	bad  bool
-}
-
-func (d *decoder) fail() { d.rest, d.bad = nil, true }
-
-func (d *decoder) uint() uint64 {
-	v, n := binary.Uvarint(d.rest)
-	if n <= 0 {
-		d.fail()
-		return 0
-	}
-	d.rest = d.rest[n:]
-	return v
-}
+// A decoder is a compact.Reader with the catalog's own kinds of field.
+type decoder struct{ compact.Reader }
 
 func (d *decoder) uints(into ...*uint64) {
 	for _, p := range into {
-		*p = d.uint()
+		*p = d.Uint()
 	}
 }
 
 // upTo reads a number that must not exceed limit.
 func (d *decoder) upTo(limit uint64) uint64 {
-	if v := d.uint(); v <= limit {
+	if v := d.Uint(); v <= limit {
 		return v
 	}
-	d.fail()
+	d.Fail()
 	return 0
 }
 
 // count reads the length of a list whose items take at least a byte each.
 func (d *decoder) count() int {
-	if n := d.uint(); n <= uint64(len(d.rest)) {
+	if n := d.Uint(); n <= uint64(d.Len()) {
 		return int(n)
 	}
-	d.fail()
+	d.Fail()
 	return 0
 }
 
@@ -74,11 +63,4 @@ func (d *decoder) bits(into ...*bool) {
 	for i, p := range into {
 		*p = bits&(1<<i) != 0
 	}
-}
-
-func (d *decoder) string() string {
-	n := d.count()
-	s := string(d.rest[:n])
-	d.rest = d.rest[n:]
-	return s
 }

@@ -51,7 +51,7 @@ func EachFragmented(r kv.Reader, span Span, visit func(place, ino uint64) bool) 
 	k := reading(r)
 	k.scanQueue(fragmented, span, func(key, value []byte) bool {
 		var ino uint64
-		return k.decode(key, value, func(d *decoder) { ino = d.uint() }) && visit(lastNumber(key), ino)
+		return k.decode(key, value, func(d *decoder) { ino = d.Uint() }) && visit(lastNumber(key), ino)
 	})
 	return k.close()
 }

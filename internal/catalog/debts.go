@@ -45,7 +45,7 @@ func (t *tally) append(v []byte) []byte {
 
 func (d *decoder) tally() (t tally) {
 	for _, n := range t.fields() {
-		*n = d.uint()
+		*n = d.Uint()
 	}
 	return t
 }

@@ -73,7 +73,7 @@ func (f *file) releaseOrDefer(uses []use) {
 }
 
 func (d *decoder) release() (ino uint64, uses []use) {
-	ino = d.uint()
+	ino = d.Uint()
 	uses = make([]use, d.count())
 	for i := range uses {
 		uses[i] = use{d.blobID(ino), -int64(d.upTo(MaxFileSize))}

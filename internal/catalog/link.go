@@ -10,7 +10,7 @@ var linkPolicyKey = []byte{'L'}
 // LinkPolicy returns what an operator last said about the link.
 func LinkPolicy(r kv.Reader) (*wire.LinkPolicy, error) {
 	k, p := reading(r), new(wire.LinkPolicy)
-	k.load(linkPolicyKey, func(d *decoder) { p.RepairPercent, p.Ceiling = uint32(d.uint()), d.uint() })
+	k.load(linkPolicyKey, func(d *decoder) { p.RepairPercent, p.Ceiling = uint32(d.Uint()), d.Uint() })
 	return p, k.err
 }
 

@@ -91,9 +91,9 @@ func (d *decoder) store() *Store {
 	d.uints(&s.Life, &s.boot, &s.Capacity, &s.Free, &s.Floor, &s.Swept, &s.erased, &s.survey.After, &s.survey.Through)
 	d.bits(&s.Full, &s.Down, &s.Gone, &s.Draining, &s.Removed)
 	for range d.count() {
-		s.lost = append(s.lost, Span{d.uint(), d.uint()})
+		s.lost = append(s.lost, Span{d.Uint(), d.Uint()})
 	}
-	s.Name, s.Address = d.string(), d.string()
+	s.Name, s.Address = string(d.Bytes()), string(d.Bytes())
 	return s
 }
 
@@ -122,7 +122,7 @@ func (k *books) eachStore(visit func(*Store)) {
 }
 
 func (k *books) troubledStores() (n uint64) {
-	k.load(troubleKey, func(d *decoder) { n = d.uint() })
+	k.load(troubleKey, func(d *decoder) { n = d.Uint() })
 	return n
 }
 

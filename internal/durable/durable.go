@@ -56,3 +56,17 @@ func SyncDir(dir string) error {
 	}
 	return errors.Join(syncFile(d), d.Close())
 }
+
+type syncCloser interface {
+	Sync() error
+	Close() error
+}
+
+// SyncDirVia is SyncDir on another file system, such as one that a test can cut the power of.
+func SyncDirVia[D syncCloser](openDir func(string) (D, error), dir string) error {
+	d, err := openDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

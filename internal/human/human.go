@@ -69,3 +69,11 @@ func List(names []string) string {
 		return strings.Join(names[:most], ", ") + " and " + Number(n-most) + " more"
 	}
 }
+
+// Printable quotes a name that could break a line or command a terminal.
+func Printable(name string) string {
+	if strings.ContainsFunc(name, func(r rune) bool { return !strconv.IsGraphic(r) || r == '\uFFFD' }) {
+		return strconv.Quote(name)
+	}
+	return name
+}

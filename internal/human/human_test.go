@@ -30,3 +30,13 @@ func TestWording(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyNamesThatCouldMisleadAreQuoted(t *testing.T) {
+	for name, want := range map[string]string{
+		"a b": "a b", "größe\u00a0": "größe\u00a0", "a\nb": `"a\nb"`, "\x1b[2J": `"\x1b[2J"`, "\xff": `"\xff"`, "a\u202eb": `"a\u202eb"`,
+	} {
+		if got := Printable(name); got != want {
+			t.Errorf("%q is shown as %s", name, got)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/ledger/journal"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -112,7 +113,7 @@ func (l *Ledger) load() (err error) {
 	}
 	if !l.options.readOnly {
 		err := errors.Join(l.fs.RemoveAll(l.path(stagingDir)), l.fs.MkdirAll(l.path(stagingDir), 0o700),
-			syncDir(l.fs, l.dir), syncDir(l.fs, l.fs.PathDir(l.dir)))
+			durable.SyncDirVia(l.fs.OpenDir, l.dir), durable.SyncDirVia(l.fs.OpenDir, l.fs.PathDir(l.dir)))
 		if err != nil {
 			return err
 		}
@@ -201,21 +202,13 @@ func (l *Ledger) SetWhole() error {
 	}
 	file, err := l.fs.Create(l.path(wholeFile), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), syncDir(l.fs, l.dir))
+		err = errors.Join(file.Sync(), file.Close(), durable.SyncDirVia(l.fs.OpenDir, l.dir))
 	}
 	if err != nil {
 		return l.stop(err)
 	}
 	l.whole.Store(true)
 	return nil
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
 
 // enter keeps Close waiting until the caller calls users.Done.

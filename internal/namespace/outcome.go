@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
-	"github.com/twinfs/twinfs/internal/namespace/compact"
 	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )

@@ -2,8 +2,8 @@ package namespace
 
 import (
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
-	"github.com/twinfs/twinfs/internal/namespace/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/namespace/acl"
-	"github.com/twinfs/twinfs/internal/namespace/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -41,7 +41,7 @@ func spread(b *testing.B, workers int, do func(i int64) error) {
 func BenchmarkUpload(b *testing.B) {
 	for _, c := range []struct{ size, workers int }{{4 << 10, 1}, {4 << 10, 512}, {64 << 10, 128}, {1 << 20, 16}, {256 << 20, 1}} {
 		b.Run(fmt.Sprintf("%dKiB-by-%d", c.size>>10, c.workers), func(b *testing.B) {
-			r, source := newRig(b, 0, 0, 0, 1, 1, 1), blobio.Bytes(random(c.size))
+			r, source := newRig(b, 0, 0, 0, 1, 1, 1), whole(random(c.size))
 			b.SetBytes(int64(c.size))
 			spread(b, c.workers, func(int64) error {
 				_, err := r.client.Upload(b.Context(), r.upload(source))

@@ -64,7 +64,7 @@ func TestUploadingABlobAgainCannotTouchTheFirstCopy(t *testing.T) {
 	r := newRig(t, 0, 1)
 	first := r.save(random(small))
 	for _, data := range [][]byte{random(small), random(small + 1)} {
-		again := r.upload(blobio.Bytes(data))
+		again := r.upload(whole(data))
 		again.ID = first.Id
 		second, err := r.client.Upload(t.Context(), again)
 		r.check(err)

@@ -276,7 +276,7 @@ func (r *rig) upload(source blobio.Source) blobio.Upload {
 
 func (r *rig) save(data []byte) *wire.Upload {
 	r.t.Helper()
-	u, err := r.client.Upload(r.t.Context(), r.upload(blobio.Bytes(data)))
+	u, err := r.client.Upload(r.t.Context(), r.upload(whole(data)))
 	r.check(err)
 	return u
 }
@@ -406,3 +406,10 @@ func (s *spool) Wait(ctx context.Context, have int64) (int64, bool, error) {
 		return 0, false, ctx.Err()
 	}
 }
+
+// A wholeSource has all its bytes from the start.
+type wholeSource struct{ *bytes.Reader }
+
+func whole(data []byte) blobio.Source { return wholeSource{bytes.NewReader(data)} }
+
+func (s wholeSource) Wait(context.Context, int64) (int64, bool, error) { return s.Size(), true, nil }

@@ -23,7 +23,7 @@ func TestUploadsNeedAGrantThatCoversThem(t *testing.T) {
 		"another session's blob":   r.grant(func(g *wire.Grant) { g.Ino, g.Session = ino, session+1 }),
 	} {
 		for _, size := range []int{small, large} {
-			u := r.upload(blobio.Bytes(random(size)))
+			u := r.upload(whole(random(size)))
 			u.Grant = func() *wire.Grant { return grant }
 			_, err := r.client.Upload(t.Context(), u)
 			r.expectError("uploading with "+what, err, wire.Unauthorized)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -110,9 +111,5 @@ func (s *server) replaceFile(path string, contents []byte) error {
 	if err := s.FS.Rename(path+".new", path); err != nil {
 		return err
 	}
-	dir, err := s.FS.OpenDir(s.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDirVia(s.FS.OpenDir, s.Dir)
 }

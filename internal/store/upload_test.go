@@ -30,7 +30,7 @@ func TestManySmallSavesAtOnce(t *testing.T) {
 	r := newRig(t, 0, 1)
 	var waits []func() *wire.Upload
 	for size := range 500 {
-		waits = append(waits, r.saving(blobio.Bytes(random(size))))
+		waits = append(waits, r.saving(whole(random(size))))
 	}
 	for size, wait := range waits {
 		r.expectCopies(wait(), random(size), 0, 1)
@@ -58,7 +58,7 @@ func TestSingleSiteSaveTakesTwoStoresOrFails(t *testing.T) {
 		r.expectCopies(r.save(random(size)), random(size), 1, 2)
 	}
 	r.nodes[2].stop()
-	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(blobio.Bytes(random(small))))
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(whole(random(small))))
 	r.expectError("a save with one store left", err, wire.Unreachable)
 }
 
@@ -98,7 +98,7 @@ func TestSmallSavesPassOverHungStores(t *testing.T) {
 	r.nodes[3].frozen.Store(true)
 	var waits []func() *wire.Upload
 	for range 20 {
-		waits = append(waits, r.saving(blobio.Bytes(random(small))))
+		waits = append(waits, r.saving(whole(random(small))))
 	}
 	for _, wait := range waits {
 		r.expectCopies(wait(), random(small), 1, 2)
@@ -109,7 +109,7 @@ func TestOnlyAChangeOfSitesLowersThePromise(t *testing.T) {
 	r := newRig(t, 0, 0, 1)
 	r.nodes[2].stop()
 	data := random(small)
-	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(blobio.Bytes(data)))
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(whole(data)))
 	r.expectError("a two-site save with a site down", err, wire.Unreachable)
 
 	source := newSpool(random(large), large/2)
@@ -137,7 +137,7 @@ func TestTopUpAfterASiteReturnsNeedsNoSource(t *testing.T) {
 func TestTopUpReplacesReceiptsThatThePrimaryRejected(t *testing.T) {
 	r := newRig(t, 0, 1)
 	data := random(small)
-	for _, source := range []blobio.Source{nil, blobio.Bytes(data)} {
+	for _, source := range []blobio.Source{nil, whole(data)} {
 		have := r.save(data)
 		r.command(0, &wire.StoreCommand{Delete: []*wire.CopyName{nameIn(have.Receipts[0])}})
 		u := r.upload(source)
@@ -157,7 +157,7 @@ func TestFullStoreIsPassedOverAndAFullSiteRefuses(t *testing.T) {
 	r.expectCopies(kept, random(large), 0, 2)
 	r.expectCopies(r.save(random(small)), random(small), 0, 2)
 	for _, size := range []int{small, large} {
-		_, err := r.client.Upload(t.Context(), r.upload(blobio.Bytes(random(size))))
+		_, err := r.client.Upload(t.Context(), r.upload(whole(random(size))))
 		r.expectError("a save to a full site", err, wire.NoSpace)
 	}
 	r.command(2, &wire.StoreCommand{Delete: []*wire.CopyName{nameIn(kept.Receipts[1])}})
@@ -248,7 +248,7 @@ func TestWithoutMetadataServersAStoreReadsButTakesNothing(t *testing.T) {
 	r.metaDown.Store(true)
 	r.nodes[0].powerCycle()
 	r.expectCopies(u, random(small), 0, 1)
-	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(blobio.Bytes(random(small))))
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), r.upload(whole(random(small))))
 	r.expectError("a save to an unregistered store", err, wire.Unreachable)
 	r.metaDown.Store(false)
 	r.expectCopies(r.save(random(small)), random(small), 0, 1)
@@ -270,7 +270,7 @@ func TestUploadsBeyondTheQuotaWaitTheirTurn(t *testing.T) {
 	data := random(blobio.SmallBlob + 1)
 	var waits []func() *wire.Upload
 	for range 2 * newLimits().clients.uploads.each {
-		waits = append(waits, r.saving(blobio.Bytes(data)))
+		waits = append(waits, r.saving(whole(data)))
 	}
 	for _, wait := range waits {
 		r.expectBytes(blobio.BlobOf(wait()), data)

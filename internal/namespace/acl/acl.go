@@ -9,7 +9,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

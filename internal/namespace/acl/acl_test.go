@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 )
 
 var example = List{

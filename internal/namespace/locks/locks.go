@@ -17,7 +17,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -20,7 +20,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/namespace/compact"
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 

@@ -3,8 +3,6 @@ package fsck
 import (
 	"fmt"
 	"io"
-	"strconv"
-	"strings"
 	"text/tabwriter"
 
 	"github.com/twinfs/twinfs/internal/human"
@@ -73,7 +71,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	listed := map[Kind]uint64{}
 	for _, f := range r.Findings {
 		listed[f.Kind]++
-		fmt.Fprintf(w, "%s\t%s\t%s\n", f.Kind, Printable(f.Path), Printable(f.Detail))
+		fmt.Fprintf(w, "%s\t%s\t%s\n", f.Kind, human.Printable(f.Path), human.Printable(f.Detail))
 	}
 	if len(r.Findings) > 0 {
 		fmt.Fprintln(w)
@@ -101,12 +99,4 @@ func (r *Report) WriteText(out io.Writer) error {
 		fmt.Fprintln(w, "No damage found.")
 	}
 	return w.Flush()
-}
-
-// Printable quotes a name that could break a line or command a terminal.
-func Printable(name string) string {
-	if strings.ContainsFunc(name, func(r rune) bool { return !strconv.IsPrint(r) || r == '\uFFFD' }) {
-		return strconv.Quote(name)
-	}
-	return name
 }

@@ -308,11 +308,3 @@ func (d *Depot) Tend(ctx context.Context) error {
 	}
 	return ctx.Err()
 }
-
-func (d *Depot) syncDir(path string) error {
-	dir, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -176,7 +177,7 @@ func (d *Depot) openPack() error {
 	file, err := d.fs.Create(d.packPath(number), writeCategory)
 	if err == nil {
 		d.active = &activePack{File: file, number: number}
-		err = d.syncDir(d.packDir())
+		err = durable.SyncDirVia(d.fs.OpenDir, d.packDir())
 	}
 	if err != nil {
 		d.closePack()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (d *Depot) recover() error {
 	if err := d.openIndex(); err != nil {
 		return err
 	}
-	if err := errors.Join(d.syncDir(d.dir), d.syncDir(d.fs.PathDir(d.dir)), d.syncDir(d.packDir())); err != nil {
+	if err := errors.Join(durable.SyncDirVia(d.fs.OpenDir, d.dir), durable.SyncDirVia(d.fs.OpenDir, d.fs.PathDir(d.dir)), durable.SyncDirVia(d.fs.OpenDir, d.packDir())); err != nil {
 		return err
 	}
 	if _, err := load(d.index, key(keyCheckpoint), d.head.fields()...); err != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/twinfs/twinfs/internal/kv/compact"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -23,15 +24,11 @@ func decodeValue(b []byte, fields ...*uint64) error {
 	if len(b) == 0 || b[0] != valueVersion {
 		return errBadValue
 	}
-	b = b[1:]
+	r := compact.Fields(b[1:])
 	for _, field := range fields {
-		v, n := binary.Uvarint(b)
-		if n <= 0 {
-			return errBadValue
-		}
-		*field, b = v, b[n:]
+		*field = r.Uint()
 	}
-	if len(b) != 0 {
+	if r.Failed() || r.More() {
 		return errBadValue
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func (w *Writer) Commit() (Copy, error) {
 	if err := w.file.sync(); err != nil {
 		return Copy{}, err
 	}
-	if err := d.syncDir(d.folderPath(w.number >> folderShift)); err != nil {
+	if err := durable.SyncDirVia(d.fs.OpenDir, d.folderPath(w.number>>folderShift)); err != nil {
 		return Copy{}, err
 	}
 	j := &job{entries: []entry{{op: opFile, Copy: Copy{Name{Blob: w.blob}, w.size, w.checksum}, file: w.number}}}
@@ -151,7 +152,7 @@ func (d *Depot) makeFolder(folder uint64) error {
 	if err := d.fs.MkdirAll(d.folderPath(folder), 0o700); err != nil {
 		return err
 	}
-	if err := d.syncDir(d.filesDir()); err != nil {
+	if err := durable.SyncDirVia(d.fs.OpenDir, d.filesDir()); err != nil {
 		return err
 	}
 	d.folderMade.Store(folder + 1)
@@ -168,7 +169,7 @@ func (d *Depot) removeFiles(numbers []uint64) error {
 		folders[number>>folderShift] = true
 	}
 	for folder := range folders {
-		if err := d.syncDir(d.folderPath(folder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := durable.SyncDirVia(d.fs.OpenDir, d.folderPath(folder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		if folder < d.checkpoint().fileFloor>>folderShift {

@@ -1,4 +1,4 @@
-// Package compact reads and writes the fields of the namespace's stored values.
+// Package compact reads and writes the fields of stored values.
 //
 // A value is a version byte followed by varints and counted strings. It has no
 // checksum of its own: the journal and Pebble each keep one around it.
@@ -48,6 +48,15 @@ func NewReader(value []byte) Reader {
 	}
 	return Reader{rest: value[1:]}
 }
+
+// Fields reads bytes whose version is for the caller to check.
+func Fields(b []byte) Reader { return Reader{rest: b} }
+
+// Failed reports whether anything read so far was malformed.
+func (r *Reader) Failed() bool { return r.failed }
+
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
 
 // Fail marks the value as damaged.
 func (r *Reader) Fail() { *r = Reader{failed: true} }

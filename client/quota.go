@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"path"
 	"strings"
 	"time"
 
@@ -49,6 +50,27 @@ func (d *Dir) Projects(ctx context.Context, name string) (projects []Quota, err 
 		return nil, err
 	}
 	return d.client.quotas(ctx, wire.QuotaQuery_PROJECTS, dir.ref)
+}
+
+// ProjectOf returns the project that holds a directory, or nil. Unlike Projects, it
+// is open to a token with scopes. It does not tell whether counting is under way.
+func (d *Dir) ProjectOf(ctx context.Context, name string) (project *Quota, err error) {
+	defer d.describe(ctx, &err, "quota", name)
+	dir, err := d.openDir(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	found, err := d.client.quotas(ctx, wire.QuotaQuery_PROJECT_OF, dir.ref)
+	if len(found) == 0 {
+		return nil, err
+	}
+	for dir.ref.Ino != found[0].ID && len(dir.names) > 0 {
+		if dir, err = d.openDir(ctx, path.Dir(dir.Path())); err != nil {
+			return nil, err
+		}
+	}
+	found[0].Path = dir.Path()
+	return &found[0], nil
 }
 
 func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, file *wire.Ref) (all []Quota, err error) {

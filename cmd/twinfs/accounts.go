@@ -31,9 +31,16 @@ func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []s
 		if err != nil {
 			return err
 		}
-		router := route.New(route.Options{Dialer: dialer, Log: a.log})
+		router := route.New(route.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
 		defer router.Close()
-		return run(&registry{cmd.Context(), dialer.Grid, router, cmd.OutOrStdout()}, args)
+		err = run(&registry{cmd.Context(), dialer.Grid, router, cmd.OutOrStdout()}, args)
+		switch wire.KindOf(err) {
+		case wire.ReadOnly, wire.Unreachable:
+			err = fmt.Errorf("%w; `twinfs status` says why", err)
+		case wire.Unauthorized:
+			err = fmt.Errorf("%w; check --credential", err)
+		}
+		return err
 	}
 	return cmd
 }
@@ -41,7 +48,7 @@ func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []s
 // registryFamily returns a command that only groups others.
 func registryFamily(use, short, example string, members ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: use, Short: short, Example: example, Args: cobra.NoArgs,
+		Use: use, Short: short, Example: example, Args: argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(members...)

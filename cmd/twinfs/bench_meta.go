@@ -20,7 +20,7 @@ func benchMetaCommand(a *app) *cobra.Command {
 		Long: "Measure the metadata servers alone: nine reads in ten, with no cache in the way.\n" +
 			"Clients are at both sites unless --site is given. Every answer is checked.",
 		Example: "  twinfs bench meta\n  twinfs bench meta --site northgate --server northgate-meta1",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 	}
 	o := bench.MetadataOptions{Seed: rand.Uint64()}
 	flags := cmd.Flags()

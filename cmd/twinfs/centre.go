@@ -16,7 +16,7 @@ func centreCommand(a *app) *cobra.Command {
 		Use:     "remove NAME",
 		Short:   "Remove a centre and its map, and revoke its credentials",
 		Example: "  twinfs centre remove harwell",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveCentre{RemoveCentre: args[0]}})
 	})
@@ -24,13 +24,13 @@ func centreCommand(a *app) *cobra.Command {
 		Use:     "list",
 		Short:   "List the centres",
 		Example: "  twinfs centre list --json",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 	}, "CENTRE\tITS ROOT IS", listCentres)
 	show := registryListing(a, &cobra.Command{
 		Use:     "show NAME",
 		Short:   "List a centre's users and groups, with its numbers for them",
 		Example: "  twinfs centre show harwell",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, "KIND\tNAME\tLOCAL\tGRID", listMappings)
 	return registryFamily("centre", "Manage the centres, whose shared mounts act for many users",
 		"  twinfs centre add harwell\n  twinfs centre map harwell ada 1001\n  twinfs credential issue centre/harwell",
@@ -45,7 +45,7 @@ func centreAddCommand(a *app) *cobra.Command {
 		Use:     "add NAME",
 		Short:   "Add a centre",
 		Example: "  twinfs centre add harwell",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		centre.Name = args[0]
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: centre}})
@@ -60,13 +60,13 @@ func centreSetCommand(a *app) *cobra.Command {
 		Use:     "set NAME --allow-root=true|false",
 		Short:   "Say whether a centre's root is trusted",
 		Example: "  twinfs centre set harwell --allow-root=false",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		centre.Name = args[0]
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_SetCentre{SetCentre: centre}})
 	})
 	cmd.Flags().BoolVar(&centre.AllowRoot, "allow-root", false, allowRootHelp)
-	cmd.MarkFlagsOneRequired("allow-root")
+	cmd.PreRunE = needFlags("allow-root")
 	return cmd
 }
 
@@ -76,7 +76,7 @@ func centreMapCommand(a *app) *cobra.Command {
 		Use:     "map CENTRE NAME NUMBER",
 		Short:   "Give a user or group its number at a centre, which may then act for that user",
 		Example: "  twinfs centre map harwell ada 1001\n  twinfs centre map harwell physics 500 --group",
-		Args:    cobra.ExactArgs(3),
+		Args:    argCount(3, 3),
 	}, func(r *registry, args []string) error {
 		local, err := strconv.ParseUint(args[2], 10, 32)
 		if err != nil {
@@ -95,7 +95,7 @@ func centreUnmapCommand(a *app) *cobra.Command {
 		Use:     "unmap CENTRE NAME",
 		Short:   "Take a user or group from a centre",
 		Example: "  twinfs centre unmap harwell ada",
-		Args:    cobra.ExactArgs(2),
+		Args:    argCount(2, 2),
 	}, func(r *registry, args []string) error {
 		op.Centre, op.Name = args[0], args[1]
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_Map_{Map: op}})

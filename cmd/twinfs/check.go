@@ -41,7 +41,7 @@ another. The record and the logs of a failure are kept.
 
 The faults are: ` + strings.Join(known, ", ") + ".",
 		Example: "  twinfs check --for 5m\n  twinfs check --seed 7 --faults site-dies,link-cut",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.Faults, err = check.FaultsNamed(names...); err != nil {
 				return fmt.Errorf("%w; `twinfs check --help` lists them", err)
@@ -196,7 +196,7 @@ func auditCommand() *cobra.Command {
 		Use:     "audit FOLDER RECORD...",
 		Short:   "Read back all that some records changed, as one more record",
 		Example: "  twinfs check audit /grid/trial --out audit.jsonl n1.jsonl s1.jsonl",
-		Args:    cobra.MinimumNArgs(2),
+		Args:    argCount(2, -1),
 	}
 	out, front := recordFlags(cmd)
 	cmd.Flag("out").DefValue, *out = "audit.jsonl", "audit.jsonl"
@@ -219,7 +219,7 @@ func judgeCommand() *cobra.Command {
 		Use:     "judge RECORD...",
 		Short:   "Check records against the promises; it needs those of every client",
 		Example: "  twinfs check judge --skew 30ms --allow single-site n1.jsonl s1.jsonl audit.jsonl",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    argCount(1, -1),
 	}
 	skew := cmd.Flags().Duration("skew", 0, "how far the recording machines' clocks may differ, such as 30ms")
 	asJSON := cmd.Flags().Bool("json", false, "print the verdict as JSON")

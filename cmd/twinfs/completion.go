@@ -8,10 +8,18 @@ import (
 	"github.com/twinfs/twinfs/internal/config"
 )
 
-// completeNames teaches `twinfs completion` the names of the grid's sites and nodes.
-// They come from the configuration, so completing never waits for the network.
-func (a *app) completeNames(root *cobra.Command) {
-	const site = "site"
+// addCompletion adds `twinfs completion`, and teaches it the names of the grid's sites
+// and nodes. They come from the configuration, so completing never waits for the network.
+func (a *app) addCompletion(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	completion, _, _ := root.Find([]string{"completion"})
+	completion.Short = "Print a script that completes commands and names in a shell"
+	completion.Example = "  twinfs completion bash | sudo tee /etc/bash_completion.d/twinfs"
+	for _, shell := range completion.Commands() {
+		shell.Example = "  " + shell.CommandPath() + " > twinfs." + shell.Name()
+	}
+
+	const site, gateway = "site", "gateway"
 	named := func(kinds ...string) cobra.CompletionFunc {
 		return func(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
 			grid, err := a.grid()
@@ -21,6 +29,11 @@ func (a *app) completeNames(root *cobra.Command) {
 			for _, kind := range kinds {
 				if kind == site {
 					names = append(names, grid.Sites[:]...)
+				}
+				if kind == gateway {
+					for _, w := range grid.Gateways {
+						names = append(names, w.Name)
+					}
 				}
 				for _, n := range grid.Nodes {
 					if n.Role == kind {
@@ -37,12 +50,14 @@ func (a *app) completeNames(root *cobra.Command) {
 	byWord := map[string]cobra.CompletionFunc{
 		"SITE":   named(site),
 		"STORE":  named(config.RoleStore),
-		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness),
+		"NODE":   named(config.RoleMeta, config.RoleStore, config.RoleWitness),
+		"A":      named(site, config.RoleWitness),
+		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness, gateway),
 	}
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		switch words := strings.Fields(cmd.Use); {
-		case cmd.Parent() == root && (cmd.Name() == config.RoleMeta || cmd.Name() == config.RoleStore):
+		case cmd.Parent() == root && (cmd.Name() == config.RoleMeta || cmd.Name() == config.RoleStore || cmd.Name() == gateway):
 			cmd.ValidArgsFunction = named(cmd.Name())
 		case len(words) > 1 && cmd.ValidArgsFunction == nil:
 			cmd.ValidArgsFunction = byWord[strings.Trim(words[1], "[.]")]

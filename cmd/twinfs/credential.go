@@ -36,13 +36,13 @@ func credentialCommand(a *app) *cobra.Command {
 		Use:     "revoke ROLE/NAME [SERIAL]",
 		Short:   "Refuse one of a holder's credentials from now on, or all that it has so far",
 		Example: "  twinfs credential revoke user/ada\n  twinfs credential revoke centre/harwell 5f3a9c0e71d2b844",
-		Args:    cobra.RangeArgs(1, 2),
+		Args:    argCount(1, 2),
 	}, revokeCredential)
 	list := registryListing(a, &cobra.Command{
 		Use:     "list",
 		Short:   "List the credentials that were issued, renewed or revoked since the grid was made",
 		Example: "  twinfs credential list --json",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 	}, "HOLDER\tSERIAL\tEXPIRES\tSTATE", listCredentials)
 	return registryFamily("credential", "Issue, renew, revoke and list credentials",
 		"  twinfs credential issue user/ada\n  twinfs credential revoke user/ada", issue, renew, revoke, list)
@@ -58,7 +58,7 @@ type issuance struct {
 
 func issueCommand(a *app, replace bool, cmd *cobra.Command) *cobra.Command {
 	i := issuance{replace: replace}
-	cmd.Args = cobra.ExactArgs(1)
+	cmd.Args = argCount(1, 1)
 	cmd.Flags().StringVar(&i.path, "out", "", "the credential's `file` (otherwise NAME.pem in the grid's credentials folder)")
 	cmd.Flags().StringVar(&i.site, "home", "", "the `site` that its holder prefers")
 	cmd.Flags().IntVar(&i.days, "days", 365, "how long it lasts")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/mirror"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // What the commands that work on files have in common.
@@ -74,8 +75,9 @@ var remedies = []struct {
 	{syscall.ENOSPC, "free some space and run the command again"},
 	{syscall.EDQUOT, "see `twinfs quota`, then delete files, empty the trash or ask for more"},
 	{syscall.EXDEV, "copy it with `twinfs cp -r`, then remove it"},
+	{wire.Unauthorized, "run `twinfs login`, or use another token or --credential"},
 	{fs.ErrNotExist, "check the path"},
-	{fs.ErrPermission, "check the owner and mode, and --credential"},
+	{fs.ErrPermission, "check the owner and mode, and `twinfs whoami`"},
 	{syscall.ENOTEMPTY, "empty it first, or use `twinfs rm -r`"},
 	{fs.ErrExist, "choose another name, or remove it first"},
 	{syscall.ENOTDIR, "check the path"},

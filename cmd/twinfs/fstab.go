@@ -55,7 +55,7 @@ func mountHelper(name string) *cobra.Command {
 			return err
 		}
 		// `mount -a` knows a mount by its source, so that must be what fstab says.
-		return startMount(cmd.Context(), append([]string{"mount", dir, "--config", grid, "--name", args[0]}, mountFlags...), log)
+		return startMount(cmd.Context(), append([]string{"mount", dir, "--config", grid, "--name", args[0], "--detach"}, mountFlags...), log)
 	}
 	return cmd
 }
@@ -85,8 +85,10 @@ func translateOptions(options []string) (flags []string, log string, err error) 
 	return flags, log, nil
 }
 
-// startMount runs this program in a session of its own, and waits to hear from it as
-// systemd would.
+// startMount runs this program, and waits to hear from it as systemd would.
+//
+// It takes a session of its own only once it has mounted. Until then an automount
+// blocks every process outside this group that touches the directory.
 func startMount(ctx context.Context, args []string, logPath string) error {
 	self, err := os.Executable()
 	if err != nil {
@@ -110,8 +112,7 @@ func startMount(ctx context.Context, args []string, logPath string) error {
 
 	daemon := &exec.Cmd{
 		Path: self, Args: append([]string{"twinfs"}, args...), Dir: "/", Stdout: log, Stderr: log,
-		Env:         append(os.Environ(), monitor.NotifySocket+"="+socket.LocalAddr().String()),
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		Env: append(os.Environ(), monitor.NotifySocket+"="+socket.LocalAddr().String()),
 	}
 	if err := daemon.Start(); err != nil {
 		return err

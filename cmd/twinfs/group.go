@@ -16,7 +16,7 @@ func groupCommand(a *app) *cobra.Command {
 		Use:     "remove NAME",
 		Short:   "Remove a group; its files keep its number",
 		Example: "  twinfs group remove physics",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveGroup{RemoveGroup: args[0]}})
 	})
@@ -24,7 +24,7 @@ func groupCommand(a *app) *cobra.Command {
 		Use:     "list",
 		Short:   "List the groups and their members",
 		Example: "  twinfs group list --json",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 	}, "GROUP\tGID\tMEMBERS", listGroups)
 	return registryFamily("group", "Add, remove and list the grid's groups and their members",
 		"  twinfs group add physics\n  twinfs group add-member physics ada grace",
@@ -39,7 +39,7 @@ func groupAddCommand(a *app) *cobra.Command {
 		Use:     "add NAME",
 		Short:   "Add a group",
 		Example: "  twinfs group add physics",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		add.Name = args[0]
 		reply, err := r.ask(&wire.AccountChange{Op: &wire.AccountChange_AddGroup_{AddGroup: add}})
@@ -57,7 +57,7 @@ func membershipCommand(a *app, verb, short string, remove bool) *cobra.Command {
 		Use:     verb + " GROUP USER...",
 		Short:   short,
 		Example: "  twinfs group " + verb + " physics ada grace",
-		Args:    cobra.MinimumNArgs(2),
+		Args:    argCount(2, -1),
 	}, func(r *registry, args []string) error {
 		for _, user := range args[1:] {
 			op := &wire.AccountChange_Membership{Group: args[0], User: user, Remove: remove}

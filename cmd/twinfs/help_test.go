@@ -56,3 +56,19 @@ func TestCommandsThatListOrReportOfferJSON(t *testing.T) {
 		}
 	})
 }
+
+func TestMisuseIsToldWhatToDoNext(t *testing.T) {
+	for line, want := range map[string]string{
+		"stauts":               "did you mean stat or status?",
+		"node frobnicate":      "`twinfs node --help` lists them",
+		"mount":                "run it as `twinfs mount DIR",
+		"up now":               "run it as `twinfs up",
+		"node replace witness": "it needs --address",
+	} {
+		root := rootCommand()
+		root.SetArgs(strings.Fields(line))
+		if err := root.Execute(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("`twinfs %s` gave %v, want %q", line, err, want)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func initCommand(*app) *cobra.Command {
 		Example: `  twinfs init --dir grid --data /srv/twinfs --witness w.example.org \
     --meta northgate=n1,n2 --store northgate=n3,n4,n5 \
     --meta southmere=s1,s2 --store southmere=s3,s4,s5`,
-		Args: cobra.NoArgs,
+		Args: argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if lifetime <= 0 {
 				return errors.New("--lifetime must be above zero")

@@ -35,7 +35,7 @@ A TARGET is a node (northgate-meta1, southmere-store2, witness), a mount
 (northgate-mount, northgate-mount2), a gateway (northgate-gateway), or a site,
 which means only its servers. Each command returns once it has taken effect.`,
 		Example: "  twinfs lab kill northgate\n  twinfs status\n  twinfs lab start northgate",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.PersistentFlags().StringVar(&v.dir, "dir", "", "the grid's folder, in place of --config")

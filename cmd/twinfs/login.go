@@ -32,7 +32,7 @@ func loginCommand(a *app) *cobra.Command {
 
 Later commands and mounts use the login, and renew it by themselves.`,
 		Example: "  twinfs login\n  twinfs login --scope storage.read:/ --scope storage.modify:/ada",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			grid, err := a.grid()
 			if err != nil {
@@ -40,7 +40,7 @@ Later commands and mounts use the login, and renew it by themselves.`,
 			}
 			i := slices.IndexFunc(grid.Issuers, func(i config.Issuer) bool { return i.ClientID != "" && (url == "" || url == i.URL) })
 			if i < 0 {
-				return fmt.Errorf("%s lists no such issuer with a client_id; ask the grid's operator", grid.Path())
+				return fmt.Errorf("%s has no such [[issuer]] with a client_id to log in at; ask the grid's operator, or use --credential", grid.Path())
 			}
 			if len(scopes) == 0 {
 				scopes = grid.Issuers[i].Scopes
@@ -80,7 +80,7 @@ func logoutCommand(a *app) *cobra.Command {
 		Use:     "logout",
 		Short:   "Forget your login on this machine",
 		Example: "  twinfs logout",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {
 			grid, err := a.grid()
 			if err != nil {
@@ -96,7 +96,7 @@ func tokenCommand(a *app) *cobra.Command {
 		Use:     "token",
 		Short:   "Print your bearer token, renewed if need be, for other programs",
 		Example: `  curl --oauth2-bearer "$(twinfs token)" https://gateway.example.org/results/run1.dat`,
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			grid, err := a.grid()
 			if err != nil {
@@ -116,7 +116,7 @@ func whoamiCommand(a *app) *cobra.Command {
 		Use:     "whoami",
 		Short:   "Show whom commands act as, at which paths, and until when",
 		Example: "  twinfs whoami\n  twinfs whoami --json",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

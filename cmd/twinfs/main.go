@@ -35,6 +35,9 @@ const (
 // defaultLabDir is where `twinfs up` keeps its grid unless told otherwise.
 const defaultLabDir = "twinfs-grid"
 
+// systemConfig is where a deployed machine keeps its grid's configuration.
+const systemConfig = "/etc/twinfs/" + config.FileName
+
 type registration struct {
 	group string
 	build func(*app) *cobra.Command
@@ -80,18 +83,20 @@ func rootCommand() *cobra.Command {
 	var level slog.Level
 	var format string
 	root := &cobra.Command{
-		Use:                "twinfs",
-		Short:              "A shared file system that keeps every saved file at two sites",
-		SilenceUsage:       true,
-		SilenceErrors:      true,
-		DisableSuggestions: true, // they would take more than one line
+		Use:           "twinfs",
+		Short:         "A shared file system that keeps every saved file at two sites",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+		Example:       "  twinfs up\n  twinfs cp results.h5 twinfs:/\n  twinfs status",
+		Args:          argCount(0, 0),
+		RunE:          func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) (err error) {
 			a.log, err = newLog(cmd.ErrOrStderr(), format, level)
 			return err
 		},
 	}
 	flags := root.PersistentFlags()
-	flags.StringVar(&a.configPath, "config", os.Getenv("TWINFS_CONFIG"), "the grid's cluster.toml (or set TWINFS_CONFIG)")
+	flags.StringVar(&a.configPath, "config", os.Getenv("TWINFS_CONFIG"), "the grid's cluster.toml (or set TWINFS_CONFIG; otherwise the one here, or in /etc/twinfs)")
 	flags.StringVar(&a.site, "site", os.Getenv("TWINFS_SITE"), "the site that this client is at or prefers (or set TWINFS_SITE)")
 	flags.StringVar(&a.credential, "credential", os.Getenv("TWINFS_CREDENTIAL"),
 		"a client's credential, by name or path (or set TWINFS_CREDENTIAL; otherwise your token or login, or admin)")
@@ -111,7 +116,7 @@ func rootCommand() *cobra.Command {
 		cmd.GroupID = r.group
 		root.AddCommand(cmd)
 	}
-	a.completeNames(root)
+	a.addCompletion(root)
 	return root
 }
 
@@ -126,12 +131,13 @@ func newLog(w io.Writer, format string, level slog.Level) (*slog.Logger, error) 
 	return nil, fmt.Errorf("--log-format is %q; give text or json", format)
 }
 
-// grid loads the configuration that was named or, failing that, the one here.
+// grid loads the configuration that was named or, failing that, the one here,
+// or else the machine's.
 func (a *app) grid() (*config.Grid, error) {
 	if a.configPath != "" {
 		return config.Load(a.configPath)
 	}
-	for _, path := range []string{config.FileName, filepath.Join(defaultLabDir, config.FileName)} {
+	for _, path := range []string{config.FileName, filepath.Join(defaultLabDir, config.FileName), systemConfig} {
 		if _, err := os.Stat(path); err == nil {
 			return config.Load(path)
 		}
@@ -166,7 +172,7 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
-		Args:  cobra.MaximumNArgs(1),
+		Args:  argCount(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			grid, err := a.grid()
 			if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,7 @@ type mountFlags struct {
 	stale   string
 	spool   string
 	metrics string
+	detach  bool
 }
 
 func mountCommand(a *app) *cobra.Command {
@@ -32,7 +34,7 @@ func mountCommand(a *app) *cobra.Command {
 		Long: `Mount the grid on a directory, and serve it until it is unmounted or this
 command is stopped. A mount that was killed is cleared away first.`,
 		Example: "  twinfs mount ~/grid --site southmere\n  twinfs mount /grid --credential harwell --stale refuse",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return runMount(cmd.Context(), a, args[0], f) },
 	}
 	flags := cmd.Flags()
@@ -43,6 +45,8 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in (always so for root)")
 	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
+	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
+	flags.MarkHidden("detach")
 	return cmd
 }
 
@@ -56,6 +60,9 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
 	o := f.options
+	if f.detach {
+		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already
+	}
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
 	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
 	defer o.Router.Close()

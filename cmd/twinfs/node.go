@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -90,16 +89,19 @@ func nodeAddCommand(a *app) *cobra.Command {
 
 Only the new store needs the changed file. It joins the grid when it starts, and
 the other nodes learn of it from the primary.`,
-		Example: "  twinfs node add northgate-store4 --site northgate --address n6:7400 --data /srv/twinfs",
+		Example: "  twinfs node add northgate-store4 --site northgate --address n6:7400",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
+		if _, ok := r.grid.SiteIndex(a.site); !ok {
+			return fmt.Errorf("it needs --site %s or --site %s", r.grid.Sites[0], r.grid.Sites[1])
+		}
 		node.Name, node.Site = args[0], a.site
-		node.Data = cmp.Or(node.Data, filepath.Join("nodes", node.Name))
+		node = provision.LikeItsNeighbours(r.grid, node)
 		return addStore(r, node)
 	})
 	cmd.Flags().StringVar(&node.Address, "address", "", "where others reach it, as `HOST:PORT`")
-	cmd.Flags().StringVar(&node.Data, "data", "", "its data `folder` (otherwise nodes/STORE beside cluster.toml)")
-	cmd.MarkFlagsOneRequired("address")
+	cmd.Flags().StringVar(&node.Data, "data", "", "its data `folder` (otherwise named and placed as for the other stores of its site)")
+	cmd.PreRunE = needFlags("address")
 	return cmd
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor"
 )
 
@@ -16,5 +17,5 @@ func observe(credential, address string, log *slog.Logger) (stop func()) {
 			Name: "twinfs_credential_expiry_timestamp_seconds", Help: "When this node's credential ends.",
 		}, func() float64 { return float64(cred.Certificate().Leaf.NotAfter.Unix()) }) // a renewed one's, too
 	}
-	return monitor.Serve(address, log)
+	return monitor.Serve(config.Bindable(address), log)
 }

@@ -68,6 +68,12 @@ func projectsAround(ctx context.Context, c *client.Client, name string) ([]clien
 		return nil, err
 	}
 	all, err := c.Projects(ctx, "/")
+	if errors.Is(err, wire.AccessDenied) { // a token with scopes may not list them
+		var holder *client.Quota
+		if holder, err = c.ProjectOf(ctx, name); holder != nil {
+			all = append(all, *holder)
+		}
+	}
 	slices.SortFunc(all, func(a, b client.Quota) int { return cmp.Compare(a.Path, b.Path) })
 	within := func(path, top string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(top, "/")+"/") }
 	var around []client.Quota

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
@@ -23,7 +22,7 @@ file by itself. It then finds the node at the new address, and refuses all of th
 node's earlier credentials. So this is also how they are revoked.
 
 Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
-		Example: "  twinfs node replace northgate-meta2 --address n7:7400\n  twinfs node replace witness --address w2:7400 --data /srv/twinfs",
+		Example: "  twinfs node replace northgate-meta2 --address n7:7400\n  twinfs node replace witness --address w2:7400 --data /var/lib/twinfs/witness",
 		Args:    argCount(1, 1),
 	}
 	address := cmd.Flags().String("address", "", "where others reach the new machine, as `HOST:PORT`")
@@ -31,7 +30,7 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 	metrics := cmd.Flags().String("metrics", "", "where it serves metrics, as `HOST:PORT` (otherwise the same port as before)")
 	data := cmd.Flags().String("data", "", "its data `folder` (otherwise the same path as before)")
 	force := cmd.Flags().Bool("force", false, "go ahead although the old machine still answers")
-	cmd.MarkFlagsOneRequired("address")
+	cmd.PreRunE = needFlags("address")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dialer, err := a.operatorDialer()
 		if err != nil {
@@ -48,7 +47,7 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 		if err != nil {
 			return err
 		}
-		node.Metrics = cmp.Or(*metrics, movedWith(node.Metrics, node.Address, *address))
+		node.Metrics = cmp.Or(*metrics, provision.MovedWith(node.Metrics, node.Address, *address))
 		node.Address, node.Listen, node.Data = *address, *listen, cmp.Or(*data, node.Data)
 		if err := provision.Replace(grid, node); err != nil {
 			return err
@@ -57,19 +56,9 @@ Stop the old machine first, if it still runs: a primary hands over on SIGTERM.`,
 		if node.Role == config.RoleWitness {
 			run = node.Role
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "1. Copy %s to the other nodes' machines, and then to the clients'. A machine that is down needs it before it starts.\n"+
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "1. Copy %s to every server's and client's machine. Until a client has it, that client cannot use the new node.\n"+
 			"2. Copy it and %s to the new machine, keeping their layout. There, run:\n\n  twinfs %s\n", grid.Path(), grid.Credential(node.Name), run)
 		return err
 	}
 	return cmd
-}
-
-// movedWith returns an address on the host of to, if it was on the host of from.
-func movedWith(address, from, to string) string {
-	host, port, _ := net.SplitHostPort(address)
-	oldHost, _, _ := net.SplitHostPort(from)
-	if newHost, _, err := net.SplitHostPort(to); err == nil && address != "" && host == oldHost {
-		return net.JoinHostPort(newHost, port)
-	}
-	return address
 }

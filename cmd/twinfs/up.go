@@ -32,7 +32,7 @@ Each of two sites gets two metadata servers, some stores, a mount and a gateway;
 witness stands apart. Each is its own process, and traffic between sites passes an
 emulated link. Run again on the same folder, the grid resumes with its data.`,
 		Example: "  twinfs up\n  twinfs up --dir /tmp/slow-grid --rtt 30ms --loss 1 --mbit 1000",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("stores") {
 				o.Stores = 0
@@ -103,7 +103,7 @@ func printReady(w io.Writer, grid *config.Grid, mounts []string) {
 			"echo hello > "+shellPath(mounts[0]+"/hello"),
 			"cat "+shellPath(mounts[len(mounts)/2]+"/hello"))
 	} else {
-		steps = append(steps, program+" mkdir /results", program+" ls /")
+		steps = append(steps, "echo hello > hello", program+" cp hello twinfs:/", program+" cat --site "+grid.Sites[1]+" /hello")
 	}
 	gateway := grid.Gateways[0]
 	certificate, _ := grid.WebCertificate(gateway.Name)

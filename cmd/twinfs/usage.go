@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -13,8 +14,31 @@ import (
 // argCount checks the number of arguments. A most of -1 is no limit.
 func argCount(least, most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 && most == 0 && cmd.HasSubCommands() {
+			return unknownCommand(cmd, args[0])
+		}
 		if len(args) < least || most >= 0 && len(args) > most {
 			return fmt.Errorf("wrong number of arguments; run it as `%s`", cmd.UseLine())
+		}
+		return nil
+	}
+}
+
+func unknownCommand(parent *cobra.Command, word string) error {
+	parent.SuggestionsMinimumDistance = 2
+	if like := parent.SuggestionsFor(word); len(like) > 0 && len(like) <= 3 {
+		return fmt.Errorf("there is no command %q; did you mean %s?", word, strings.Join(like, " or "))
+	}
+	return fmt.Errorf("there is no command %q; `%s --help` lists them", word, parent.CommandPath())
+}
+
+// needFlags checks that the named flags were given.
+func needFlags(names ...string) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		for _, name := range names {
+			if !cmd.Flags().Changed(name) {
+				return fmt.Errorf("it needs --%s; see `%s --help`", name, cmd.CommandPath())
+			}
 		}
 		return nil
 	}

@@ -16,7 +16,7 @@ func userCommand(a *app) *cobra.Command {
 		Use:     "remove NAME",
 		Short:   "Remove a user and revoke their credentials; their files and groups stay",
 		Example: "  twinfs user remove ada",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: args[0]}})
 	})
@@ -24,7 +24,7 @@ func userCommand(a *app) *cobra.Command {
 		Use:     "list",
 		Short:   "List the users",
 		Example: "  twinfs user list --json",
-		Args:    cobra.NoArgs,
+		Args:    argCount(0, 0),
 	}, "USER\tUID\tGROUP\tOTHER GROUPS\tCENTRES", listUsers)
 	return registryFamily("user", "Add, remove and list the grid's users",
 		"  twinfs user add ada\n  twinfs credential issue user/ada", userAddCommand(a), remove, list)
@@ -36,7 +36,7 @@ func userAddCommand(a *app) *cobra.Command {
 		Use:     "add NAME",
 		Short:   "Add a user",
 		Example: "  twinfs user add ada\n  twinfs user add grace --uid 2001 --group physics",
-		Args:    cobra.ExactArgs(1),
+		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		add.Name = args[0]
 		reply, err := r.ask(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: add}})

@@ -11,17 +11,23 @@ import (
 func init() { register("", versionCommand) }
 
 func versionCommand(*app) *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "version",
-		Short:   "Print the version",
+		Short:   "Show the version",
 		Example: "  twinfs version",
-		Args:    cobra.NoArgs,
-		Run: func(cmd *cobra.Command, _ []string) {
-			version := "(devel)"
-			if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-				version = build.Main.Version // Go takes it from the tag or commit
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "twinfs %s %s %s/%s\n", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-		},
+		Args:    argCount(0, 0),
 	}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		version, platform := "(devel)", runtime.GOOS+"/"+runtime.GOARCH
+		if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+			version = build.Main.Version // Go takes it from the tag or commit
+		}
+		if *asJSON {
+			return writeJSON(cmd.OutOrStdout(), map[string]string{"version": version, "go": runtime.Version(), "platform": platform})
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "twinfs", version, runtime.Version(), platform)
+		return err
+	}
+	return cmd
 }

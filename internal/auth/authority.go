@@ -73,7 +73,7 @@ func (b *bundle) certify(template *x509.Certificate, issuer *bundle) (err error)
 func LoadAuthority(path string) (*Authority, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("certificate authority: %w; run this where `twinfs init` was run", err)
+		return nil, fmt.Errorf("certificate authority: %w; run this in the folder that `twinfs init` wrote", err)
 	}
 	b, err := decodeBundle(text)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -55,7 +56,9 @@ func newCredential(b *bundle) (*Credential, error) {
 // Load reads a credential's file. It refuses one that has expired.
 func Load(path string) (*Credential, error) {
 	text, err := os.ReadFile(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("credential: %w; give it to the user that this runs as, or name another with --credential", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("credential: %w; copy it from where `twinfs init` was run", err)
 	}
 	c, err := decodeCredential(text)

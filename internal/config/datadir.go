@@ -36,6 +36,8 @@ func ClaimDataDir(dir, gridID, nodeName string) (io.Closer, error) {
 	lock, err := LockDir(dir)
 	if errors.Is(err, ErrInUse) {
 		return nil, fmt.Errorf("data folder %s is %w; is %s already running?", dir, err, nodeName)
+	} else if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return nil, fmt.Errorf("data folder %s: %w; make it, owned by the user that this runs as (and under systemd, within ReadWritePaths)", dir, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}

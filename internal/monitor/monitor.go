@@ -57,7 +57,7 @@ func Watch(s Subject) (stop func()) {
 	watching.Lock()
 	subject = s
 	watching.Unlock()
-	notify("READY=1")
+	Started()
 	return func() {
 		watching.Lock()
 		defer watching.Unlock()

@@ -10,8 +10,9 @@ import (
 // socket that waits to hear that the process is running. See sd_notify(3).
 const NotifySocket = "NOTIFY_SOCKET"
 
-// notify ignores failure: whoever is waiting has a time limit of its own.
-func notify(state string) {
+// Started tells whoever started the process that it is running. It ignores failure:
+// they have a time limit of their own.
+func Started() {
 	path := os.Getenv(NotifySocket)
 	if path == "" {
 		return
@@ -19,6 +20,6 @@ func notify(state string) {
 	if conn, err := net.Dial("unixgram", path); err == nil {
 		defer conn.Close()
 		conn.SetDeadline(time.Now().Add(time.Second))
-		conn.Write([]byte(state))
+		conn.Write([]byte("READY=1"))
 	}
 }

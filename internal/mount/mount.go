@@ -71,6 +71,9 @@ type Options struct {
 	// Debug logs every request and reply.
 	Debug bool
 	Log   *slog.Logger
+
+	// Mounted, if set, is called once the directory can be used.
+	Mounted func()
 }
 
 // Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
@@ -92,6 +95,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 	}()
 	if err = server.WaitMount(); err == nil {
 		o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
+		if o.Mounted != nil {
+			o.Mounted()
+		}
 		defer monitor.Watch(watched{o.Router})()
 		select {
 		case <-served:

@@ -6,12 +6,14 @@
 package provision
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +50,23 @@ func add(g *config.Grid, name, role, site string) {
 	if _, ok := g.Node(name); !ok {
 		g.Nodes = append(g.Nodes, config.Node{Name: name, Role: role, Site: site, Data: filepath.Join(g.Dir, "nodes", name)})
 	}
+}
+
+// LikeItsNeighbours completes a new store's entry after the last one at its site. Its
+// data goes where the service may write, and the same port is scraped for metrics.
+func LikeItsNeighbours(g *config.Grid, store config.Node) config.Node {
+	var model config.Node
+	for _, n := range g.Stores() {
+		if n.Site == store.Site {
+			model = n
+		}
+	}
+	store.Data = cmp.Or(store.Data, filepath.Join(filepath.Dir(model.Data), store.Name))
+	metrics := MovedWith(model.Metrics, model.Address, store.Address)
+	if !slices.ContainsFunc(g.Nodes, func(n config.Node) bool { return n.Metrics == metrics }) {
+		store.Metrics = metrics
+	}
+	return store
 }
 
 // Create writes a new grid's files. It overwrites nothing, and writes the

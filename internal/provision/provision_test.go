@@ -68,3 +68,20 @@ func TestIncompletePlansAreExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestANewStoreIsSetUpLikeItsNeighbours(t *testing.T) {
+	m := machines()
+	m.Data, m.MetricsOffset = "/srv/twinfs", 2000
+	g, err := m.Plan("/etc/twinfs")
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e4:7400"})
+	if got.Data != "/srv/twinfs/east-store3" || got.Metrics != "e4:9400" {
+		t.Errorf("on a machine of its own, it is %+v", got)
+	}
+	got = LikeItsNeighbours(g, config.Node{Name: "east-store3", Site: "east", Address: "e3:7401", Data: "/disk2"})
+	if got.Data != "/disk2" || got.Metrics != "" {
+		t.Errorf("beside another store, it is %+v", got)
+	}
+}

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -41,4 +42,14 @@ func Replace(grid *config.Grid, node config.Node) error {
 		return err
 	}
 	return next.Save()
+}
+
+// MovedWith returns an address on the host of to, if it was on the host of from.
+func MovedWith(address, from, to string) string {
+	host, port, _ := net.SplitHostPort(address)
+	oldHost, _, _ := net.SplitHostPort(from)
+	if newHost, _, err := net.SplitHostPort(to); err == nil && address != "" && host == oldHost {
+		return net.JoinHostPort(newHost, port)
+	}
+	return address
 }

@@ -32,6 +32,9 @@ func (s *survey) explain(r *Report) {
 	case len(s.answers) == 0:
 		s.explainSilence(r)
 		return
+	case r.Mode == ReadOnly && s.best.Epoch == 0:
+		explainNewGrid(r)
+		return
 	case r.Mode == ReadOnly:
 		s.explainReadOnly(r)
 	case r.Mode == SingleSite:
@@ -68,6 +71,17 @@ func (s *survey) explainSilence(r *Report) {
 	}
 	r.why("The servers are not running, this machine cannot reach them, or the configuration is another grid's.")
 	r.todo("Start the servers (for a grid on one machine, `twinfs up`), or check the network and --config.")
+}
+
+// explainNewGrid is for servers that know of no primary, past or present.
+func explainNewGrid(r *Report) {
+	r.Summary = "Writes are refused. The servers that answer have no history yet."
+	r.why("A new grid, like a server on an empty disk, waits to hear from the other voters.")
+	if down := append(r.names("meta", "", Down), r.names("witness", "", Down)...); len(down) > 0 {
+		r.todo("Start %s, or mend the paths there.", human.List(down))
+	} else {
+		r.todo("Ask again shortly. If it lasts, check that each voter can reach the four others.")
+	}
 }
 
 func (s *survey) otherSite(site string) string {

@@ -146,6 +146,10 @@ func (s *survey) report() *Report {
 	if r.Mode == TwoSite && r.unproven(s.otherSite(r.LeaseSite)) {
 		r.Mode = SingleSite
 	}
+	if r.Mode != TwoSite {
+		// What moves meanwhile is within one site, and does not pay what the other is owed.
+		r.CatchUp = CatchUp{Files: r.CatchUp.Files, Bytes: r.CatchUp.Bytes}
+	}
 	r.Nodes = append(r.Nodes, s.stores(r)...)
 	s.explain(r)
 	if r.StoresInSurvey > 0 {

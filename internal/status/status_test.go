@@ -30,6 +30,7 @@ type scene struct {
 	waitingFor string
 	journals   map[string]uint64
 	committed  uint64
+	empty      bool // no server has seen an epoch
 	unnoticed  bool // the primary has yet to give up the stores that it does not hear
 }
 
@@ -69,6 +70,9 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 	status := &wire.Status{
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
 		Sites: uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 3, Seq: s.committed},
+	}
+	if s.empty {
+		status.Epoch = 0
 	}
 	for _, n := range g.Nodes {
 		site, atSite := g.SiteIndex(n.Site)
@@ -135,7 +139,7 @@ var faults = []struct {
 		TwoSite, list{"northgate-meta1 is down", "northgate has one metadata server left", "Start northgate-meta1 again"}},
 	{"the witness dies, then a metadata server", scene{primary: north1, down: list{"witness", south1}},
 		TwoSite, list{"The witness is down", "southmere-meta1 is down", "the grid may turn read-only"}},
-	{"a site dies", scene{primary: south1, sites: southOnly, down: list{"northgate"}, debts: &wire.Debts{SingleSiteFiles: 1200, Files: 1200, Bytes: 5 << 20}},
+	{"a site dies", scene{primary: south1, sites: southOnly, down: list{"northgate"}, debts: &wire.Debts{SingleSiteFiles: 1200, Files: 1200, Bytes: 5 << 20, BytesPerSecond: 1 << 20}},
 		SingleSite, list{"reach only southmere", "northgate is down", "1,200 files would be lost with a site", "Bring northgate back", "none is moving"}},
 	{"the link is cut", scene{primary: north1, sites: northOnly, cut: [][2]string{{"northgate", "southmere"}}},
 		SingleSite, list{"southmere is running, but cut off from northgate", "flagged as possibly stale", "Mend the link"}},
@@ -163,6 +167,8 @@ var faults = []struct {
 		TwoSite, list{"New saves are safe at both sites", "60,000 files (3.0 GiB) to go, at 100 files and 10.0 MiB a second; about 10 min left"}},
 	{"every machine has lost power", scene{down: list{""}},
 		ReadOnly, list{"No metadata server answers", "Start the servers"}},
+	{"half of a new grid has been started", scene{empty: true, down: list{"southmere"}, recovering: list{""}},
+		ReadOnly, list{"no history yet", "Start southmere-meta1 and southmere-meta2"}},
 	{"the power is back", scene{recovering: list{""}},
 		ReadOnly, list{"No server holds the write lease", "are catching up"}},
 }

@@ -45,7 +45,11 @@ func (r *Report) WriteText(out io.Writer) error {
 	if r.Console != "" {
 		section("Console", r.Console)
 	}
-	section("Gateways", slices.Sorted(maps.Values(r.Gateways))...)
+	var gateways []string
+	for _, name := range slices.Sorted(maps.Keys(r.Gateways)) {
+		gateways = append(gateways, fmt.Sprintf("%s (%s)", r.Gateways[name], name))
+	}
+	section("Gateways", gateways...)
 	fmt.Fprintln(w)
 	r.writeNodes(w)
 	return w.Flush()
@@ -54,7 +58,7 @@ func (r *Report) WriteText(out io.Writer) error {
 func (c CatchUp) String() string {
 	toGo := fmt.Sprintf("%s (%s) to go", human.Count(c.Files, "file"), human.Bytes(c.Bytes))
 	if c.SecondsLeft == 0 {
-		return toGo + "; none is moving just now"
+		return toGo + "; none is moving between the sites just now"
 	}
 	const year = 365 * 24 * 3600
 	left := time.Duration(min(max(c.SecondsLeft, 1), 100*year)) * time.Second

@@ -96,7 +96,7 @@ func Crowded() grpc.ServerOption {
 
 // Listen opens a node's port.
 func Listen(node config.Node) (net.Listener, error) {
-	address := cmp.Or(node.Listen, node.Address)
+	address := cmp.Or(node.Listen, config.Bindable(node.Address))
 	l, err := net.Listen("tcp", address)
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -106,6 +107,11 @@ func testScopes(t *testing.T, w *world) {
 	s.says("changed", "cat", "/in/f")
 	s.says("scopes do not allow", "cat", "/out/f")
 	s.says("scopes do not allow", "user", "add", "mallory")
+
+	succeed(t, admin.LimitProject(t.Context(), "/in", client.Limits{Files: new(int64(777))}))
+	ada.want(201, "MKCOL /in/deep", "")
+	s.says("KIND", "quota")
+	s.says(`"name":"/in"`, "quota", "/in/deep", "--json")
 }
 
 func testBadTokens(t *testing.T, w *world) {

@@ -76,7 +76,7 @@ func Source(grid *config.Grid, report *status.Report, site string) (config.Node,
 func Take(ctx context.Context, dialer *transport.Dialer, from config.Node, path string) (*Summary, error) {
 	file, err := os.CreateTemp(filepath.Dir(path), durable.TempPrefix)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("cannot write %s: %w; name a file in a folder that you may write to", path, cmp.Or(errors.Unwrap(err), err))
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()

@@ -69,6 +69,9 @@ func Run(ctx context.Context, dialer *transport.Dialer, o Options) (*Report, err
 	}
 	var reasons []string
 	for _, s := range all {
+		if s.err != nil && wire.KindOf(transport.FromError(s.err)) == wire.Unauthorized {
+			return nil, fmt.Errorf("%w; name an administrator's credential with --credential", transport.FromError(s.err))
+		}
 		reasons = append(reasons, s.absence())
 	}
 	return nil, cmp.Or(ctx.Err(), fmt.Errorf("no metadata server could be examined (%s); see `twinfs status`", strings.Join(reasons, "; ")))

@@ -64,7 +64,8 @@ func Serve(ctx context.Context, listener net.Listener, o Options) error {
 	if o.Login.Certificate != nil {
 		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*o.Login.Certificate}})
 	}
-	o.Log.Info("serving the console", "address", listener.Addr(), "tls", o.Login.Certificate != nil)
+	o.Log.Info("serving the console", "address", listener.Addr().String(), "tls", o.Login.Certificate != nil)
+	monitor.Started()
 	c := &console{Options: o, first: make(chan struct{})}
 	var poller sync.WaitGroup
 	defer poller.Wait()
@@ -102,6 +103,7 @@ func (c *console) handler(ctx context.Context) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
 	mux.Handle("GET /metrics", monitor.Metrics(registry))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("ok\n")) })
 	mux.HandleFunc("GET /view.json", c.serveView)
 	mux.HandleFunc("GET /status.json", func(w http.ResponseWriter, r *http.Request) { writeJSON(w, c.Report(r.Context())) })
 	return mux

@@ -69,6 +69,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { c.probe(ctx) })
+	prober.Go(func() { c.sound(ctx) })
 	timer, periods := time.NewTimer(0), time.NewTicker(tallyPeriod)
 	defer timer.Stop()
 	defer periods.Stop()

@@ -73,6 +73,14 @@ func newGovernor() governor {
 	return g
 }
 
+// startAt raises the guess to a rate that was measured, unless traffic has already
+// found the link's.
+func (g *governor) startAt(rate float64) {
+	if g.emptyFor >= time.Hour && rate > g.capacity {
+		g.capacity, g.rate, g.proven = rate, rate, rate
+	}
+}
+
 // forget is for when delays start to come from another clock.
 func (g *governor) forget() {
 	g.least, g.base, g.roundTrip, g.queue = never, [2]time.Duration{never, never}, never, 0

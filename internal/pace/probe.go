@@ -33,7 +33,7 @@ func (c *Coordinator) Echo(stream wire.Pacing_EchoServer) error {
 		if err != nil {
 			return err
 		}
-		p.Arrived = int64(c.now())
+		p.Arrived, p.Padding = int64(c.now()), nil
 		err = stream.Send(p)
 	}
 }

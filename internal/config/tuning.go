@@ -50,7 +50,7 @@ func DefaultTuning() Tuning {
 		StoreGoneAfter: 10 * time.Minute,
 		JournalBytes:   256 << 20,
 		InlineBytes:    64 << 10,
-		InlineRate:     48 << 20,
+		InlineRate:     192 << 20,
 		ScrubRate:      16 << 20,
 		Pace:           true,
 		ScrubRest:      time.Hour,

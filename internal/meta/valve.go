@@ -24,9 +24,11 @@ const (
 	rationShare = 4
 	lightShare  = 32
 
-	// The journal has a queue if even a tick's quickest commit took this much longer
-	// than the quickest of the last few seconds.
+	// The journal has a queue if, for queueTicks, even the quickest commit took this much
+	// longer than the quickest of the last few seconds. A shorter hiccup is gone before
+	// narrowing could help, and the saves that it turned away would only be slower.
 	queueDelay  = 6 * time.Millisecond
+	queueTicks  = 4
 	memoryTicks = 400
 	// calmTicks must pass between one step and a wider one.
 	calmTicks = 8
@@ -51,7 +53,7 @@ type valve struct {
 	rate                  float64 // bytes a second
 	offeredRate, rodeRate float64
 	floors                [2]time.Duration // the quickest commits of this memory and the last
-	ticks, calm           int
+	ticks, calm, slow     int
 }
 
 func newValve(t config.Tuning) *valve {
@@ -99,7 +101,10 @@ func (v *valve) queued() bool {
 		return false
 	}
 	v.floors[0] = min(cmp.Or(v.floors[0], quickest), quickest)
-	return quickest > queueDelay+min(v.floors[0], cmp.Or(v.floors[1], quickest))
+	if v.slow++; quickest <= queueDelay+min(v.floors[0], cmp.Or(v.floors[1], quickest)) {
+		v.slow = 0
+	}
+	return v.slow >= queueTicks
 }
 
 // adjust moves the limit a step, given what has happened since the last.

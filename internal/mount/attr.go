@@ -82,7 +82,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // byDescriptor reports whether the call may be on an open file. FUSE does not say
 // so of fstat.
 func (c *call) byDescriptor() bool {
-	return !c.fs.seeSyscall || !thread(c.from.Pid).systemCall().statsPath()
+	return !c.fs.seeSyscall || !c.systemCall().statsPath()
 }
 
 // getAttr needs no permission beyond the node's ticket, and so no groups.

@@ -1,8 +1,10 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -26,32 +28,81 @@ const (
 const signalCheckEvery = 200 * time.Millisecond
 
 // call is one request from the kernel, as a context that ends when the caller no
-// longer wants the answer.
+// longer wants the answer. Most calls never wait, so the real context is made when
+// something asks for Done. That is also the moment to let other requests by.
 type call struct {
-	context.Context
 	fs          *fileSystem
-	ino         uint64
+	unique, ino uint64
 	from        fuse.Caller
 	patience    patience
 	interrupted <-chan struct{}
-	cancel      context.CancelFunc
-	watch       *time.Timer
+
+	mu      sync.Mutex
+	waiting context.Context // nil until Done is asked for, or the call ends
+	cancel  context.CancelFunc
+	watch   *time.Timer
 }
+
+// over is what a call becomes if it ends without having waited.
+var over = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
 
 // begin starts a call, which must be ended.
 func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
-	c := &call{fs: fs, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
-	c.Context, c.cancel = context.WithCancel(context.Background())
 	fs.calls.Add(1)
 	kernelCalls.Inc()
-	c.watch = time.AfterFunc(signalCheckEvery, c.watchSignals)
-	return c
+	return &call{fs: fs, unique: header.Unique, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
 }
 
 func (c *call) end() {
 	c.fs.calls.Add(-1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting = over
+		return
+	}
 	c.watch.Stop()
 	c.cancel()
+}
+
+// stepAside comes before any wait that does not involve Done.
+func (c *call) stepAside() { c.fs.kernel.StepAside(c.unique) }
+
+// systemCall returns the call that the caller is in, which may take a moment to show.
+func (c *call) systemCall() systemCall {
+	c.stepAside()
+	return thread(c.from.Pid).systemCall()
+}
+
+// Done implements context.Context.
+func (c *call) Done() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting, c.cancel = context.WithCancel(context.Background())
+		c.watch = time.AfterFunc(signalCheckEvery, c.watchSignals)
+		c.stepAside()
+	}
+	return c.waiting.Done()
+}
+
+// Err implements context.Context.
+func (c *call) Err() error { return c.context().Err() }
+
+// Value implements context.Context.
+func (c *call) Value(key any) any { return c.context().Value(key) }
+
+// Deadline implements context.Context.
+func (c *call) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+func (c *call) context() context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.waiting, context.Background())
 }
 
 // endChange ends a call that may have changed its own node.

@@ -44,7 +44,8 @@ func (f *openFile) noteWriter(owner uint64) {
 }
 
 // savesAt reports whether a flush by the given process is to save the file.
-func (f *openFile) savesAt(closer thread, owner uint64) bool {
+func (f *openFile) savesAt(c *call, owner uint64) bool {
+	closer := thread(c.from.Pid)
 	f.mu.Lock()
 	state := f.closing
 	wrote := slices.Contains(state.writers, owner) || slices.Contains(state.writers, anyProcess)
@@ -54,9 +55,10 @@ func (f *openFile) savesAt(closer thread, owner uint64) bool {
 		return false // a child that exits or execs
 	}
 	// With one writable open, any descriptor that can write is a copy of this one.
-	if state.truncated && len(state.writers) == 0 && !state.saved && f.node.writers.Load() == 1 &&
-		inTime(procPatience, func() bool { return closer.redirectsTo(f.node.ino) }) {
-		return false // a shell's "> file": open, dup2, close
+	if state.truncated && len(state.writers) == 0 && !state.saved && f.node.writers.Load() == 1 {
+		if c.stepAside(); inTime(procPatience, func() bool { return closer.redirectsTo(f.node.ino) }) {
+			return false // a shell's "> file": open, dup2, close
+		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -75,7 +77,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	case f.node.mappedDirty.Load():
 		// The kernel writes mapped pages back through any open file that it likes.
 		err = f.sync(c)
-	case f.savesAt(thread(in.Pid), in.LockOwner):
+	case f.savesAt(c, in.LockOwner):
 		defer timeSave(time.Now())
 		err = f.Flush(c)
 		fs.changes.note(f.node.ino)

@@ -10,11 +10,12 @@ import (
 
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
+	"github.com/twinfs/twinfs/internal/mount/device"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// fileSystem answers the kernel's requests, each on a goroutine of its own.
+// fileSystem answers the kernel's requests.
 type fileSystem struct {
 	fuse.RawFileSystem // refuses what is not implemented here
 
@@ -25,7 +26,7 @@ type fileSystem struct {
 	log    *slog.Logger
 
 	// Set before the first request.
-	kernel     *fuse.Server
+	kernel     *device.Device
 	direct     bool // reads and writes bypass the page cache
 	seeSyscall bool // it is safe to ask which system call a caller is in
 
@@ -58,10 +59,10 @@ func newFileSystem(o Options) *fileSystem {
 
 func (fs *fileSystem) String() string { return subtype }
 
-// Init adapts to the kernel.
-func (fs *fileSystem) Init(server *fuse.Server) {
-	settings := server.KernelSettings()
-	fs.kernel = server
+// adapt learns what the kernel can do.
+func (fs *fileSystem) adapt(kernel *device.Device) {
+	settings := kernel.Settings()
+	fs.kernel = kernel
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)

@@ -87,6 +87,7 @@ func (f *openFile) tryLock(c *call, lock *wire.Lock) error {
 		if !errors.Is(err, wire.Locked) || !unlocking && f.node.unlocking.Load() == 0 {
 			return err
 		}
+		c.stepAside()
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -100,7 +101,8 @@ func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool
 	}
 	// The kernel holds no page while it waits for a lock, so this cannot deadlock.
 	if moves := f.Moves(); f.node.pagesAsOf.Load() != moves && f.node.paged.Load() {
-		c.fs.kernel.InodeNotify(f.node.ino, 0, 0)
+		c.stepAside()
+		c.fs.kernel.DropPages(f.node.ino)
 		f.node.pagesAsOf.Store(moves)
 	}
 	return nil

@@ -26,7 +26,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -37,6 +36,7 @@ import (
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
 	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/mount/device"
 	"github.com/twinfs/twinfs/internal/route"
 )
 
@@ -83,29 +83,27 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	fs := newFileSystem(o)
-	server, err := fuse.NewServer(fs, dir, kernelOptions(o))
+	kernel, err := device.Attach(dir, fs, kernelOptions(o), o.Log)
 	if err != nil {
-		return fmt.Errorf("cannot mount on %s: %s; that needs /dev/fuse, and root or fusermount3",
-			dir, strings.TrimSpace(err.Error()))
+		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}
+	fs.adapt(kernel)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
-		server.Serve()
+		kernel.Serve()
 	}()
-	if err = server.WaitMount(); err == nil {
-		o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
-		if o.Mounted != nil {
-			o.Mounted()
-		}
-		defer monitor.Watch(watched{o.Router})()
-		select {
-		case <-served:
-			return nil
-		case <-ctx.Done():
-		}
+	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
+	if o.Mounted != nil {
+		o.Mounted()
 	}
-	err = errors.Join(err, Detach(dir))
+	defer monitor.Watch(watched{o.Router})()
+	select {
+	case <-served:
+		return nil
+	case <-ctx.Done():
+	}
+	err = Detach(dir)
 	if !fs.drain(served) {
 		o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
 	}
@@ -130,18 +128,15 @@ func (fs *fileSystem) drain(served <-chan struct{}) bool {
 }
 
 func kernelOptions(o Options) *fuse.MountOptions {
-	root := os.Geteuid() == 0
 	return &fuse.MountOptions{
-		Name:              subtype,
-		FsName:            o.Name,
-		DirectMountStrict: root,
-		AllowOther:        root || o.AllowOther,
-		MaxWrite:          maxTransfer,
-		MaxBackground:     maxBackground,
-		EnableLocks:       true,
+		Name:          subtype,
+		FsName:        o.Name,
+		AllowOther:    os.Geteuid() == 0 || o.AllowOther,
+		MaxWrite:      maxTransfer,
+		MaxBackground: maxBackground,
+		EnableLocks:   true,
 		// With time-outs of zero the kernel would look each entry up again anyway.
 		DisableReadDirPlus:   true,
-		DisableSplice:        true,
 		EnableSymlinkCaching: true, // a link's target never changes
 		// POSIX_ACL is left out on purpose: it would make the kernel check
 		// permissions itself, and cache ACLs. Without it they pass as attributes.
@@ -208,18 +203,7 @@ func isMounted(dir string) bool {
 }
 
 // Detach unmounts dir, even if it is in use or its process has died.
-func Detach(dir string) error {
-	if os.Geteuid() == 0 {
-		if err := unix.Unmount(dir, unix.MNT_DETACH); err != nil {
-			return fmt.Errorf("cannot unmount %s: %w", dir, err)
-		}
-		return nil
-	}
-	if out, err := exec.Command("fusermount3", "-u", "-z", dir).CombinedOutput(); err != nil {
-		return fmt.Errorf("cannot unmount %s: %w: %s", dir, err, strings.TrimSpace(string(out)))
-	}
-	return nil
-}
+func Detach(dir string) error { return device.Detach(dir) }
 
 // inTime returns the answer to a question that the kernel may sit on, or false
 // if none comes in time. The question's goroutine ends when the kernel lets it.

@@ -58,7 +58,7 @@ func (c *call) guardSpecialFile(a *wire.Attr) error {
 	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK || !c.fs.seeSyscall {
 		return nil
 	}
-	mask := thread(c.from.Pid).systemCall().needs()
+	mask := c.systemCall().needs()
 	if mask == 0 {
 		return nil
 	}

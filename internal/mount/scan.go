@@ -90,7 +90,7 @@ func (s *scan) lookup(c *call, dir *node, name string) (attr *wire.Attr, ok bool
 	}
 	scanning := s.streak > scanAfter
 	if scanning && (time.Since(s.used) > moment || time.Since(s.began) > scanLife ||
-		s.changes != c.fs.changes.now() || !thread(s.thread).systemCall().onlyLooks()) {
+		s.changes != c.fs.changes.now() || !c.systemCall().onlyLooks()) {
 		s.reset()
 		scanning = false
 	}
@@ -132,7 +132,7 @@ func (s *scan) entry(c *call, dir *node, name string) *wire.Attr {
 		return nil
 	}
 	if s.path == nil {
-		if s.barred = !thread(s.thread).onlyLists(); s.barred || !thread(s.thread).systemCall().onlyLooks() {
+		if s.barred = !thread(s.thread).onlyLists(); s.barred || !c.systemCall().onlyLooks() {
 			s.reset()
 			return nil
 		}

@@ -77,7 +77,7 @@ func (c *call) saveModeFor(n *node, name string) error {
 func (c *call) getState(n *node, name string) ([]byte, error) {
 	// By descriptor, the generation is the one that the descriptor reads.
 	if generation, open := c.fs.engine.OpenGeneration(n.ino); open && name == generationXattr &&
-		c.fs.seeSyscall && thread(c.from.Pid).systemCall().number == unix.SYS_FGETXATTR {
+		c.fs.seeSyscall && c.systemCall().number == unix.SYS_FGETXATTR {
 		return strconv.AppendUint(nil, generation, 10), nil
 	}
 	reply, err := c.getAttr(n, name == sitesXattr)

@@ -1,0 +1,90 @@
+package device
+
+import (
+	"fmt"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// A worker is one goroutine's buffers. The kernel insists on room for the largest
+// request at every read, but a worker that waits should not keep a megabyte.
+type worker struct {
+	*Device
+	in, out [smallMessage]byte
+	large   *[]byte // holds the present request, unless in does
+	vectors [2][]byte
+}
+
+func (d *Device) newWorker() *worker { return &worker{Device: d} }
+
+func header(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
+
+// receive returns the next request, which is valid until it has been answered.
+func (w *worker) receive() ([]byte, error) {
+	buffer := w.buffers.Get().(*[]byte)
+	var n int
+	var err error
+	pollErr := w.conn.Read(func(fd uintptr) bool {
+		// ENOENT is a request that was withdrawn as it was being read.
+		for n, err = unix.Read(int(fd), *buffer); err == unix.EINTR || err == unix.ENOENT; {
+			n, err = unix.Read(int(fd), *buffer)
+		}
+		return err != unix.EAGAIN
+	})
+	switch {
+	case pollErr != nil: // an unmount shows as an error on the descriptor
+		return nil, fmt.Errorf("%w: %w", unix.ENODEV, pollErr)
+	case err != nil:
+		return nil, err
+	case n < int(unsafe.Sizeof(fuse.InHeader{})):
+		return nil, fmt.Errorf("a request of %d bytes", n)
+	case n > len(w.in):
+		w.large = buffer
+		return (*buffer)[:n], nil
+	}
+	defer w.buffers.Put(buffer)
+	return w.in[:copy(w.in[:], (*buffer)[:n])], nil
+}
+
+// answer runs a request's handler, and sends the reply if there is one.
+func (w *worker) answer(request []byte) {
+	reply := w.out[:]
+	if payloadWanted(request) > len(reply)-headroom {
+		buffer := w.buffers.Get().(*[]byte)
+		defer w.buffers.Put(buffer)
+		reply = *buffer
+	}
+	unique := header(request).Unique
+	w.vectors = [2][]byte{request, reply}
+	n, status := w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
+	if w.vectors = [2][]byte{}; w.large != nil {
+		w.buffers.Put(w.large)
+		w.large = nil
+	}
+	if !status.Ok() { // the library has logged why, and its caller must not wait for ever
+		n = int(unsafe.Sizeof(fuse.OutHeader{}))
+		*(*fuse.OutHeader)(unsafe.Pointer(&reply[0])) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: unique}
+	}
+	if n > 0 {
+		w.send(reply[:n])
+	}
+}
+
+// payloadWanted returns how many bytes a request asks for.
+func payloadWanted(request []byte) int {
+	var at uintptr
+	switch header(request).Opcode {
+	case opRead, opReadDir, opReadDirPlus:
+		at = unsafe.Offsetof(fuse.ReadIn{}.Size)
+	case opGetXattr, opListXattr:
+		at = unsafe.Offsetof(fuse.GetXAttrIn{}.Size)
+	case opIoctl:
+		at = unsafe.Offsetof(fuse.IoctlIn{}.OutSize)
+	}
+	if at == 0 || len(request) < int(at)+4 {
+		return 0
+	}
+	return int(native.Uint32(request[at:]))
+}

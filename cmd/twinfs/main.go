@@ -20,6 +20,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
+	"github.com/twinfs/twinfs/internal/procs"
 	"github.com/twinfs/twinfs/internal/token/login"
 	"github.com/twinfs/twinfs/internal/transport"
 )
@@ -38,6 +39,9 @@ const defaultLabDir = "twinfs-grid"
 // systemConfig is where a deployed machine keeps its grid's configuration.
 const systemConfig = "/etc/twinfs/" + config.FileName
 
+// leastProcs leaves each kind of server room for goroutines that wait for its disk.
+var leastProcs = map[string]int{config.RoleMeta: 4, config.RoleStore: 4, config.RoleWitness: 2}
+
 type registration struct {
 	group string
 	build func(*app) *cobra.Command
@@ -52,7 +56,7 @@ func register(group string, build func(*app) *cobra.Command) {
 
 func main() {
 	paceCollector()
-	allowThreads()
+	procs.Most()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end. A second one is not caught.
 	context.AfterFunc(ctx, stop)
@@ -189,6 +193,7 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 				defer observe(grid.Credential(name), node.Metrics, log)()
 				defer audit.Start(node.Data, log)()
 			}
+			defer procs.Fit(leastProcs[role])()
 			err = run(cmd.Context(), grid, name, log)
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil

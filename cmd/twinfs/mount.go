@@ -13,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/idmap"
 	"github.com/twinfs/twinfs/internal/mount"
+	"github.com/twinfs/twinfs/internal/procs"
 	"github.com/twinfs/twinfs/internal/route"
 )
 
@@ -59,6 +60,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		return err
 	}
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
+	defer procs.Fit(1)()
 	o := f.options
 	if f.detach {
 		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already

@@ -8,8 +8,11 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// fewWrites is how many writes are quicker to search one by one than to index.
-const fewWrites = 12
+const (
+	// fewWrites is how many writes are quicker to search one by one than to index.
+	fewWrites = 12
+	mostKept  = 4096 // by Restart
+)
 
 // A Draft is a Txn that collects its writes on top of a Reader.
 //
@@ -33,6 +36,19 @@ func (w write) text() string { return unsafe.String(unsafe.SliceData(w.key), len
 
 // NewDraft starts a transaction on base.
 func NewDraft(base Reader) *Draft { return &Draft{base: base} }
+
+// Reserve makes room for about n keys in a draft that has none.
+func (d *Draft) Reserve(n int) { d.writes = make([]write, 0, n) }
+
+// Restart empties the draft and puts it on another base, keeping the room that it had.
+func (d *Draft) Restart(base Reader) {
+	clear(d.writes)
+	clear(d.byKey)
+	d.base, d.writes, d.inOrder, d.size = base, d.writes[:0], nil, 0
+	if cap(d.writes) > mostKept {
+		d.writes, d.byKey = nil, nil
+	}
+}
 
 func (d *Draft) find(key []byte) (int, bool) {
 	if d.byKey != nil {
@@ -118,11 +134,11 @@ func (d *Draft) write(w write) {
 	}
 	d.size += len(w.key) + len(w.value) + 6 // the lengths take no more, as a rule
 	i := len(d.writes)
-	switch i {
-	case 0:
+	switch {
+	case d.writes == nil:
 		d.writes = make([]write, 0, fewWrites)
-	case fewWrites:
-		d.byKey = make(map[string]int, 8*fewWrites)
+	case i == fewWrites && d.byKey == nil:
+		d.byKey = make(map[string]int, cap(d.writes))
 		for i, earlier := range d.writes {
 			d.byKey[earlier.text()] = i
 		}

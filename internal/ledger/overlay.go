@@ -70,6 +70,7 @@ var hashSeed = maphash.MakeSeed()
 // It has one writer, and its readers take no lock: a node or a version is
 // complete before a pointer to it is stored.
 type layer struct {
+	filter          [layerBuckets / 4]atomic.Uint64 // a Bloom filter, small enough to stay in the processor's cache
 	buckets         [layerBuckets]atomic.Pointer[node]
 	head            node
 	versions, bytes int // the writer's own
@@ -101,7 +102,14 @@ func (n *node) asOf(seq uint64) *version {
 	return v
 }
 
+func (y *layer) filterBits(hash uint64) (word *atomic.Uint64, bits uint64) {
+	return &y.filter[hash%uint64(len(y.filter))], 1<<(hash>>16%64) | 1<<(hash>>22%64) | 1<<(hash>>28%64)
+}
+
 func (y *layer) lookup(key []byte, hash uint64) *node {
+	if word, bits := y.filterBits(hash); word.Load()&bits != bits {
+		return nil
+	}
 	n := y.buckets[hash%layerBuckets].Load()
 	for n != nil && (n.hash != hash || !bytes.Equal(n.key, key)) {
 		n = n.inBucket
@@ -148,6 +156,8 @@ func (y *layer) put(key, value []byte, seq uint64) {
 	n := &node{key: key, hash: hash, inBucket: bucket.Load(), oldest: version{seq: seq, value: value}}
 	n.newest.Store(&n.oldest)
 	bucket.Store(n)
+	word, set := y.filterBits(hash)
+	word.Or(set)
 	_, before := y.seek(key)
 	// The hash's high bits serve as the coin: one node in four rises a level.
 	for height := range min(1+bits.LeadingZeros64(hash)/2, maxHeight) {

@@ -149,6 +149,7 @@ func (l *Ledger) apply(records []*wire.Record) error {
 	l.mu.Unlock()
 
 	net := kv.NewDraft(nil)
+	net.Reserve(min(64*len(records), gatherLayers*layerVersions))
 	for _, r := range records {
 		if err := net.Replay(r.Changes); err != nil {
 			return err

@@ -34,6 +34,7 @@ type office struct {
 	storeStreams sync.Map
 
 	jobs    *jobQueue
+	draft   kv.Draft // the sequencer's own
 	batches chan *batch
 }
 

@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -10,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/procs"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -19,7 +19,7 @@ const readQueue = 1024
 // startReaders starts the goroutines that answer reads. There are more of them
 // than processors, since some wait for the disk.
 func (s *server) startReaders() {
-	for range 4 * runtime.GOMAXPROCS(0) {
+	for range 4 * procs.Most() {
 		s.tasks.Go(func() {
 			for {
 				select {

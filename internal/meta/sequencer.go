@@ -107,8 +107,10 @@ func (o *office) runBatch(first *job) {
 		return
 	}
 	b := &batch{view: o.ledger.View(ledger.Latest)}
-	tx, env := kv.NewDraft(b.view), o.env(auth.Identity{}, sites)
+	tx, env := &o.draft, o.env(auth.Identity{}, sites)
 	env.Record = b.view.Seq() + 1
+	tx.Restart(b.view)
+	defer tx.Restart(nil)
 	for j := first; j != nil; j = o.nextInBatch(b, tx) {
 		if j.from != nil && j.from.turnedAway.Load() {
 			j.done(wire.WrongServer)

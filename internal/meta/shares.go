@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/procs"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (all *shares) join(peer auth.Identity) (*share, error) {
 	if s == nil {
 		s = &share{
 			account: peer.Account(), memory: semaphore.NewWeighted(a.memory),
-			turns:    make(chan struct{}, a.turns*max(2, runtime.GOMAXPROCS(0)/2)),
+			turns:    make(chan struct{}, a.turns*max(2, procs.Most()/2)),
 			sessions: rate.NewLimiter(a.sessionRate, int(a.sessionRate)*sessionSavings),
 			holds:    rate.NewLimiter(a.holdRate, int(a.holdRate)*holdSavings),
 		}

@@ -3,8 +3,9 @@ package transport
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/procs"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 type turnstile struct{ servers, clients chan struct{} }
 
 func newTurnstile() *turnstile {
-	width := max(1, runtime.GOMAXPROCS(0)/4)
+	width := max(1, procs.Most()/4)
 	return &turnstile{make(chan struct{}, width), make(chan struct{}, width)}
 }
 

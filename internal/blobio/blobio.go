@@ -56,7 +56,7 @@ type Options struct {
 	Sites func() wire.Sites
 	// Report, if set, passes on word of a bad copy. One call runs at a time.
 	Report func(context.Context, *wire.ReportCopy)
-	// Pacer, if set, paces what a server sends across the link.
+	// Pacer, if set, paces what a store forwards across the link.
 	Pacer Pacer
 	// Warm is for a store: it connects to those that it forwards to before they are needed.
 	Warm bool
@@ -151,9 +151,6 @@ func (c *Client) Close() error {
 // Command sends the primary's command to a store, and waits for as long as the
 // store is alive and at work.
 func (c *Client) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
-	if err := c.paceSettling(ctx, store, cmd.Put); err != nil {
-		return nil, err
-	}
 	op, err := c.begin(ctx, store)
 	if err != nil {
 		return nil, err

@@ -77,15 +77,3 @@ func (c *Client) pacePut(ctx context.Context, to *wire.StoreInfo, put *wire.PutB
 	}
 	return nil
 }
-
-// paceSettling waits for the turn of blobs that are leaving the journal.
-func (c *Client) paceSettling(ctx context.Context, to *wire.StoreInfo, items []*wire.InodeBlob) error {
-	size := 0
-	for _, item := range items {
-		size += len(item.Blob.GetInline())
-	}
-	if size > 0 && int(to.Site) != c.site && c.opts.Pacer.Wait(ctx, pace.Flow{Class: pace.Awaited}, size) != nil {
-		return ended(ctx)
-	}
-	return nil
-}

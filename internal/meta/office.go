@@ -43,7 +43,7 @@ func newOffice(s *server, epoch uint64) *office {
 	o.ctx, o.end = context.WithCancel(s.ctx)
 	o.valve = newValve(s.grid.Tuning)
 	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)
-	o.repairer = repair.New(o, s.holder.Dialer, s.pacer, s.grid.Tuning, s.log)
+	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)
 	return o
 }
 

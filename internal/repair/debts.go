@@ -54,7 +54,8 @@ func (r *Repairer) payDebts(ctx context.Context) {
 }
 
 // settle has workers of its own, since inline bytes weigh on the metadata
-// servers and must not queue behind large copies.
+// servers and must not queue behind large copies. It is not paced: the valve that
+// let the bytes into the journal has already fitted them to the link.
 func (r *Repairer) settle(ctx context.Context) {
 	r.dispatch(ctx, 50*time.Millisecond, newDebtor(catalog.Unsettled))
 }

@@ -83,10 +83,10 @@ type Repairer struct {
 }
 
 // New returns a Repairer. It must be run, once.
-func New(p Primary, d *transport.Dialer, pacer blobio.Pacer, t config.Tuning, log *slog.Logger) *Repairer {
+func New(p Primary, d *transport.Dialer, t config.Tuning, log *slog.Logger) *Repairer {
 	near, _ := d.Grid.SiteIndex(d.Site)
 	r := newRepairer(p, d.Grid.Sites, near, t, log)
-	r.client = blobio.New(blobio.Options{Dialer: d, Stores: r.listStores, Sites: p.Sites, Pacer: pacer, Log: log})
+	r.client = blobio.New(blobio.Options{Dialer: d, Stores: r.listStores, Sites: p.Sites, Log: log})
 	return r
 }
 

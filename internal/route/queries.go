@@ -91,17 +91,23 @@ func (l *link) reach() (*link, error) {
 	return nil, nil
 }
 
-// choose returns a fit server at the client's own site, or else at the other.
+// choose returns a fit server at the client's own site, or else at the other. It takes
+// the one with the fewest calls in flight, so reads keep off a primary that is busy
+// with this client's saves, and off a server that is slow.
 func (r *Router) choose(fit func(*link) bool) *link {
 	for _, near := range [...]bool{true, false} {
-		found := make([]*link, 0, 4)
+		best := make([]*link, 0, 4)
 		for _, l := range r.links {
-			if l.near == near && fit(l) {
-				found = append(found, l)
+			switch {
+			case l.near != near || !fit(l):
+			case len(best) == 0 || len(l.calls) == len(best[0].calls):
+				best = append(best, l)
+			case len(l.calls) < len(best[0].calls):
+				best = append(best[:0], l)
 			}
 		}
-		if len(found) > 0 {
-			return found[r.queries.turn%len(found)]
+		if len(best) > 0 {
+			return best[r.queries.turn%len(best)]
 		}
 	}
 	return nil

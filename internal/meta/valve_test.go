@@ -46,7 +46,7 @@ func TestTheValve(t *testing.T) {
 		least, most float64
 	}{
 		"all ride while that is affordable": {affordable, 25e6, 27e6},
-		"beyond that the smallest do":       {load{saves: 30, commit: roundTrip}, ration / 4, ration},
+		"beyond that the smallest do":       {load{saves: 120, commit: roundTrip}, ration / 4, ration},
 		"a queue in the journal narrows it": {load{saves: 5, commit: 3 * roundTrip}, 0, ration / 4},
 		"so does a backlog of settling":     {load{saves: 5, commit: roundTrip, unsettled: settleBacklog + 1}, 0, 0},
 	} {

@@ -59,6 +59,10 @@ func TestAnyMetadataServerDiesOrHangs(t *testing.T) {
 
 func TestAMountHangs(t *testing.T) { row(t, "mount-hangs", "mount-hangs", "mount-hangs") }
 
+func TestAMountDies(t *testing.T) { row(t, "mount-dies", "mount-dies", "mount-dies") }
+
+func TestAllOfASitesStoresDie(t *testing.T) { row(t, "site-loses-stores", "site-loses-stores") }
+
 func TestAVoterOrASiteComesBackOnAnOldOrEmptyDisk(t *testing.T) {
 	row(t, "voter-loses-disk", "voter-loses-disk", "site-loses-disks", "old-witness")
 }

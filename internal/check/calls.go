@@ -24,6 +24,8 @@ type caller struct {
 
 // do times and records a call. The body fills in what it saw.
 func (k caller) do(op Op, name string, body func(*Call) error) *Call {
+	k.calls.RLock()
+	defer k.calls.RUnlock()
 	c := &Call{Client: k.name, Site: k.site, Op: op, Path: name, Audit: k.audit, Start: k.recorder.now()}
 	if err := body(c); err != nil {
 		c.Errno, c.Detail = errnoOf(err), err.Error()
@@ -233,11 +235,15 @@ func (k caller) readLog(name string) {
 
 // appendTo adds a record through *f, which it opens if need be, and gives up
 // after a failure.
-func (k caller) appendTo(f *file, name string, value uint64) {
+func (k caller) appendTo(f *file, life *int32, name string, value uint64) {
 	defer k.own(name)()
 	k.do(Append, name, func(c *Call) error {
 		c.Value = value
-		if *f == nil {
+		if *f != nil && *life != k.lives.Load() {
+			(*f).Close() // its mount has died
+			*f = nil
+		}
+		if *life = k.lives.Load(); *f == nil {
 			opened, err := k.open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 			if err != nil {
 				return err

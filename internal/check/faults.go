@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
@@ -43,6 +45,7 @@ var Faults = []Fault{
 	{"meta-hangs", aPause, func(n *nemesis) { n.do(lab.Pause, n.anyMeta()); n.goesOn(status.TwoSite) }},
 	{"meta-stutters", aPause, metaStutters},
 	{"mount-hangs", aPause, mountHangs},
+	{"mount-dies", aPause, mountDies},
 	{"voter-loses-disk", Allowance{OldDisks: true}, func(n *nemesis) { n.loseDisk(n.pick(n.anyMeta(), n.anyMeta(), witness)); n.linger() }},
 	{"witness-then-meta", aPause, witnessThenMeta},
 	{"witness-path-cut", aPause, func(n *nemesis) { n.cut(n.anySite(), witness); n.outlastLeases(); n.noFailover() }},
@@ -51,6 +54,7 @@ var Faults = []Fault{
 	{"site-dies", singleSite, func(n *nemesis) { n.siteDown(n.anySite(), lab.Kill) }},
 	{"site-hangs", singleSite, func(n *nemesis) { n.siteDown(n.anySite(), lab.Pause) }},
 	{"site-loses-disks", Allowance{SingleSite: true, OldDisks: true}, siteLosesDisks},
+	{"site-loses-stores", anOutage, siteLosesStores},
 	{"link-cut", refusals, func(n *nemesis) { n.cut(n.home, n.away); n.split("") }},
 	{"link-cut-one-way", refusals, func(n *nemesis) { from := n.anySite(); n.cutOneWay(from, n.other(from)); n.split("") }},
 	{"holder-cut-off", refusals, func(n *nemesis) { n.cut(n.home, witness); n.cut(n.home, n.away); n.split(n.away) }},
@@ -149,6 +153,46 @@ func mountHangs(n *nemesis) {
 		n.do(lab.Kill, n.primary)
 	}
 	n.wait(time.Second, 5*time.Second)
+}
+
+// mountDies kills a mount with saves in flight and locks held, at times in a failover.
+func mountDies(n *nemesis) {
+	site := n.anySite()
+	i := slices.IndexFunc(n.fronts, func(f *Front) bool { return f.name == site+"-mount" })
+	if i < 0 {
+		return // the grid has no mounts
+	}
+	mount := n.fronts[i]
+	n.episode.Killed = mount.name
+	if n.chance(0.5) {
+		n.do(lab.Kill, n.primary)
+		n.linger()
+	}
+	n.do(lab.Kill, mount.name)
+	n.awaitSaves(n.home, n.away)
+	n.linger()
+	mount.calls.Lock()
+	defer mount.calls.Unlock()
+	n.do(lab.Start, mount.name)
+	mount.lives.Add(1)
+}
+
+// siteLosesStores leaves a site only its metadata servers, and has an operator step in.
+func siteLosesStores(n *nemesis) {
+	site := n.anySite()
+	n.do(n.killOrPause(), n.nodes(config.RoleStore, site)...)
+	n.awaitStatus("word that saves fail", func(r *status.Report) bool {
+		return r.Mode == status.TwoSite && strings.HasPrefix(r.Summary, "Saves fail")
+	})
+	n.step("mode single-site "+n.other(site), func() error {
+		_, err := status.Confine(n.ctx, n.grid, n.router, n.other(site))
+		return err
+	})
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
+	n.step("mode two-site", func() error {
+		_, err := status.Unconfine(n.ctx, n.grid, n.router)
+		return err
+	})
 }
 
 func witnessThenMeta(n *nemesis) {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,11 @@ import (
 type Front struct {
 	name, site string
 	door
+
+	// Each call holds calls for reading, so that a dead mount can be replaced between
+	// them. Its bare folder would otherwise answer for a moment.
+	calls sync.RWMutex
+	lives atomic.Int32 // how often it has been replaced
 }
 
 // door hides the differences between package os and package client.
@@ -29,6 +35,7 @@ type door interface {
 	mkdir(name string) error
 	remove(name string, isDir bool) error
 	rename(from, to string) error
+	chmod(name string, mode fs.FileMode) error
 	stat(name string) error
 	sites(name string) ([]string, error)
 	// flagged runs a call by name, and says if its answer may have been stale.
@@ -47,7 +54,9 @@ type file interface {
 }
 
 // Mount returns the front for a folder in a mount.
-func Mount(name, site, dir string) *Front { return &Front{name, site, &mountDoor{dir: dir}} }
+func Mount(name, site, dir string) *Front {
+	return &Front{name: name, site: site, door: &mountDoor{dir: dir}}
+}
 
 type mountDoor struct {
 	dir    string
@@ -64,6 +73,8 @@ func (m *mountDoor) open(name string, flag int) (file, error) {
 func (m *mountDoor) mkdir(name string) error      { return os.Mkdir(m.path(name), 0o755) }
 func (m *mountDoor) rename(from, to string) error { return unix.Rename(m.path(from), m.path(to)) }
 func (m *mountDoor) stat(name string) error       { return unix.Stat(m.path(name), new(unix.Stat_t)) }
+
+func (m *mountDoor) chmod(name string, mode fs.FileMode) error { return os.Chmod(m.path(name), mode) }
 
 // remove makes one call, where os.Remove would follow a failure with a second.
 func (m *mountDoor) remove(name string, isDir bool) error {
@@ -120,7 +131,7 @@ func (f mountFile) stale() (bool, error) {
 
 // Client returns the front for a folder of the grid, through the Go client.
 func Client(ctx context.Context, name, site string, c *client.Client, dir string) *Front {
-	return &Front{name, site, &clientDoor{ctx, c, dir}}
+	return &Front{name: name, site: site, door: &clientDoor{ctx, c, dir}}
 }
 
 type clientDoor struct {
@@ -142,6 +153,10 @@ func (c *clientDoor) remove(name string, _ bool) error { return c.client.Remove(
 
 func (c *clientDoor) rename(from, to string) error {
 	return c.client.Rename(c.ctx, c.path(from), c.path(to))
+}
+
+func (c *clientDoor) chmod(name string, mode fs.FileMode) error {
+	return c.client.Chmod(c.ctx, c.path(name), mode)
 }
 
 // errFlagged carries a successful stat's flag to flagged.

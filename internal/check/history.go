@@ -39,9 +39,11 @@ const (
 	Append  Op = "append"   // write and fsync, on a file that stays open
 	ReadLog Op = "read-log" // of all the appends
 	Count   Op = "count"    // lock, read a number, write the next, unlock
+	Chmod   Op = "chmod"    // of a gate, which holds 1 if it is shut
+	Pass    Op = "pass"     // a look-up through a gate
 )
 
-func (o Op) changes() bool { return o != Read && o != Mark && o != Probe && o != ReadLog }
+func (o Op) changes() bool { return o != Read && o != Mark && o != Probe && o != ReadLog && o != Pass }
 
 // Call is one thing that a client did. Times are Unix nanoseconds.
 type Call struct {
@@ -106,6 +108,8 @@ type Allowance struct {
 	NoReads  bool   `json:"no_reads,omitempty"` // reads may fail with EIO
 	// OldDisks lets flagged answers be older than the start of the fault.
 	OldDisks bool `json:"old_disks,omitempty"`
+	// Killed names a mount whose calls may fail as those to a dead one do.
+	Killed string `json:"killed,omitempty"`
 }
 
 // Episode is a fault, from a healthy grid until it is healthy again.

@@ -74,6 +74,8 @@ func Judge(h *History, skew time.Duration) *Verdict {
 			j.counter(calls)
 		case Make, Unmake, Probe:
 			j.linearizable(calls, Once)
+		case Chmod, Pass:
+			j.linearizable(calls, Current)
 		default:
 			j.file(calls)
 		}
@@ -143,6 +145,8 @@ func (j *judge) call(c *Call) {
 
 func (a Allowance) excuses(c *Call) bool {
 	switch {
+	case c.Errno == "ENOTCONN" || c.Errno == "ECONNABORTED":
+		return a.Killed == c.Client
 	case c.Errno == "ENOSPC":
 		return a.NoSpace && c.Op.changes() && c.Op != Remove && c.Op != Unmake
 	case c.Op.changes():

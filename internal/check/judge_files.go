@@ -76,7 +76,7 @@ var register = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) {
 		value, c := state.(uint64), input.(*Call)
 		switch c.Op {
-		case Save:
+		case Save, Chmod:
 			return true, c.Value
 		case Make:
 			return !c.answered() || c.Negative == (value != 0), uint64(1)

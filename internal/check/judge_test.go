@@ -65,6 +65,11 @@ var histories = []struct {
 	{"an unknown save comes and goes", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 7), at(105, 106, Read, 0)).in(refusals)},
 	{"a refused save shows", Refusal, calls(at(101, 102, Save, 7, erofs), at(103, 104, Read, 7, stale)).in(refusals)},
 
+	{"a gate is shut in time", sound, calls(at(1, 2, Pass, gateOpen), at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateShut))},
+	{"a lease leads through a shut gate", Current, calls(at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateOpen))},
+	{"a killed mount fails", sound, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(Allowance{Killed: "c"})},
+	{"another mount fails with it", Available, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(Allowance{Killed: "d"})},
+
 	{"one of two makers wins", sound, calls(at(1, 5, Make, 0), at(2, 4, Make, 0, declined), at(6, 7, Probe, 1))},
 	{"both makers win", Once, calls(at(1, 5, Make, 0), at(2, 4, Make, 0))},
 	{"a retried mkdir meets itself", Once, calls(at(1, 5, Make, 0, declined))},

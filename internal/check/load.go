@@ -31,7 +31,7 @@ const (
 	patience = 60 * time.Second
 )
 
-var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks"}
+var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks", "gates"}
 
 // Load is the work of some clients.
 type Load struct {
@@ -67,8 +67,19 @@ func (l *Load) Start(ctx context.Context) (stop func(), err error) {
 	if err := homes.Wait(); err != nil {
 		return nil, fmt.Errorf("%w; each load needs a name or a folder of its own", err)
 	}
+	var keepers []*gatekeeper
+	for i, front := range l.Fronts {
+		if keeper, err := l.newGatekeeper(front, uint64(i)); err != nil {
+			return nil, err
+		} else if keeper != nil {
+			keepers = append(keepers, keeper)
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
+	for _, keeper := range keepers {
+		running.Go(func() { keeper.run(ctx) })
+	}
 	for _, w := range workers {
 		running.Go(func() { w.run(ctx) })
 	}
@@ -85,6 +96,7 @@ type worker struct {
 	small, large []string
 	log          file // stays open from one append to the next
 	logName      string
+	logLife      int32 // of the front, when the log was opened
 }
 
 // settleIn makes the worker's folder, and in it a file that never changes.
@@ -217,7 +229,7 @@ func (w *worker) append() {
 		w.closeLog()
 		w.logName = w.contended("logs", 4, false)
 	}
-	w.appendTo(&w.log, w.logName, w.value())
+	w.appendTo(&w.log, &w.logLife, w.logName, w.value())
 }
 
 func (w *worker) closeLog() {

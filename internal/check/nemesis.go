@@ -28,6 +28,7 @@ type nemesis struct {
 	grid     *config.Grid
 	lab      *lab.Remote
 	router   *route.Router // goes round the link
+	fronts   []*Front
 	recorder *Recorder
 	random   *rand.Rand
 	out      io.Writer

@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -46,7 +49,6 @@ func FaultsNamed(names ...string) (faults []Fault, err error) {
 type run struct {
 	*nemesis
 	folder  string // in the grid
-	fronts  []*Front
 	clients []*client.Client
 	logs    []*os.File
 }
@@ -81,16 +83,32 @@ func Run(ctx context.Context, o Options, recorder *Recorder) error {
 	}
 	defer stop()
 	r.awaitClients()
+	// The project's count begins while its files are changing.
+	r.step("make the folder a project", func() error {
+		return r.clients[0].LimitProject(ctx, r.folder, client.Limits{Files: new(int64(math.MaxInt32))})
+	})
 	r.inflictAll(o)
 	r.readEachSiteAlone(stop)
 	for _, front := range r.fronts {
 		r.await(front.name+" to write again", func() error { return front.mkdir(front.name) })
 		r.audit(front)
 	}
+	r.step("fsck", func() error { return examine(ctx, dialer) })
 	if r.err != nil && ctx.Err() == nil {
 		recorder.failf("%v", r.err)
 	}
 	return ctx.Err()
+}
+
+// examine compares the servers, counts every quota's usage afresh, and looks for each copy.
+func examine(ctx context.Context, dialer *transport.Dialer) error {
+	report, err := fsck.Run(ctx, dialer, fsck.Options{Limit: shownPerPromise})
+	if err != nil || !report.Damaged && report.Complete {
+		return err
+	}
+	var text strings.Builder
+	report.WriteText(&text)
+	return errors.New(text.String())
 }
 
 func (r *run) inflictAll(o Options) {

@@ -65,6 +65,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 
 - [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
 - [rations-by-account](rations-by-account.md): one account cannot exhaust a server.
+- [space-outside-quotas](space-outside-quotas.md): uploads and held generations are not counted, and why.
 - [webdav-only-for-xml](webdav-only-for-xml.md): the library's handler would have broken promises.
 
 ## Operating

@@ -15,6 +15,9 @@ shared an inode. Only the last losing site was spared deletion and cutting. And 
 releasing the stores. The epochs tell how many promotions a journal has missed, so it now jumps once for each. If that is
 several, both sites keep their copies. Any server sets aside what it would have cut, and the command reads every history.
 
+Reading that showed another gap, with even one promotion. The lost history goes on deleting dead copies at its own site, and the
+grid still counted on them. So while a site's deletion is stopped, each primary compares its stores' lists with the index, once.
+
 **Restore.** Keeping the backup's list of epochs looked natural. But two journals are taken to agree wherever their
 epochs do, and four empty servers that are started by mistake found a new grid with an epoch 1 of its own. So a
 restored ledger claims that all its records are of one new epoch, and anything else is seen to have diverged.

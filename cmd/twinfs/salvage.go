@@ -89,7 +89,7 @@ func salvageAll(cmd *cobra.Command, dialer *transport.Dialer, histories []salvag
 	case to == nil:
 		cmd.PrintErrln("`twinfs salvage NEWDIR` recovers what is new or changed.")
 	default:
-		cmd.PrintErrln("When you have all that you need, run `twinfs node release` for each site that `twinfs status` names, and `twinfs fsck --verify`.")
+		cmd.PrintErrln("When you have all that you need, run `twinfs node release` for each site that `twinfs status` names.")
 	}
 	return err
 }

@@ -21,6 +21,7 @@ type keeper struct {
 	serials delay // of the last on its disk
 	sweepAt time.Duration
 	dead    walk
+	stock   stocktake
 }
 
 const (
@@ -59,6 +60,7 @@ func (k *keeper) round(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	k.note(ctx, "taking stock of a store", k.takeStock(ctx, s))
 	if s.Down && !s.Removed {
 		return nil
 	}

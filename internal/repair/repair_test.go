@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -282,5 +284,27 @@ func TestAppendsAreCompactedWhileTheyGoOn(t *testing.T) {
 			g.Errorf("wrong bytes, in %d blobs", len(layout.Blobs))
 		}
 		g.wantCopies(len(layout.Blobs), len(layout.Blobs))
+	})
+}
+
+func TestCopiesThatAGivenUpHistoryDeletedAreReplaced(t *testing.T) {
+	withRig(t, func(g *rig) {
+		const files = 3000
+		for i := range uint64(files) {
+			u := g.write(file+i, "data", north1, south1)
+			if i%3 == 0 || i > files-600 {
+				g.locked(func() { delete(g.disks[south1].copies, u.Receipts[1].Copy.Serial) })
+			}
+		}
+		g.setSites(northOnly)
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error {
+			catalog.KeepStrays(tx, 1)
+			return nil
+		}))
+		g.promote()
+		time.Sleep(aMoment)
+		g.setSites(wire.BothSites)
+		time.Sleep(2 * aMoment)
+		g.wantCopies(files, files)
 	})
 }

@@ -72,6 +72,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 
 - [status-without-a-primary](status-without-a-primary.md): `twinfs status` asks every metadata server.
 - [watching-without-slowing](watching-without-slowing.md): metrics, the console and the audit log.
+- [following-the-guide](following-the-guide.md): what fresh machines and a real systemd found wrong.
 - [replacing-a-voter](replacing-a-voter.md): through the configuration, since there may be no majority.
 - [fsck-at-one-record](fsck-at-one-record.md): comparing four busy servers without stopping them.
 - [salvage-and-restore](salvage-and-restore.md): what salvage compares, and why a restore starts a new history.

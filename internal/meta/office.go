@@ -29,6 +29,8 @@ type office struct {
 	repairer *repair.Repairer
 	valve    *valve
 	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
+	// The clients' changes that have been answered, and their nanoseconds.
+	changes, changesTook atomic.Int64
 	// storeStreams has, by name, the context of the stream on which each store last
 	// showed that its disk is the one that the catalog describes.
 	storeStreams sync.Map
@@ -65,6 +67,11 @@ func (o *office) Epoch() uint64 { return o.epoch }
 
 // Sites implements repair.Primary.
 func (o *office) Sites() wire.Sites { return o.standing.Load().Sites }
+
+// Changes implements repair.Primary.
+func (o *office) Changes() (uint64, time.Duration) {
+	return uint64(o.changes.Load()), time.Duration(o.changesTook.Load())
+}
 
 // View reads the committed state. It fails unless the lease held throughout.
 func (o *office) View(ctx context.Context, do func(kv.Reader) error) error {
@@ -141,6 +148,7 @@ func (o *office) change(c call, repairs int) {
 	}
 	var reply *wire.Reply
 	var sites wire.Sites
+	began := time.Now()
 	o.submit(&job{
 		from: c.from,
 		run: func(tx kv.Txn, env namespace.Env) {
@@ -148,6 +156,8 @@ func (o *office) change(c call, repairs int) {
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
 		},
 		done: func(err error) {
+			o.changesTook.Add(int64(time.Since(began)))
+			o.changes.Add(1)
 			switch {
 			case err != nil:
 				c.refuse(err)

@@ -50,35 +50,39 @@ func bytesOf(debts []catalog.Debt) (bytes uint64) {
 }
 
 func (r *Repairer) payDebts(ctx context.Context) {
-	r.dispatch(ctx, 100*time.Millisecond, newDebtor(catalog.Endangered), newDebtor(catalog.OneSite), newDebtor(catalog.Untidy))
+	r.dispatch(ctx, 100*time.Millisecond, new(brake), newDebtor(catalog.Endangered), newDebtor(catalog.OneSite), newDebtor(catalog.Untidy))
 }
 
 // settle has workers of its own, since inline bytes weigh on the metadata
 // servers and must not queue behind large copies. It is not paced: the valve that
 // let the bytes into the journal has already fitted them to the link.
 func (r *Repairer) settle(ctx context.Context) {
-	r.dispatch(ctx, 50*time.Millisecond, newDebtor(catalog.Unsettled))
+	r.dispatch(ctx, 50*time.Millisecond, nil, newDebtor(catalog.Unsettled))
 }
 
 // dispatch keeps a few batches in flight for each running store, always taking
-// the next from the first queue that has any.
-func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, queues ...*debtor) {
+// the next from the first queue that has any. The brake may be nil.
+func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *brake, queues ...*debtor) {
 	const mostInFlight = 256
-	done := make(chan struct{}, mostInFlight)
-	for inFlight := 0; ctx.Err() == nil; {
-		if len(done) > 0 || inFlight >= min(8+2*r.scene.Load().running, mostInFlight) {
-			<-done
-			inFlight--
+	done := make(chan int, mostInFlight)
+	began := time.Now()
+	for inFlight, blobs := 0, 0; ctx.Err() == nil; {
+		if b != nil {
+			changes, took := r.primary.Changes()
+			b.adjust(time.Since(began), r.primary.Sites(), blobs, changes, took)
+		}
+		if len(done) > 0 || inFlight >= min(8+2*r.scene.Load().running, mostInFlight) || b.holds(blobs) {
+			inFlight, blobs = inFlight-1, blobs-<-done
 			continue
 		}
 		q, batch, err := r.nextBatch(ctx, queues)
 		if r.note(ctx, "reading the list of missing copies", err); q == nil || err != nil {
 			wait.Sleep(ctx, idle)
 		} else if len(batch) > 0 {
-			inFlight++
+			inFlight, blobs = inFlight+1, blobs+len(batch)
 			r.tasks.Go(func() {
 				r.payBatch(ctx, q, batch)
-				done <- struct{}{}
+				done <- len(batch)
 			})
 			if q.need == catalog.Unsettled && !q.filledBy(len(batch), bytesOf(batch)) {
 				wait.Sleep(ctx, settleGap+idle/time.Duration(1+len(batch)))

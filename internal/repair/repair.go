@@ -24,6 +24,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
@@ -48,6 +49,9 @@ type Primary interface {
 	// Held returns the oldest layout of a file that a live session is using.
 	Held(ino uint64) (version uint64, held bool)
 	SessionAlive(id uint64) bool
+	// Changes returns how many clients' changes have been answered, and how long
+	// they took in all.
+	Changes() (count uint64, took time.Duration)
 }
 
 // storeClient is the way to the stores.

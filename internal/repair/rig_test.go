@@ -164,6 +164,8 @@ func (g *rig) Held(ino uint64) (version uint64, ok bool) {
 	return version, ok
 }
 
+func (g *rig) Changes() (uint64, time.Duration) { return 0, 0 }
+
 func (g *rig) SessionAlive(id uint64) bool { return id == session }
 func (g *rig) Close() error                { return nil }
 

@@ -42,14 +42,14 @@ func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
 	return c
 }
 
-// Write returns from a long write as soon as it is encrypted. The kernel takes as long
-// again to send it, and meanwhile the next can be encrypted.
+// Write sends all of a write's TLS records with one system call, since each wakes the
+// receiver. It returns from a long write as soon as it is encrypted: the kernel takes as
+// long again to send it, and meanwhile the next can be encrypted.
 func (c *conn) Write(p []byte) (int, error) {
-	if len(p) < longWrite {
-		return c.Conn.Write(p)
+	if len(p) > recordBytes {
+		c.socket.gather(len(p))
+		defer c.socket.sendGathered()
 	}
-	c.socket.gather(len(p))
-	defer c.socket.sendBehind()
 	return c.Conn.Write(p)
 }
 

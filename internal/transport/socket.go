@@ -19,6 +19,7 @@ const (
 	// of the kernel's queue, where a small message would sit behind megabytes.
 	unsentLimit = 256 << 10
 
+	recordBytes = 16 << 10 // the most that TLS puts in a record
 	// A write of longWrite bytes is worth a goroutine.
 	longWrite = 128 << 10
 	// sendStep is the most that must move for a blocked write to count as a sign of life.
@@ -35,7 +36,7 @@ type socket struct {
 	leave  func()        // ends a handshake's turn; nil unless it has one
 
 	writing  sync.Mutex // TLS's reader may write too, to send an alert
-	gathered *[]byte    // nil unless writes are being held for sendBehind
+	gathered *[]byte    // nil unless writes are being held for sendGathered
 	sending  sync.Mutex // taken after writing, and held by whoever writes to Conn
 }
 
@@ -103,7 +104,7 @@ func (s *socket) send(p []byte) (sent int, err error) {
 	return sent, err
 }
 
-// gather holds back the next writes, of about size bytes in all, until sendBehind.
+// gather holds back the next writes, of about size bytes in all, until sendGathered.
 func (s *socket) gather(size int) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -111,18 +112,23 @@ func (s *socket) gather(size int) {
 	*s.gathered = (*s.gathered)[:0]
 }
 
-// sendBehind starts to send what was gathered, once all before it has been sent.
-func (s *socket) sendBehind() {
+// sendGathered starts to send what was gathered, once all before it has been sent.
+func (s *socket) sendGathered() {
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	gathered := s.gathered
 	s.gathered = nil
 	s.sending.Lock()
-	go func() {
+	send := func() {
 		defer s.sending.Unlock()
 		defer buffers.Put(gathered)
 		_, _ = s.send(*gathered) // the reader learns of a failure
-	}()
+	}
+	if len(*gathered) < longWrite {
+		send()
+	} else {
+		go send()
+	}
 }
 
 // Close returns once nothing is being sent.

@@ -40,7 +40,7 @@ const defaultLabDir = "twinfs-grid"
 const systemConfig = "/etc/twinfs/" + config.FileName
 
 // leastProcs leaves each kind of server room for goroutines that wait for its disk.
-var leastProcs = map[string]int{config.RoleMeta: 4, config.RoleStore: 4, config.RoleWitness: 2}
+var leastProcs = map[string]int{config.RoleMeta: 8, config.RoleStore: 4, config.RoleWitness: 2}
 
 type registration struct {
 	group string
@@ -192,6 +192,9 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 			if node, ok := grid.Node(name); ok {
 				defer observe(grid.Credential(name), node.Metrics, log)()
 				defer audit.Start(node.Data, log)()
+			}
+			if role == config.RoleMeta {
+				leastRoom.Store(metaRoom)
 			}
 			defer procs.Fit(leastProcs[role])()
 			err = run(cmd.Context(), grid, name, log)

@@ -1,21 +1,29 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // Go lets as much garbage build up between two collections as there is live heap.
 // These bound that.
 const (
 	// Most nodes hold little and allocate much, and would collect dozens of times a second.
-	leastRoom = 96 << 20
+	usualRoom = 96 << 20
+	// All contents that ride in the journal pass through a metadata server's heap, and
+	// each of its collections holds up saves.
+	metaRoom = 320 << 20
 	// Without cgo a metadata server's cache is on the heap, and would be paid for twice.
 	// It holds few pointers, so collecting more often is cheap.
 	mostRoom = 1 << 30
 )
+
+// leastRoom replaces usualRoom if it is set.
+var leastRoom atomic.Uint64
 
 // paceCollector sets the collector's target now, and again after each collection.
 // An operator's GOGC is left alone.
@@ -32,5 +40,5 @@ func paceCollector() {
 func garbagePercent(live uint64) int {
 	live = max(live, 4<<20) // the runtime's own floor, which it scales likewise
 	// A quarter at least, so that the cost for each byte allocated stays bounded.
-	return max(25, int(100*min(max(live, leastRoom), mostRoom)/live))
+	return max(25, int(100*min(max(live, cmp.Or(leastRoom.Load(), usualRoom)), mostRoom)/live))
 }

@@ -65,6 +65,14 @@ func (k *books) index(b *Blob, c Copy) {
 	}
 }
 
+// PrefetchCopies reads the keys that AddCopies is unlikely to find in a cache.
+func PrefetchCopies(r kv.Reader, receipts []*wire.Receipt) {
+	for _, receipt := range receipts {
+		r.Get(headKey(receipt.Ino))
+		r.Get(indexKey(receipt.Copy.GetStore(), receipt.Copy.GetSerial()))
+	}
+}
+
 // AddCopies records the copies that repair has made, and gives up those that
 // they make needless. A receipt that is of no use is passed over, and the sweep
 // will find its copy. It returns how many files are no longer short of a copy.

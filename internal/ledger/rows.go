@@ -48,7 +48,8 @@ func (s *rowSlot) find(key []byte, seq uint64) *row {
 	if found == nil || !bytes.Equal(found.key, key) || s.written.Load() > min(seq, found.asOf) {
 		return nil
 	}
-	if !s.used.Load() {
+	// An absent key is as a rule asked for twice: ahead of its change, and by it.
+	if found.value != nil && !s.used.Load() {
 		s.used.Store(true)
 	}
 	return found

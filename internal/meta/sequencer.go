@@ -62,17 +62,21 @@ func (o *office) submit(j *job) {
 	}
 }
 
-// rehearse runs a change and throws the result away, if the sequencer is behind.
-// Most of a change's time goes in looking up keys. Streams can do that side by side,
-// which leaves the sequencer to find them in the ledger's cache.
+// rehearse brings a change's keys into the ledger's cache, if the sequencer is busy.
+// Most of a change's time goes in looking them up, and streams can do that side by side.
+// A creation's are known. Any other change is run, and its result thrown away, which
+// is worth it only when the sequencer is far behind.
 func (o *office) rehearse(c call) {
-	if o.jobs.length.Load() < batchJobs/2 || c.cost > batchBytes || !c.from.share.tryTurn() {
+	farBehind := o.jobs.length.Load() >= batchJobs/2 && c.cost <= batchBytes
+	if !farBehind && (c.GetCreate() == nil || len(o.batches) == 0) || !c.from.share.tryTurn() {
 		return
 	}
 	defer c.from.share.endTurn()
 	view := o.ledger.View(ledger.Latest)
 	defer view.Close()
-	o.runChange(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
+	if !namespace.Prefetch(view, c.Request) {
+		o.runChange(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
+	}
 }
 
 // sequence runs the jobs, one after another, until the office ends. It never

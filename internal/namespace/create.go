@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -185,4 +186,15 @@ func (c *call) link(op *wire.Link) (result, error) {
 	n.ctime = c.env.Now
 	n.store(c.tx)
 	return result{file: n, show: showAttr}, nil
+}
+
+// Prefetch reads the keys that a creation will find absent, and reports whether the
+// request is one. Proving that a key is absent is the slowest thing that it does.
+func Prefetch(r kv.Reader, req *wire.Request) bool {
+	op := req.GetCreate()
+	if op != nil && checkName(op.Name) == nil {
+		r.Get(entryKey(op.Dir.GetIno(), op.Name))
+		r.Get(inodeKey(op.Ino))
+	}
+	return op != nil
 }

@@ -60,11 +60,10 @@ func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) e
 	if len(receipts)+len(surplus) == 0 {
 		return failure
 	}
-	// Transactions run one at a time, and saves wait behind this one. A rehearsal
-	// brings its keys into the cache.
+	// Transactions run one at a time, and saves wait behind this one.
 	_ = r.primary.View(ctx, func(rd kv.Reader) error {
-		_, err := catalog.AddCopies(kv.NewDraft(rd), catalog.Env{Sites: p.mode}, receipts)
-		return err
+		catalog.PrefetchCopies(rd, receipts)
+		return nil
 	})
 	mended, err := update(ctx, r, func(tx kv.Txn, env catalog.Env) (int, error) {
 		if err := catalog.Tidy(tx, env, surplus); err != nil {

@@ -32,6 +32,16 @@ const (
 	memoryTicks = 400
 	// calmTicks must pass between one step and a wider one.
 	calmTicks = 8
+
+	// A disk that cannot take the rate may stall in fits, with quick commits between. If the
+	// average commit is stallDelay late, the stores would be no slower, and the rate is cut to
+	// a share of what rode. It recovers by a share each second, faster under a light load.
+	stallDelay    = 20 * time.Millisecond
+	stallTicks    = 16 // between cuts
+	stallShare    = 0.6
+	deepestCut    = 16
+	recovery      = 0.04
+	lightRecovery = 0.3
 )
 
 // A valve decides how large a save may be and still carry its contents in the
@@ -47,17 +57,21 @@ type valve struct {
 	// Since the last tick.
 	offered, rode atomic.Int64 // bytes of small saves, and those of them that were inline
 	quickest      atomic.Int64 // of the commits, in nanoseconds; zero if there was none
+	commits, took atomic.Int64 // their number, and their nanoseconds in all
 
 	// Only the regulator uses these.
 	most                  int64
 	rate                  float64 // bytes a second
 	offeredRate, rodeRate float64
 	floors                [2]time.Duration // the quickest commits of this memory and the last
+	afforded              float64          // the rate, as far as stalls have left it
+	usualCommit           time.Duration    // an average
+	lastCut               int              // a tick
 	ticks, calm, slow     int
 }
 
 func newValve(t config.Tuning) *valve {
-	v := &valve{tuning: t}
+	v := &valve{tuning: t, afforded: float64(t.InlineRate), lastCut: -stallTicks}
 	v.fit(0)
 	v.limit.Store(v.most)
 	return v
@@ -67,7 +81,7 @@ func newValve(t config.Tuning) *valve {
 // room. The journal is not paced, so what rides in it must be small beside the link,
 // both in all and in any one burst.
 func (v *valve) fit(linkRate float64) {
-	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), float64(v.tuning.InlineRate)
+	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), v.afforded
 	if linkRate > 0 {
 		v.most, v.rate = min(v.most, max(int64(linkRate/8000), tinyInline)), min(v.rate, linkRate/16)
 	}
@@ -86,6 +100,8 @@ func (v *valve) take(req *wire.Request) bool {
 
 // committed notes how long a record took. One goroutine calls it.
 func (v *valve) committed(took time.Duration) {
+	v.took.Add(int64(took))
+	v.commits.Add(1)
 	if was := v.quickest.Load(); was == 0 || int64(took) < was {
 		v.quickest.Store(int64(took))
 	}
@@ -101,10 +117,33 @@ func (v *valve) queued() bool {
 		return false
 	}
 	v.floors[0] = min(cmp.Or(v.floors[0], quickest), quickest)
-	if v.slow++; quickest <= queueDelay+min(v.floors[0], cmp.Or(v.floors[1], quickest)) {
+	if v.slow++; quickest <= queueDelay+v.floor() {
 		v.slow = 0
 	}
 	return v.slow >= queueTicks
+}
+
+// floor returns the quickest commit of the last few seconds.
+func (v *valve) floor() time.Duration {
+	return min(cmp.Or(v.floors[0], v.floors[1]), cmp.Or(v.floors[1], v.floors[0]))
+}
+
+// learn finds the rate that the disks can take.
+func (v *valve) learn(elapsed time.Duration) {
+	if commits := v.commits.Swap(0); commits > 0 {
+		v.usualCommit += (time.Duration(v.took.Swap(0)/commits) - v.usualCommit) / 4
+	}
+	most := float64(v.tuning.InlineRate)
+	switch light := most / lightShare; {
+	case v.offeredRate < light:
+		v.afforded *= 1 + lightRecovery*elapsed.Seconds()
+	case v.usualCommit < v.floor()+stallDelay:
+		v.afforded *= 1 + recovery*elapsed.Seconds()
+	case v.rodeRate > most/deepestCut && v.ticks >= v.lastCut+stallTicks:
+		v.afforded, v.lastCut = stallShare*min(v.rodeRate, v.afforded), v.ticks
+	}
+	v.afforded = min(max(v.afforded, most/deepestCut), most)
+	v.rate = min(v.rate, v.afforded)
 }
 
 // adjust moves the limit a step, given what has happened since the last.
@@ -112,11 +151,12 @@ func (v *valve) adjust(elapsed time.Duration, unsettled uint64, canSettle bool) 
 	rodeNow := float64(v.rode.Swap(0)) / elapsed.Seconds()
 	v.offeredRate += (float64(v.offered.Swap(0))/elapsed.Seconds() - v.offeredRate) / 4
 	v.rodeRate += (rodeNow - v.rodeRate) / 4
+	limit, queued := v.limit.Load(), v.queued()
+	v.learn(elapsed)
 	allowed := v.rate
 	if v.offeredRate > v.rate {
 		allowed /= rationShare
 	}
-	limit, queued := v.limit.Load(), v.queued()
 	switch v.calm++; {
 	case unsettled > settleBacklog, min(rodeNow, v.rodeRate) > allowed, queued && rodeNow > v.rate/lightShare:
 		limit, v.calm = limit/2, 0

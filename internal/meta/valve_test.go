@@ -13,6 +13,7 @@ import (
 type load struct {
 	saves     int
 	commit    time.Duration
+	stall     time.Duration // what one more commit in each tick takes
 	unsettled uint64
 }
 
@@ -31,6 +32,8 @@ func (l load) run(v *valve, ticks int) float64 {
 			}
 		}
 		v.committed(l.commit)
+		v.committed(max(l.commit, l.stall))
+		v.fit(0)
 		v.adjust(valveTick, l.unsettled, true)
 	}
 	return float64(rode) / (time.Duration(ticks) * valveTick).Seconds()
@@ -45,10 +48,11 @@ func TestTheValve(t *testing.T) {
 		load        load
 		least, most float64
 	}{
-		"all ride while that is affordable": {affordable, 25e6, 27e6},
-		"beyond that the smallest do":       {load{saves: 120, commit: roundTrip}, ration / 4, ration},
-		"a queue in the journal narrows it": {load{saves: 5, commit: 3 * roundTrip}, 0, ration / 4},
-		"so does a backlog of settling":     {load{saves: 5, commit: roundTrip, unsettled: settleBacklog + 1}, 0, 0},
+		"all ride while that is affordable":  {affordable, 25e6, 27e6},
+		"beyond that the smallest do":        {load{saves: 120, commit: roundTrip}, ration / 4, ration},
+		"a queue in the journal narrows it":  {load{saves: 5, commit: 3 * roundTrip}, 0, ration / 4},
+		"so does a disk that stalls in fits": {load{saves: 20, commit: roundTrip, stall: 10 * roundTrip}, 0, ration / 2},
+		"so does a backlog of settling":      {load{saves: 5, commit: roundTrip, unsettled: settleBacklog + 1}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newValve(tuning)
@@ -57,7 +61,7 @@ func TestTheValve(t *testing.T) {
 			if rode := test.load.run(v, 200); rode < test.least || rode > test.most {
 				t.Errorf("%.0f bytes a second rode, want %.0f to %.0f", rode, test.least, test.most)
 			}
-			if affordable.run(v, 100); v.limit.Load() != tuning.InlineBytes {
+			if affordable.run(v, 2000); v.limit.Load() != tuning.InlineBytes {
 				t.Errorf("afterwards the limit stays at %d", v.limit.Load())
 			}
 		})

@@ -1,0 +1,106 @@
+package device
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// gated is a file system whose writes wait until the gate is closed.
+type gated struct {
+	fuse.RawFileSystem
+	device     *Device
+	stepsAside bool
+	gate       chan struct{}
+	written    chan []byte
+}
+
+func (g *gated) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if g.stepsAside {
+		g.device.StepAside(in.Unique)
+	}
+	<-g.gate
+	g.written <- bytes.Clone(data)
+	return uint32(len(data)), fuse.OK
+}
+
+// kernel is the far end of a socket that keeps messages apart, as /dev/fuse does.
+type kernel struct {
+	*testing.T
+	fd int
+}
+
+func send[T any](k kernel, opcode uint32, unique uint64, in *T, payload []byte) {
+	message := append(bytes.Clone(unsafe.Slice((*byte)(unsafe.Pointer(in)), unsafe.Sizeof(*in))), payload...)
+	*header(message) = fuse.InHeader{Length: uint32(len(message)), Opcode: opcode, Unique: unique, NodeId: 2}
+	if _, err := unix.Write(k.fd, message); err != nil {
+		k.Fatal(err)
+	}
+}
+
+// answered returns the request that the next reply is for.
+func (k kernel) answered() uint64 {
+	reply := make([]byte, smallMessage)
+	for {
+		if _, err := unix.Read(k.fd, reply); err == nil {
+			return native.Uint64(reply[8:])
+		} else if err != unix.EINTR {
+			k.Fatal(err)
+		}
+	}
+}
+
+func serve(t *testing.T, fs *gated) kernel {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	k := kernel{t, pair[0]}
+	send(k, opInit, 2, &fuse.InitIn{Major: 7, Minor: 36}, nil)
+	if fs.device, err = open(pair[1], fs, &fuse.MountOptions{MaxWrite: 128 << 10}, slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	}
+	k.answered()
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		fs.device.Serve()
+	}()
+	t.Cleanup(func() {
+		unix.Close(k.fd)
+		<-served
+	})
+	return k
+}
+
+func TestAWaitingHandlerKeepsItsBytesAndHoldsUpNobody(t *testing.T) {
+	for name, test := range map[string]struct {
+		stepsAside bool
+		size       int
+	}{
+		"it steps aside":             {true, 100},
+		"it has the large buffer":    {true, 2 * smallMessage},
+		"it forgets to step aside":   {false, 100},
+		"it is too large to be kept": {false, quickTransfer + smallMessage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs := &gated{fuse.NewDefaultRawFileSystem(), nil, test.stepsAside, make(chan struct{}), make(chan []byte, 1)}
+			k, data := serve(t, fs), bytes.Repeat([]byte{7}, test.size)
+			send(k, opWrite, 4, &fuse.WriteIn{Size: uint32(len(data))}, data)
+			for unique := uint64(6); unique < 20; unique += 2 {
+				send(k, opRead, unique, &fuse.ReadIn{Size: 32 << 10}, make([]byte, 3*smallMessage))
+				if got := k.answered(); got != unique {
+					t.Fatalf("request %d was answered, not %d", got, unique)
+				}
+			}
+			close(fs.gate)
+			if got := k.answered(); got != 4 || !bytes.Equal(<-fs.written, data) {
+				t.Errorf("request %d was answered, or the write's bytes changed as it waited", got)
+			}
+		})
+	}
+}

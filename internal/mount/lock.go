@@ -62,6 +62,8 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 		select {
 		case <-cancel:
 			stop()
+		case <-fs.kernel.Ended(): // the holder may be on this mount, and can never let go
+			stop()
 		case <-wait.Done():
 		}
 	}()

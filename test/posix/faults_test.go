@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -25,6 +26,7 @@ func TestMountsUnderFaults(t *testing.T) {
 	}{
 		{"a killed mount loses its locks and can be mounted over", killedMount},
 		{"SIGTERM unmounts a mount that is in use", busyMountIsUnmounted},
+		{"an aborted mount ends, though a lock is awaited", abortedMountEnds},
 		{"hundreds of waiting closes starve nobody", waitingClosesStarveNobody},
 		{"Ctrl-C ends a call that no server answers", ctrlCEndsCall},
 		{"a cut-off site flags or refuses reads", cutOffSiteFlagsReads},
@@ -60,6 +62,26 @@ func busyMountIsUnmounted(t *testing.T, g *gridtest.Grid, _ twins) {
 	if names, err := os.ReadDir(extra.dir); len(names) > 0 || err != nil {
 		t.Fatalf("left %v, %v", names, err)
 	}
+}
+
+func abortedMountEnds(t *testing.T, g *gridtest.Grid, mounts twins) {
+	if gridtest.Need(t, "flock"); os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can force an unmount")
+	}
+	extra := mountAgain(t, g)
+	file := twins{extra.dir, mounts.there}.fresh(t).join("file")
+	here, there := openBoth(t, file)
+	must(t, flock(here, unix.LOCK_EX))
+	waiter := exec.Command("flock", file.here, "true")
+	must(t, waiter.Start())
+	awaitThreadsIn(t, waiter.Process.Pid, unix.SYS_FLOCK, 1)
+
+	must(t, unix.Unmount(extra.dir, unix.MNT_FORCE|unix.MNT_DETACH))
+	if waiter.Wait() == nil {
+		t.Error("the waiter got the lock")
+	}
+	gridtest.Eventually(t, "the lock to be free", func() error { return flock(there, unix.LOCK_EX|unix.LOCK_NB) })
+	must(t, extra.process.Wait())
 }
 
 // threadsIn counts a process's threads that are blocked in a system call.

@@ -120,6 +120,10 @@ func (d *Device) Serve() {
 	d.file.Close()
 }
 
+// Ended is closed once the connection is unmounted or aborted. No more requests come then,
+// not even the interrupts of those that are being answered.
+func (d *Device) Ended() <-chan struct{} { return d.ended }
+
 // StepAside says that a request's handler is about to wait. It does nothing the second time.
 func (d *Device) StepAside(unique uint64) {
 	if unique == 0 || !d.current.CompareAndSwap(unique, 0) {

@@ -56,11 +56,15 @@ func (l *Ledger) keep() (more bool, err error) {
 }
 
 // dropSegment gives up the oldest segment if it is unneeded, or if the journal is
-// too large. It needs keepMu.
+// too large, in which case spare files go first. It needs keepMu.
 func (l *Ledger) dropSegment() (dropped bool, err error) {
 	limit, err := l.journalLimit()
 	if err != nil {
 		return false, err
+	}
+	// Spares outlast a raised limit, and on a full disk no writing would use them up.
+	if shed, err := l.journal.ShedSpare(limit); shed || err != nil {
+		return shed, err
 	}
 	e := l.journal.Extent()
 	l.mu.Lock()

@@ -70,6 +70,27 @@ func TestJournalOutlastsAnExportButNotAFollowerThatHasGone(t *testing.T) {
 	}
 }
 
+func TestSpareFilesGoWhenTheJournalsLimitFalls(t *testing.T) {
+	l := openLedger(t, vfs.NewMem(), small)
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 1000)
+	for i := range 500 {
+		random.Read(value)
+		propose(l, string(fileKey(0, uint64(i))), string(value))
+	}
+	settle(t, l)
+	must(t, l.flush())
+	export(t, l, 0)
+	fill(t, l, "b", 600)
+	l.Retain(l.Committed()) // the follower has caught up
+	fill(t, l, "c", 1)
+	must(t, l.flush())
+	tidy(t, l)
+	l.followerSeen.Store(new(time.Now().Add(-followerPatience)))
+	if tidy(t, l); l.journal.Extent().Bytes > small.JournalBytes {
+		t.Fatalf("the journal stayed over its limit: %+v", l.journal.Extent())
+	}
+}
+
 // withOldFiles returns a ledger on disk whose keys lie among those of fileRecord.
 func withOldFiles(b *testing.B, files int) *Ledger {
 	dir := b.TempDir()

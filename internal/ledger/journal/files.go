@@ -127,6 +127,21 @@ func (j *Journal) Provision() error {
 	return nil
 }
 
+// ShedSpare removes a spare file, other than the last, if the journal takes more disk
+// than the limit. It reports whether there was one.
+func (j *Journal) ShedSpare(limit int64) (bool, error) {
+	over := j.Extent().Bytes > limit
+	j.mu.Lock()
+	if !over || len(j.spares) <= 1 {
+		j.mu.Unlock()
+		return false, nil
+	}
+	spare := j.spares[0]
+	j.spares = j.spares[1:]
+	j.mu.Unlock()
+	return true, j.fs.Remove(spare)
+}
+
 // DropOldest gives up the oldest segment, unless it is the only one. Its file is kept
 // for reuse if the journal then takes no more disk than the limit.
 func (j *Journal) DropOldest(limit int64) error {

@@ -32,7 +32,10 @@ it would let the second half of a file commit without the first.
 
 **`chmod` and `utimes`** ride in the save only if they come from the process that
 is writing. The owner's `chmod` from another shell, on the output of a job that
-runs for hours, must be safe when it returns.
+runs for hours, must be safe when it returns. So must one that takes a right from the
+group or others. While those rode too, a program that made a file, set it to 0600 and
+wrote a secret left it 0644 at other mounts until `close`; another user opened it there,
+waited, and read the secret.
 
 **A wrong answer that the property test missed.** Random operations through a real
 mount read zeros after an append and a truncation, at the 6,935th operation. The

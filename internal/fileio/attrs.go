@@ -149,7 +149,8 @@ type AttrUpdate struct {
 // Work on a file that the caller has open need not be safe before it closes. So
 // a size set through a handle is a pending edit; and a change by the file's
 // owner rides in the next save, if u names a handle or a process that has
-// work in it or has just made the file. Everything else is committed before SetAttr returns.
+// work in it or has just made the file, unless it shuts someone out. Everything
+// else is committed before SetAttr returns.
 func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Ref, u AttrUpdate) (*wire.Attr, error) {
 	change := &wire.AttrChange{}
 	if u.Change != nil {
@@ -217,7 +218,7 @@ func (v *view) postpone(caller *wire.Caller, c *wire.AttrChange, u AttrUpdate) *
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if caller == nil || v.saving != nil && v.saving.change != nil {
+	if caller == nil || v.saving != nil && v.saving.change != nil || shutsOut(c, v.base.attr) {
 		return nil
 	}
 	i := slices.IndexFunc(v.writers, func(h *Handle) bool {
@@ -233,6 +234,12 @@ func (v *view) postpone(caller *wire.Caller, c *wire.AttrChange, u AttrUpdate) *
 	merge(d.change, c)
 	d.changedBy, d.changed = caller, time.Now()
 	return v.show(v.base.attr)
+}
+
+// shutsOut reports whether a change takes a right from anyone but the owner. That
+// cannot wait: they could open the file elsewhere meanwhile, and read what is saved later.
+func shutsOut(c *wire.AttrChange, a *wire.Attr) bool {
+	return c.Mode != nil && a.Mode&^*c.Mode&0o077 != 0
 }
 
 // yetToFlush reports whether the handle's program is sure to have it open still. Being

@@ -30,6 +30,7 @@ func TestOnAGrid(t *testing.T) {
 		"holes are found by seeking":                       seeking,
 		"the owner's chmod and utimes ride in the save":    postponedAttrs,
 		"so does a chmod before the first write":           attrsOfAnEmptyFile,
+		"but not one that shuts others out":                narrowingChmod,
 		"a put appears whole, even if it loses a race":     puts,
 		"locks carry writes from one machine to the other": locking,
 		"a save outlives its session, unless under a lock": sessionLoss,
@@ -240,7 +241,7 @@ func postponedAttrs(t *testing.T, g *grid, here, there *Engine) {
 	saved := func() *wire.Attr { return reopen(t, there, h, Flags{Read: true}).Attr() }
 	check(t, h.WriteAt(t.Context(), []byte("x"), 0))
 	set(8, &wire.AttrChange{Mode: new(uint32(0o640))})
-	set(7, &wire.AttrChange{Mode: new(uint32(0o600))})
+	set(7, &wire.AttrChange{Mode: new(uint32(0o660))})
 	set(7, &wire.AttrChange{Mtime: new(int64(42))})
 	if a := saved(); a.Mode&0o777 != 0o640 || a.Size != 0 {
 		t.Errorf("before the close, only the other process's change should be saved: %v", a)
@@ -248,7 +249,7 @@ func postponedAttrs(t *testing.T, g *grid, here, there *Engine) {
 	before := h.Attr()
 	check(t, h.Flush(t.Context()))
 	for _, a := range []*wire.Attr{before, saved()} {
-		if a.Mode&0o777 != 0o600 || a.Mtime != 42 || a.Size != 1 {
+		if a.Mode&0o777 != 0o660 || a.Mtime != 42 || a.Size != 1 {
 			t.Errorf("got %v", a)
 		}
 	}
@@ -258,11 +259,11 @@ func attrsOfAnEmptyFile(t *testing.T, g *grid, here, there *Engine) {
 	for _, closeFirst := range []bool{false, true} {
 		h, err := here.Create(t.Context(), alice, g.newName(), Flags{Write: true, Exclusive: true, Pid: 7})
 		check(t, err)
-		saved := func() bool { return reopen(t, there, h, Flags{Read: true}).Attr().Mode&0o777 == 0o600 }
+		saved := func() bool { return reopen(t, there, h, Flags{Read: true}).Attr().Mode&0o777 == 0o777 }
 		if closeFirst { // and the release has yet to come
 			check(t, h.Flush(t.Context()))
 		}
-		_, err = here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o600))}, Pid: 7})
+		_, err = here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o777))}, Pid: 7})
 		check(t, err)
 		if saved() != closeFirst {
 			t.Errorf("closed: %v, but the chmod is saved: %v", closeFirst, !closeFirst)
@@ -271,6 +272,20 @@ func attrsOfAnEmptyFile(t *testing.T, g *grid, here, there *Engine) {
 		if !saved() {
 			t.Error("the close did not save the chmod")
 		}
+	}
+}
+
+func narrowingChmod(t *testing.T, g *grid, here, there *Engine) {
+	for _, written := range []string{"", "secret"} {
+		h, err := here.Create(t.Context(), alice, g.newName(), Flags{Write: true, Pid: 7})
+		check(t, err)
+		check(t, h.WriteAt(t.Context(), []byte(written), 0))
+		_, err = here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o600))}, Pid: 7})
+		check(t, err)
+		if a := reopen(t, there, h, Flags{Read: true}).Attr(); a.Mode&0o777 != 0o600 || a.Size != 0 {
+			t.Errorf("after writing %q, the chmod alone should be saved: %v", written, a)
+		}
+		check(t, h.Flush(t.Context()))
 	}
 }
 

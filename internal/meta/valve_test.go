@@ -61,7 +61,11 @@ func TestTheValve(t *testing.T) {
 			if rode := test.load.run(v, 200); rode < test.least || rode > test.most {
 				t.Errorf("%.0f bytes a second rode, want %.0f to %.0f", rode, test.least, test.most)
 			}
-			if affordable.run(v, 2000); v.limit.Load() != tuning.InlineBytes {
+			ticks := 100
+			if test.load.stall > 0 { // a rate that was cut comes back slowly
+				ticks = 2000
+			}
+			if affordable.run(v, ticks); v.limit.Load() != tuning.InlineBytes {
 				t.Errorf("afterwards the limit stays at %d", v.limit.Load())
 			}
 		})

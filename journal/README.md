@@ -23,6 +23,8 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 ## A fast save
 
 - [contents-in-the-journal](contents-in-the-journal.md): small contents ride in the record while that is affordable.
+- [applying-in-bulk](applying-in-bulk.md): what made riding cheap, and a valve that learns what the disks can take.
+- [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
 - [leases-on-paths](leases-on-paths.md): steps to directories are leased, and recalled before a change commits.
 - [unsaved-work](unsaved-work.md): layers of edits over a log that streams to the stores.

@@ -55,3 +55,5 @@ Not built: settling from the far site's own journal, which would spare one cross
 
 A save that is cut off on its way to the stores fails with `EROFS`, having changed nothing. One that rides
 reaches the primary at once, so the same cut gives `EIO`: the client cannot know that it never crossed.
+
+**Later.** Riding became [cheaper](applying-in-bulk.md), and the ration four times as large.

@@ -21,3 +21,5 @@ The rest is reasoned, and checked with simulated power loss.
   batch, with no commit mark after it, still looks like a torn tail.
 - Writing on after a torn tail could bring a later leftover batch back to life. So a restart, a cut and an import each
   begin a new segment that supersedes the old end. All three are one rename, and nothing is ever truncated.
+
+**Later.** A journal that grows fast is no longer filled with zeros first: see [applying-in-bulk.md](applying-in-bulk.md).

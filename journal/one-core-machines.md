@@ -14,3 +14,5 @@ A goroutine that waits in the kernel, as a mount's readers always do, keeps its 
 With one place, replies from the network wait for that. So the binary now allows at least four, unless `GOMAXPROCS` is set.
 
 The last row is from a newer build, with pacing on. How much of the gain is the threads' was not measured apart.
+
+**Later.** A mount's reader no longer waits in the kernel, and the number follows the load: see [fewer-wakings.md](fewer-wakings.md).

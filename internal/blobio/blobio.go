@@ -71,6 +71,7 @@ type Client struct {
 	site      int
 	directory *directory
 	reports   *reports
+	siteLeft  atomic.Pointer[time.Time] // nil while saves need both sites
 	lastTurn  atomic.Int64
 	sent      atomic.Int64
 	window    atomic.Int64 // where this client's share of a large site's stores starts

@@ -19,15 +19,19 @@ const (
 	maxListingAge      = 15 * time.Second
 	listingAgePerStore = 60 * time.Millisecond
 
+	// stillListed is how long after a site has left the roster its stores may yet be
+	// listed as up.
+	stillListed = 5 * time.Second
+
 	listingGap     = 50 * time.Millisecond
 	listingTimeout = 10 * time.Second
 )
 
 // A listing is the grid's stores at one moment. It never changes.
 type listing struct {
-	byID    map[uint32]*wire.StoreInfo
-	bySite  [2][]*wire.StoreInfo // those that may take new copies, in order of number
-	staleAt time.Time
+	byID             map[uint32]*wire.StoreInfo
+	bySite           [2][]*wire.StoreInfo // those that may take new copies, in order of number
+	fetched, staleAt time.Time
 }
 
 // partners returns the window of a site's stores to which a store forwards. Windows
@@ -91,6 +95,7 @@ func (d *directory) fetch(ctx context.Context) error {
 	}
 	l := &listing{
 		byID:    make(map[uint32]*wire.StoreInfo, len(stores)),
+		fetched: time.Now(),
 		staleAt: time.Now().Add(min(max(minListingAge, time.Duration(len(stores))*listingAgePerStore), maxListingAge)),
 	}
 	for _, s := range stores {
@@ -143,6 +148,22 @@ func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error
 		return l, nil
 	}
 	return nil, r.err
+}
+
+// doubted returns a site that has left the roster too lately for a listing to show
+// what became of its stores. To find out from each would take a time-out apiece.
+func (c *Client) doubted(l *listing) wire.Sites {
+	if c.opts.Sites == nil {
+		return 0
+	}
+	sites, left := c.opts.Sites(), c.siteLeft.Load()
+	if sites.Count() != 1 || left != nil && l.fetched.Sub(*left) > stillListed {
+		return 0
+	}
+	if time.Since(l.fetched) > minListingAge {
+		c.directory.want()
+	}
+	return wire.BothSites &^ sites
 }
 
 // forwardee returns the store that a copy is to be passed on to. Only a store that

@@ -210,6 +210,11 @@ func (c *Client) watch() {
 		if c.opts.Sites != nil {
 			sites = c.opts.Sites()
 		}
+		if sites == wire.BothSites {
+			c.siteLeft.Store(nil)
+		} else if sites != 0 && c.siteLeft.Load() == nil {
+			c.siteLeft.Store(new(time.Now()))
+		}
 		var unused []*peer
 		c.mu.Lock()
 		for site, l := range c.required {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/provision/testgrid"
@@ -100,4 +103,33 @@ func TestForwardingIsEvenWhateverTheStoresNumbers(t *testing.T) {
 	if slices.Min(feeders) != slices.Max(feeders) {
 		t.Errorf("the far stores have %v that forward to them", feeders)
 	}
+}
+
+func TestReadsAvoidASiteThatHasLeftUntilTheListingCanTell(t *testing.T) {
+	dialer := testgrid.New(t).Dialer(config.Admin)
+	synctest.Test(t, func(t *testing.T) {
+		const near, far = 0, 1
+		var sites atomic.Uint32
+		sites.Store(uint32(wire.BothSites))
+		c := New(Options{
+			Dialer: dialer, Sites: func() wire.Sites { return wire.Sites(sites.Load()) },
+			Stores: func(context.Context) ([]*wire.StoreInfo, error) {
+				return []*wire.StoreInfo{{Id: 1, Site: near}, {Id: 2, Site: far}}, nil
+			},
+		})
+		defer c.Close()
+		wantFirst := func(site uint32, when string) {
+			r := &reading{client: c, Range: Range{Blob: &wire.Blob{Copies: []*wire.Copy{{Store: 1}, {Store: 2}}}}}
+			if holders, err := r.holders(t.Context()); err != nil || holders[0].store.Site != site {
+				t.Errorf("%s, site %d is not tried first: %v", when, site, err)
+			}
+			synctest.Wait()
+		}
+		wantFirst(near, "with both sites up")
+		sites.Store(uint32(wire.SiteSet(far)))
+		wantFirst(far, "as the near site leaves")
+		time.Sleep(2 * stillListed)
+		wantFirst(far, "with the old listing")
+		wantFirst(near, "with its store still listed as up")
+	})
 }

@@ -155,7 +155,7 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 	if err != nil {
 		return nil, err
 	}
-	holders := make([]holder, 0, len(ids))
+	holders, doubted := make([]holder, 0, len(ids)), c.doubted(l)
 	for i, id := range ids {
 		store := l.byID[id]
 		if store == nil {
@@ -166,7 +166,7 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		if int(store.Site) != c.site {
 			h.cost += far
 		}
-		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE {
+		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE || doubted.Has(int(store.Site)) {
 			h.cost += down
 		}
 		if health.failing {

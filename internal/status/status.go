@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -32,9 +33,12 @@ type Asker interface {
 // a finding like any other, so it cannot fail.
 func Collect(ctx context.Context, grid *config.Grid, asker Asker) *Report {
 	s := ask(ctx, grid, asker)
-	if !s.best.Serving && slices.ContainsFunc(s.answers, leased) && ctx.Err() == nil {
-		// There was a primary a moment ago, so it may only have been slow to answer.
-		s = ask(ctx, grid, asker)
+	// While a follower has its lease there was a primary a moment ago, which may only
+	// be slow to answer.
+	for end := time.Now().Add(patience); !s.best.Serving && slices.ContainsFunc(s.answers, leased); s = ask(ctx, grid, asker) {
+		if time.Now().After(end) || !wait.Sleep(ctx, secondOpinion) {
+			break
+		}
 	}
 	return s.report()
 }

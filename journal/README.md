@@ -60,6 +60,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [pacing-the-link](pacing-the-link.md): a coordinator at each site, against each store pacing itself; no compression.
 - [connections](connections.md): noticing silence, and what made gRPC faster.
 - [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
+- [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.
 - [one-core-machines](one-core-machines.md): a goroutine waiting in the kernel held up all the others.
 - [loading-many-files](loading-many-files.md): filling a grid with a hundred million files, for benchmarks.
 

@@ -56,6 +56,14 @@ class Grid:
     def pid(self, name):
         return next(word for word in self.process(name) if word.isdigit())
 
+    def spent(self):
+        """Returns the processor seconds that the nodes have used, and the bytes that they have written."""
+        seconds = written = 0
+        for pid in re.findall(r"running\s+(\d+)", run(*self.command("lab", "ps"))):
+            seconds += sum(map(int, open(f"/proc/{pid}/stat").read().split()[13:15])) / os.sysconf("SC_CLK_TCK")
+            written += int(re.search(r"^write_bytes: (\d+)", open(f"/proc/{pid}/io").read(), re.M)[1])
+        return seconds, written
+
     def late_acks(self):
         """Returns the share of the far servers' acknowledgements that took over 50 ms."""
         url = self.process("northgate-meta1")[-1]
@@ -83,20 +91,37 @@ def grid(*flags, under=None):
 CENSUS = {"census": "true", "size": 65536}
 
 
-def steady(g, rate, seconds, **flags):
-    phases, ms = load("save", g.all_near, g.all_far, workers=512, dirs=64, files=rate * seconds, rate=rate, **CENSUS, **flags)
+def steady(g, rate, seconds, inside="", **flags):
+    on, read_from = (",".join(m + inside for m in mounts.split(",")) for mounts in (g.all_near, g.all_far))
+    phases, ms = load("save", on, read_from, workers=512, dirs=64, files=rate * seconds, rate=rate, **CENSUS, **flags)
     return phases[0][0], ms["save"]
 
 
-def main_number(under=None, rates=(1000, 2000, 3000, 5000, 10000)):
+def main_number(under=None, rates=(2000, 4000, 6000, 8000, 10000, 14000), seconds=8):
+    """Gives the rate, p50 and p99, then a file's processor time and disk writes, with reading it back."""
     for rate in rates:
         with grid(under=under) as g:
-            saved, ms = steady(g, rate, 5, limit="5s")
-            yield f"{rate}:{saved:.0f}/s,{ms['p50']:.1f},{ms['p99']:.1f}"
+            before = g.spent()
+            saved, ms = steady(g, rate, seconds, limit=f"{seconds}s")
+            cpu, written = ((now - then) / (saved * seconds) for now, then in zip(g.spent(), before))
+            yield f"{rate}:{saved:.0f}/s,{ms['p50']:.1f},{ms['p99']:.1f},{cpu * 1e6:.0f}us,{written / 1e3:.0f}KB"
 
 
 def in_memory():
-    return main_number("/dev/shm", (5000, 10000))
+    return main_number("/dev/shm", (10000,))
+
+
+def with_quotas():
+    """The main number in a plain directory, and in a project with limits and a trash."""
+    for project in False, True:
+        with grid() as g:
+            os.mkdir(f"{g.near}/p")
+            if project:
+                run(*g.command("quota", "set", "project", "/p", "--bytes", "1TiB", "--files", "10000000"))
+                run(*g.command("trash", "on", "/p", "--keep", "7d"))
+            saved, ms = steady(g, 6000, 5, "/p")
+            most, _ = steady(g, 100000, 5, "/p", limit="3s")
+            yield f"{saved:.0f}/s,{ms['p99']:.1f} flat out {most:.0f}/s"
 
 
 def one_writer():
@@ -203,7 +228,7 @@ def metadata():
         yield f"alone {json.loads(run('taskset', '-c', f'8-{os.cpu_count() - 1}', *alone))['operations_per_s']}"
 
 
-def faults(rate=5000):
+def faults(rate=10000):
     """A fault strikes 1 s into a load. A second load is timed from 10 s after it."""
     for target in "northgate-store1", "northgate-meta1", "northgate":
         with grid() as g, ThreadPoolExecutor() as pool:
@@ -215,7 +240,18 @@ def faults(rate=5000):
             yield f"max {through.result()[1]['max']:.0f} then {after['p99']:.1f}"
 
 
-ROWS = [main_number, in_memory, one_writer, burst, one_directory, append, large_file, unix_tools, own_tools, metadata, faults]
+ROWS = [
+    main_number, in_memory, with_quotas, one_writer, burst, one_directory, append, large_file,
+    unix_tools, own_tools, metadata, faults,
+]
+
+
+def until_failure(results):
+    """An older binary may lack a command, or fail a call. The other rows still run."""
+    try:
+        yield from results
+    except subprocess.CalledProcessError as failure:
+        yield f"FAILED with status {failure.returncode}"
 
 
 def main(binary, *names):
@@ -223,7 +259,7 @@ def main(binary, *names):
     twinfs, loader = os.path.abspath(binary), os.path.abspath(os.environ.get("LOAD", binary))
     for row in ROWS:
         if not names or row.__name__ in names:
-            print(row.__name__, " | ".join(row()), flush=True)
+            print(row.__name__, " | ".join(until_failure(row())), flush=True)
 
 
 if __name__ == "__main__":

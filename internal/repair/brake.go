@@ -11,7 +11,7 @@ const (
 	brakeEvery = 100 * time.Millisecond
 	// Changes are slow if they take this much longer than they have been seen to, or
 	// a third longer if that is more.
-	slowBy = 4 * time.Millisecond
+	slowBy = 8 * time.Millisecond
 	// brakeMemory is how long the best time is remembered, at least.
 	brakeMemory = time.Minute
 )

@@ -34,7 +34,7 @@ func TestRepairGivesWayWhenItSlowsChanges(t *testing.T) {
 	crowded := func(blobs int) time.Duration {
 		return 11*time.Millisecond + time.Duration(max(blobs-1000, 0))*20*time.Microsecond
 	}
-	if allowed := d.run(wire.BothSites, 50, crowded); allowed < 800 || allowed > 1400 {
+	if allowed := d.run(wire.BothSites, 50, crowded); allowed < 800 || allowed > 1600 {
 		t.Errorf("%d blobs are allowed, where 1,000 do no harm", allowed)
 	}
 	if allowed := d.run(wire.BothSites, 0, always(0)); allowed < 1<<16 {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -118,6 +119,9 @@ func create(ctx context.Context, router Router, dir *wire.Attr, name string, kin
 }
 
 func (r *metadataRun) work(ctx context.Context, router Router, worker int, began time.Time) (err error) {
+	// Every wait locks its context's channel, so workers that shared one would queue for it.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	random := rand.New(rand.NewPCG(r.Seed, uint64(worker)))
 	var reads, changes []time.Duration
 	v, steps := &visitor{metadataRun: r, router: router, random: random}, 0
@@ -163,14 +167,15 @@ func (r *metadataRun) change(ctx context.Context, router Router, worker, step in
 func (r *metadataRun) read(ctx context.Context, router Router, random *rand.Rand) error {
 	n := zipf(r.Files, random.Float64())
 	file, req := r.files[n], &wire.Request{Caller: &wire.Caller{}}
-	lookup := func(name string) {
-		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: r.dirs[n%r.Dirs].Ref(), Names: [][]byte{[]byte(name)}}}
+	lookup := func(prefix string) {
+		name := strconv.AppendInt(append(make([]byte, 0, 16), prefix...), int64(n), 10)
+		req.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: r.dirs[n%r.Dirs].Ref(), Names: [][]byte{name}}}
 	}
 	switch dice := random.IntN(9); {
 	case dice < 4:
-		lookup(fmt.Sprint("f", n))
+		lookup("f")
 	case dice < 5:
-		lookup(fmt.Sprint("absent", n))
+		lookup("absent")
 		file = nil
 	case dice < 7:
 		req.Op = &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: file.Ref()}}

@@ -21,7 +21,8 @@ const fewHolds = 64
 // startAttending gives a request a goroutine, unless it is a quick KeepAlive. Those
 // come by the thousand, and growing a new stack costs more than the answer.
 func (s *server) startAttending(c call) {
-	if !c.beginTurn() {
+	if !c.from.beginTurn() {
+		c.refuse(wire.WrongServer)
 		return
 	}
 	if keep := c.GetKeepAlive(); keep != nil && len(keep.Holds) <= fewHolds {

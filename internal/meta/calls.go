@@ -151,35 +151,62 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		} else if len(batch.Requests) == 0 {
 			c.queue(nil, 0)
 		}
-		arrived := time.Now()
-		for _, req := range batch.Requests {
-			next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
-			if class != wire.Read {
-				next.cost = changeCost
-			}
-			next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
-			if err := c.budget.Acquire(c.ctx, next.cost); err != nil {
-				return err
-			}
-			if err := c.share.reserve(c.ctx, next.cost); err != nil {
-				return err
-			}
-			if c.waiting.Add(1) == 1 {
-				c.quiet.Reset(reassurance)
-			}
-			s.dispatch(next, class, len(batch.Requests) == 1)
+		if err := s.take(c, batch.Requests); err != nil {
+			return err
 		}
 	}
 }
 
-func (s *server) dispatch(c call, class wire.Class, alone bool) {
+// take charges for each request, and starts it.
+func (s *server) take(c *caller, requests []*wire.Request) error {
+	arrived, reads := time.Now(), bundler{server: s, batch: len(requests)}
+	defer reads.handOver()
+	for _, req := range requests {
+		next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
+		if class != wire.Read {
+			next.cost = changeCost
+		}
+		next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
+		if !c.tryCharge(next.cost) {
+			reads.handOver() // the room may have to come from them
+			if err := c.charge(next.cost); err != nil {
+				return err
+			}
+		}
+		if c.waiting.Add(1) == 1 {
+			c.quiet.Reset(reassurance)
+		}
+		s.dispatch(next, class, &reads)
+	}
+	return nil
+}
+
+func (c *caller) tryCharge(cost int64) bool {
+	if !c.budget.TryAcquire(cost) {
+		return false
+	}
+	if !c.share.tryReserve(cost) {
+		c.budget.Release(cost)
+		return false
+	}
+	return true
+}
+
+func (c *caller) charge(cost int64) error {
+	if err := c.budget.Acquire(c.ctx, cost); err != nil {
+		return err
+	}
+	return c.share.reserve(c.ctx, cost)
+}
+
+func (s *server) dispatch(c call, class wire.Class, reads *bundler) {
 	if err := c.from.share.checkRate(c.Request); err != nil {
 		c.refuse(err)
 		return
 	}
 	switch class {
 	case wire.Read:
-		s.read(c, alone)
+		reads.add(c)
 	case wire.Change:
 		s.change(c)
 	case wire.ForPrimary, wire.ForServer:

@@ -64,7 +64,7 @@ type server struct {
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
-	reads  chan call
+	reads  chan []call
 	shares shares
 	stores [2]storeNews
 
@@ -118,7 +118,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 }
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
-	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan call, readQueue), leases: pathlease.New(holder.Now())}
+	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), leases: pathlease.New(holder.Now())}
 	s.ferry = ferry.New()
 	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
 	// The server outlives stop for as long as it takes to hand over.

@@ -9,49 +9,11 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/procs"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const readQueue = 1024
-
-// startReaders starts the goroutines that answer reads. There are more of them
-// than processors, since some wait for the disk.
-func (s *server) startReaders() {
-	for range 4 * procs.Most() {
-		s.tasks.Go(func() {
-			for {
-				select {
-				case c := <-s.reads:
-					s.answerRead(c)
-				case <-s.ctx.Done():
-					return
-				}
-			}
-		})
-	}
-}
-
-// read answers a read. One that came alone is not worth handing to a reader.
-func (s *server) read(c call, alone bool) {
-	if !c.beginTurn() {
-		return
-	}
-	if alone && c.GetReadDir() == nil {
-		s.answerRead(c)
-		return
-	}
-	select {
-	case s.reads <- c:
-	case <-c.from.ctx.Done():
-		c.from.share.endTurn()
-		c.refuse(wire.WrongServer)
-	}
-}
-
 func (s *server) answerRead(c call) {
-	defer c.from.share.endTurn()
 	before := s.standing.Load()
 	current := before.Current(s.holder.Now())
 	if !current && (!c.AllowStale || before.Role == wire.Standing_NONE) {

@@ -104,6 +104,8 @@ func (s *share) reserve(ctx context.Context, cost int64) error {
 	return s.memory.Acquire(ctx, cost)
 }
 
+func (s *share) tryReserve(cost int64) bool { return s == nil || s.memory.TryAcquire(cost) }
+
 func (s *share) release(cost int64) {
 	if s != nil {
 		s.memory.Release(cost)
@@ -111,16 +113,15 @@ func (s *share) release(cost int64) {
 }
 
 // beginTurn may wait for the account's other requests. None of them waits for the
-// link, or for its client, during a turn. If the stream ends first, so does the call.
-func (c call) beginTurn() bool {
-	if c.from.share == nil {
+// link, or for its client, during a turn. It reports false if the stream ends first.
+func (c *caller) beginTurn() bool {
+	if c.share == nil {
 		return true
 	}
 	select {
-	case c.from.share.turns <- struct{}{}:
+	case c.share.turns <- struct{}{}:
 		return true
-	case <-c.from.ctx.Done():
-		c.refuse(wire.WrongServer)
+	case <-c.ctx.Done():
 		return false
 	}
 }

@@ -36,6 +36,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [extents-and-compaction](extents-and-compaction.md): extents in pages, and compaction by tiers.
 - [counting-and-the-trash](counting-and-the-trash.md): usage is counted in each change's own transaction.
 - [journal-segments](journal-segments.md): cheap syncs, and telling a torn tail from damage.
+- [reads-in-bundles](reads-in-bundles.md): what held back four servers on one machine.
 - [overlay-of-versions](overlay-of-versions.md): views of records that Pebble does not have yet.
 - [index-of-changed-keys](index-of-changed-keys.md): catching up when the journal no longer reaches.
 
@@ -47,6 +48,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [queues-of-missing-copies](queues-of-missing-copies.md): debts are queues in the catalog, never found by a scan.
 - [blobs-that-never-settle](blobs-that-never-settle.md): three ways in which small files could stay in the journal.
 - [hung-stores-and-slow-links](hung-stores-and-slow-links.md): uploads have no deadline, and the store is watched instead.
+- [one-large-file](one-large-file.md): five limits of the same height, and writing past the page cache.
 - [reading-ahead](reading-ahead.md): three caches, because of files that were written at random.
 
 ## The mount

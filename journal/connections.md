@@ -35,3 +35,5 @@ gained nothing, in rate or in processor time (2.8 s against 2.3 to 2.9 s for the
 
 **Later.** A probe each second was too much for ten thousand idle clients, so their quiet connections are probed far
 less often: see [a-crowd-of-idle-clients.md](a-crowd-of-idle-clients.md).
+
+Long writes are now gathered after all, so that they can be sent while the next is encrypted: see [one-large-file.md](one-large-file.md).

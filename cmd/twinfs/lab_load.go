@@ -25,7 +25,7 @@ removed, but not read. First run the grid and save enough for every store to hav
 held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.
 
 With --away, it adds to a load that has just been made, as an outage would: only the
-other site's servers get the new files, and each is owed a copy. Start that site first.`,
+other site's servers get the new files, and each is owed a copy.`,
 		Example: "  twinfs lab load 10000000 --dir twinfs-grid",
 		Args:    argCount(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -89,6 +90,30 @@ func TestSpareFilesGoWhenTheJournalsLimitFalls(t *testing.T) {
 	if tidy(t, l); l.journal.Extent().Bytes > small.JournalBytes {
 		t.Fatalf("the journal stayed over its limit: %+v", l.journal.Extent())
 	}
+}
+
+func TestCompactionsThatAreDueWaitUntilPebbleIsOpen(t *testing.T) {
+	options := &pebble.Options{FS: vfs.NewMem(), L0CompactionThreshold: 2}
+	open := func() (*pebble.DB, *compactor) {
+		c := newCompactor()
+		options.Experimental.CompactionScheduler = c
+		db, err := pebble.Open("db", options)
+		must(t, err)
+		return db, c
+	}
+	db, _ := open()
+	for range 8 {
+		must(t, errors.Join(db.Set([]byte("key"), nil, nil), db.Flush()))
+	}
+	must(t, db.Close())
+
+	db, c := open()
+	defer db.Close()
+	if m := db.Metrics().Compact; m.Count+m.NumInProgress != 0 {
+		t.Fatalf("it compacted before it was let: %+v", m)
+	}
+	c.start()
+	eventually(t, "level 0 is compacted", func() bool { return db.Metrics().Levels[0].TablesCount < 2 })
 }
 
 // withOldFiles returns a ledger on disk whose keys lie among those of fileRecord.

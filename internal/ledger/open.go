@@ -105,9 +105,12 @@ func (l *Ledger) load() (err error) {
 	}
 	// Pebble's lock keeps a second process away from the rest too.
 	l.tuning = l.pebbleOptions()
+	compactions := newCompactor()
+	l.tuning.Experimental.CompactionScheduler = compactions
 	if l.db, err = pebble.Open(l.path(stateDir), l.tuning); err != nil {
 		return err
 	}
+	compactions.start()
 	if err := l.loadWhole(); err != nil {
 		return err
 	}

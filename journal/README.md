@@ -61,6 +61,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 ## The network, and scale
 
 - [pacing-the-link](pacing-the-link.md): a coordinator at each site, against each store pacing itself; no compression.
+- [tails-on-a-full-link](tails-on-a-full-link.md): writers that all start at once, BBR nearby, and a brake on repair.
 - [connections](connections.md): noticing silence, and what made gRPC faster.
 - [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
 - [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.

@@ -39,6 +39,8 @@ needs none. Permits are a millisecond of the link each, up to 1 MiB, so 100 Gbit
 - **A tail of 100 to 200 ms at a storm's start was blamed on the pacer.** It went away when the bystander had a mount
   of its own, and so belongs to the mount that 64 writers have just started to fill. It is still there.
 
+**Later:** the overloaded machine was hiding [other causes](tails-on-a-full-link.md), which were then removed.
+
 ## Compression does not pay
 
 Parts of 256 KiB, on one core of the shared machine, with `klauspost/compress`:

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 )
 
 const (
@@ -37,12 +38,23 @@ func (s *Set) Keep(address string) bool {
 
 // Any reserves some free address.
 func (s *Set) Any() (string, error) {
+	end := firstEphemeral()
 	for range attempts {
-		if address := fmt.Sprintf("127.0.0.1:%d", lowest+rand.IntN(highest-lowest)); s.Keep(address) {
+		if address := fmt.Sprintf("127.0.0.1:%d", lowest+rand.IntN(end-lowest)); s.Keep(address) {
 			return address, nil
 		}
 	}
 	return "", errors.New("no free loopback port was found; stop some other grids")
+}
+
+// firstEphemeral returns where our range must end, on a machine whose ephemeral range
+// has been widened. If that leaves too few ports, a rare clash is the lesser harm.
+func firstEphemeral() (port int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range")
+	if _, err := fmt.Sscan(string(text), &port); err != nil || port < lowest+attempts {
+		return highest
+	}
+	return min(port, highest)
 }
 
 // Release gives up every reservation.

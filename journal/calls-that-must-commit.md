@@ -25,3 +25,10 @@ the first flush ends the right.
 
 `test/posix/commits_test.go` counts the changes that each tool causes, and `scripts/benchmarks.py` counts the calls
 beside the time.
+Single runs on a busy machine, ms a file, with the directories' calls shared out:
+
+| | calls | commit e7607eb, lease site / other | now |
+|---|---|---|---|
+| `cp -r` | 2.06 | 40.5 / 59.0 | 23.8 / 43.0 |
+| `tar x` | 2.24 | 37.6 / 58.5 | 26.0 / 46.7 |
+| `rsync -a` | 5.24 | 81.3 / 146.9 | 60.3 / 108.6 |

@@ -29,6 +29,13 @@ The last of the four had `GOMAXPROCS=4`. The 366 was the machine's first: its fi
 The slow reads were mostly the first after a pause. We take both for untouched memory, but did not prove it, so the read column
 settles little. On a shared Intel machine the same program wrote 870 to 950 and read about 1,500.
 
+The benchmark's own row gains less, as its program makes and checks every byte between calls. Its reads hardly gained.
+
+| MB/s | write, before | after | read, before | after |
+|---|---|---|---|---|
+| AMD, in separate series | 220 / 420 / 423 | 326 / 601 / 608 | 599 / 623 / 608 | 795 / 730 / 783 |
+| Intel, in turn; `dd` gave 1,400 | 562 / 569 / 554 | 841 / 741 / 774 | 1,037 / 1,013 / 936 | 1,087 / 842 / 996 |
+
 **What failed.** Direct writes from the heap, four at once, gave 600 to 700 MB/s on the Intel machine. Two files at once, MB/s each, two runs:
 
 | | small pages | huge pages |
@@ -49,6 +56,9 @@ On the shared machine, before and after:
 | a storm at 2,000 Mbit/s: file data | 1,788 / 1,875 | 1,769 / 1,796 |
 | ... the bystander's p99, ms | 25 / 25 | 32 / 33 |
 | ... peak memory of a store, and of a mount, MiB | 185, 401 | 114, 247 |
+
+The bystander's loss did not recur. Three more runs there gave 24 / 25 / 34, within the spread of builds with each change taken out (19 to 37),
+and the quiet machine gave 19.8 / 19.4.
 
 **What is left.** An upload is still one connection. No stage of it is saturated: for 2 GiB in 3.2 s the busiest, which encrypts at the mount,
 works 1.8 s, and the program's own calls take 1.4 s. Each byte is copied eight times in the mount, across five goroutines.

@@ -64,9 +64,10 @@ type server struct {
 	fail  context.CancelCauseFunc
 	tasks sync.WaitGroup
 
-	reads  chan []call
-	shares shares
-	stores [2]storeNews
+	reads     chan []call
+	readsCold coldness
+	shares    shares
+	stores    [2]storeNews
 
 	editions storelist.Editions
 	callers  atomic.Int64 // streams that are open

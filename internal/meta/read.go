@@ -15,7 +15,8 @@ import (
 
 func (s *server) answerRead(c call) {
 	before := s.standing.Load()
-	current := before.Current(s.holder.Now())
+	began := s.holder.Now()
+	current := before.Current(began)
 	if !current && (!c.AllowStale || before.Role == wire.Standing_NONE) {
 		c.refuse(wire.WrongServer)
 		return
@@ -31,6 +32,7 @@ func (s *server) answerRead(c call) {
 	committed := s.ledger.Committed()
 	view := s.ledger.View(horizon)
 	reply := s.runRead(view, s.env(c.from.peer, before.Listed), c.Request)
+	s.readsCold.observe(s.holder.Now() - began)
 	if err := view.Close(); err != nil {
 		s.log.Error("a read failed", "error", err)
 		c.refuse(wire.WrongServer)

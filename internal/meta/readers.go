@@ -63,7 +63,8 @@ func (b *bundler) add(c call) {
 	}
 }
 
-// handOver has the gathered reads answered. One that came alone is not worth a reader.
+// handOver has the gathered reads answered. One that came alone is not worth a reader,
+// unless it is likely to wait for the disk.
 func (b *bundler) handOver() {
 	reads := b.reads
 	if b.reads = nil; len(reads) == 0 {
@@ -71,7 +72,7 @@ func (b *bundler) handOver() {
 	}
 	from := reads[0].from
 	if from.beginTurn() {
-		if b.batch == 1 && reads[0].GetReadDir() == nil {
+		if b.batch == 1 && reads[0].GetReadDir() == nil && !b.readsCold.holds() {
 			b.answerReads(reads)
 			return
 		}

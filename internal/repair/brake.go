@@ -21,6 +21,7 @@ const (
 // disks first. It always allows one batch, and so hardly holds back large blobs.
 type brake struct {
 	allowed       int // blobs
+	busiest       int // the most blobs being copied, since the last adjustment
 	sites         wire.Sites
 	at, forgetAt  time.Duration
 	changes       uint64
@@ -33,9 +34,12 @@ func (b *brake) holds(copying int) bool { return b != nil && copying >= max(b.al
 
 // adjust is given the primary's running totals.
 func (b *brake) adjust(now time.Duration, sites wire.Sites, copying int, changes uint64, took time.Duration) {
-	if now-b.at < brakeEvery {
+	// Time passes while batches are awaited, so a period usually ends just after one has.
+	if b.busiest = max(b.busiest, copying); now-b.at < brakeEvery {
 		return
 	}
+	room := 2*b.busiest + batchBlobs // an allowance that is not used proves nothing
+	b.busiest = 0
 	count, total := changes-b.changes, took-b.took
 	b.at, b.changes, b.took = now, changes, took
 	if sites != b.sites { // changes now wait for other servers
@@ -45,7 +49,6 @@ func (b *brake) adjust(now time.Duration, sites wire.Sites, copying int, changes
 	if now >= b.forgetAt {
 		b.best, b.earlier, b.forgetAt = 0, b.best, now+brakeMemory
 	}
-	room := 2*copying + batchBlobs // an allowance that is not used proves nothing
 	if count == 0 {
 		b.allowed = max(b.allowed, min(2*b.allowed, room))
 		return

@@ -58,3 +58,14 @@ func TestTheLinksDelayIsNotBlamedOnRepairWhenASiteReturns(t *testing.T) {
 		t.Errorf("only %d blobs are allowed", allowed)
 	}
 }
+
+func TestTheBrakeComesOffThoughEachPeriodEndsBetweenBatches(t *testing.T) {
+	var b brake
+	for now := time.Duration(0); now < time.Second; now += brakeEvery {
+		b.adjust(now, wire.BothSites, 0, 0, 0)
+		b.adjust(now, wire.BothSites, batchBlobs, 0, 0)
+	}
+	if b.holds(batchBlobs) {
+		t.Error("an idle grid is held to one batch at a time")
+	}
+}

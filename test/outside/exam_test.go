@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/test/gridtest"
+	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
@@ -31,6 +32,14 @@ const (
 	north, south, witness = gridtest.North, gridtest.South, gridtest.Witness
 	bothSites             = north + "," + south
 )
+
+// A door is one client at one site.
+type door struct {
+	way.Way
+	kind, name, site string
+}
+
+type answer way.Answer
 
 // A version stands for the contents of one save. The zero version is no file.
 type version struct {
@@ -90,12 +99,17 @@ func newExam(t *testing.T) *exam {
 	e.WaitHealthy()
 	gateways := e.status().Gateways
 	for _, site := range []string{north, south} {
-		gateway := site + "-gateway"
+		gateway, credentials := site+"-gateway", filepath.Join(e.Dir, "credentials")
+		https, err := way.NewGateway(gateways[gateway], filepath.Join(credentials, "admin.pem"), filepath.Join(credentials, gateway+".crt"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(https.Close)
 		e.doors = append(e.doors,
-			&door{&mountWay{root: e.Mount(site)}, "mount", site + "-mount", site},
-			&door{&mountWay{root: e.Mount(site + "-2")}, "mount", site + "-mount2", site},
-			&door{clientWay{t.Context(), e.Client(site)}, "client", site + "-client", site},
-			&door{newGatewayWay(t, filepath.Join(e.Dir, "credentials"), gateway, gateways[gateway]), "gateway", gateway, site})
+			&door{&way.Mount{Root: e.Mount(site)}, "mount", site + "-mount", site},
+			&door{&way.Mount{Root: e.Mount(site + "-2")}, "mount", site + "-mount2", site},
+			&door{way.Client(t.Context(), e.Client(site)), "client", site + "-client", site},
+			&door{https, "gateway", gateway, site})
 	}
 	e.enter(&spell{name: "calm", mark: bothSites})
 	t.Cleanup(e.report)
@@ -212,19 +226,21 @@ func (e *exam) change(d *door, what string, expected error, do func() error) (er
 
 // look reads a name. It reports false if there was no answer.
 func (e *exam) look(d *door, path string) (a answer, ok bool) {
+	var given way.Answer
 	var err error
-	spells := e.call(d, func() { a, err = d.read(path) })
+	spells := e.call(d, func() { given, err = d.Read(path) })
+	a = answer(given)
 	if errors.Is(err, fs.ErrNotExist) {
-		a.data = nil
+		a.Data = nil
 	} else if err != nil {
 		e.judgeError(d, spells, "reading "+path, err)
 		return a, false
-	} else if a.data == nil {
-		a.data = []byte{}
+	} else if a.Data == nil {
+		a.Data = []byte{}
 	}
-	if a.stale {
+	if a.Stale {
 		e.count("flagged")
-		if a.data != nil && !excused(d, spells) && !spells[0].flagging {
+		if a.Data != nil && !excused(d, spells) && !spells[0].flagging {
 			e.violation("%s flagged %s, with a lease holder in reach", d.name, path)
 		}
 	}
@@ -232,20 +248,20 @@ func (e *exam) look(d *door, path string) (a answer, ok bool) {
 }
 
 func (a answer) is(v version) bool {
-	return (a.data == nil) == (v == version{}) && bytes.Equal(a.data, v.bytes())
+	return (a.Data == nil) == (v == version{}) && bytes.Equal(a.Data, v.bytes())
 }
 
 func (a answer) String() string {
-	if a.data == nil {
-		return fmt.Sprintf("no file (flagged: %v)", a.stale)
+	if a.Data == nil {
+		return fmt.Sprintf("no file (flagged: %v)", a.Stale)
 	}
-	return fmt.Sprintf("%d bytes starting %.16q (flagged: %v)", len(a.data), a.data, a.stale)
+	return fmt.Sprintf("%d bytes starting %.16q (flagged: %v)", len(a.Data), a.Data, a.Stale)
 }
 
 // expect requires that a name holds one of some versions, unless the answer is flagged.
 func (e *exam) expect(d *door, path, why string, possible ...version) (a answer, current bool) {
 	a, ok := e.look(d, path)
-	if !ok || a.stale {
+	if !ok || a.Stale {
 		return a, false
 	}
 	if !slices.ContainsFunc(possible, a.is) {

@@ -16,8 +16,8 @@ func TestMarksAndCountsAreRightStraightAfterAClose(t *testing.T) {
 			saved := map[string]version{}
 			wantMark := func(path, mark string) {
 				d := pick(e.doors)
-				if a, _ := e.expect(d, path, "as saved", saved[path]); a.sites != mark {
-					e.violation("%s says that %s is at %q, not %q", d.name, path, a.sites, mark)
+				if a, _ := e.expect(d, path, "as saved", saved[path]); a.Sites != mark {
+					e.violation("%s says that %s is at %q, not %q", d.name, path, a.Sites, mark)
 				}
 			}
 			saveAll := func(prefix, mark string, countEach int) {
@@ -25,7 +25,7 @@ func TestMarksAndCountsAreRightStraightAfterAClose(t *testing.T) {
 				for _, d := range e.doors {
 					for _, size := range []int{16, 4096, 200 << 10} {
 						path, v := fmt.Sprint(prefix, d.name, size), version{versions.Add(1), size}
-						e.change(d, "saving "+path, nil, func() error { return d.save(path, v.bytes(), false) })
+						e.change(d, "saving "+path, nil, func() error { return d.Save(path, v.bytes(), false) })
 						saved[path], count = v, count+countEach
 						wantMark(path, mark)
 						if s := e.status(); s.SingleSiteFiles != count {

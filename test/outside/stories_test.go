@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 // A story is a few calls in a directory of its own, which maker has just made. It
@@ -45,13 +47,13 @@ func (e *exam) stop() {
 }
 
 func (e *exam) mkdir(d *door, path string) bool {
-	return e.change(d, "mkdir "+path, nil, func() error { return d.mkdir(path) }) == nil
+	return e.change(d, "mkdir "+path, nil, func() error { return d.Mkdir(path) }) == nil
 }
 
 // save replaces old, and notes what the name may hold from now on.
 func (e *exam) save(d *door, path string, old version) (version, bool) {
 	v := newVersion()
-	err := e.change(d, "saving "+path, nil, func() error { return d.save(path, v.bytes(), false) })
+	err := e.change(d, "saving "+path, nil, func() error { return d.Save(path, v.bytes(), false) })
 	possible := []version{v}
 	if errors.Is(err, syscall.EROFS) {
 		possible = []version{old}
@@ -85,8 +87,8 @@ func burst(e *exam, maker *door, dir string) {
 				}
 				reader := pick(e.doors)
 				a, current := e.expect(reader, path, "just saved by "+d.name, v)
-				if s := e.since(first); current && len(s) == 1 && s[0].mark != "" && a.sites != s[0].mark {
-					e.violation("%s says that %s, of %d bytes, is at %q, not %q", reader.name, path, v.size, a.sites, s[0].mark)
+				if s := e.since(first); current && len(s) == 1 && s[0].mark != "" && a.Sites != s[0].mark {
+					e.violation("%s says that %s, of %d bytes, is at %q, not %q", reader.name, path, v.size, a.Sites, s[0].mark)
 				}
 			}
 		})
@@ -107,11 +109,11 @@ func handOver(e *exam, maker *door, dir string) {
 		return
 	}
 	e.expect(maker, path, "in its own directory, after "+other.name+" made it", v)
-	if e.change(maker, "making "+path+" again", fs.ErrExist, func() error { return maker.save(path, v.bytes(), true) }) == nil {
+	if e.change(maker, "making "+path+" again", fs.ErrExist, func() error { return maker.Save(path, v.bytes(), true) }) == nil {
 		e.violation("%s made %s exclusively after %s had made it", maker.name, path, other.name)
 	}
 	e.settle(path, v, version{})
-	if e.change(other, "removing "+path, nil, func() error { return other.remove(path) }) != nil {
+	if e.change(other, "removing "+path, nil, func() error { return other.Remove(path) }) != nil {
 		return
 	}
 	e.expect(maker, path, "after "+other.name+" removed it", version{})
@@ -124,7 +126,7 @@ func handOver(e *exam, maker *door, dir string) {
 func (e *exam) move(d *door, from, to, below string, v version) bool {
 	e.settle(from+below, v, version{})
 	e.settle(to+below, v, version{})
-	if e.change(d, "renaming "+from, nil, func() error { return d.rename(from, to) }) != nil {
+	if e.change(d, "renaming "+from, nil, func() error { return d.Rename(from, to) }) != nil {
 		return false
 	}
 	e.settle(from+below, version{})
@@ -191,7 +193,7 @@ func race(e *exam, _ *door, dir string) {
 			if exclusive {
 				expected = fs.ErrExist
 			}
-			err := e.change(d, "racing for "+path, expected, func() error { return d.save(path, v.bytes(), exclusive) })
+			err := e.change(d, "racing for "+path, expected, func() error { return d.Save(path, v.bytes(), exclusive) })
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {
@@ -213,8 +215,8 @@ func race(e *exam, _ *door, dir string) {
 // closeOff takes the rights to a directory from a user who has just been through it.
 func closeOff(e *exam, maker *door, dir string) {
 	other := pick(e.doors)
-	here, isMount := maker.way.(*mountWay)
-	there, bothMounts := other.way.(*mountWay)
+	here, isMount := maker.Way.(*way.Mount)
+	there, bothMounts := other.Way.(*way.Mount)
 	if !isMount || !bothMounts || os.Geteuid() != 0 || !e.mkdir(maker, dir+"/sub") {
 		return
 	}
@@ -223,11 +225,11 @@ func closeOff(e *exam, maker *door, dir string) {
 		return
 	}
 	for _, mode := range []fs.FileMode{0o755, 0o700, 0o755} {
-		if e.change(other, "chmod "+dir, nil, func() error { return os.Chmod(there.path(dir), mode) }) != nil {
+		if e.change(other, "chmod "+dir, nil, func() error { return os.Chmod(there.Path(dir), mode) }) != nil {
 			return
 		}
 		var err error
-		spells := e.call(maker, func() { err = openAsNobody(here.root, path) })
+		spells := e.call(maker, func() { err = openAsNobody(here.Root, path) })
 		if right := mode == 0o755 && err == nil || mode == 0o700 && errors.Is(err, syscall.EACCES); !right && !excused(maker, spells) {
 			e.violation("%s answered a stranger's open of %s with %v, after %s set mode %o", maker.name, path, err, other.name, mode)
 		}

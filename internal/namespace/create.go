@@ -166,6 +166,8 @@ func (c *call) link(op *wire.Link) (result, error) {
 	case err != nil:
 	case p.file != nil:
 		err = wire.Exists
+	case !c.mayLink(n):
+		err = c.unlessGuessed(wire.NotPermitted)
 	case !c.permits(p.dir, mayWrite|mayExec):
 		err = wire.AccessDenied
 	case n.isDir():

@@ -67,6 +67,7 @@ func TestModesHoldWhateverIsClaimed(t *testing.T) {
 		m.refused(wire.NotPermitted, &wire.SetAttr{File: secret, Change: &wire.AttrChange{Uid: new(uint32(malloryUID))}})
 		m.refused(wire.NotPermitted, &wire.SetXattr{File: secret, Name: []byte(acl.AccessXattr), Value: aclOf(7, 7, 7, 7)})
 		m.refused(wire.NotPermitted, m.removeOf("secret", false))
+		m.refused(wire.NotPermitted, m.linkOf("secret", "kept"))
 		m.refused(wire.NotPermitted, m.createOf("device", typeBlock|0o666))
 		m.refused(wire.AccessDenied, lookupOf("private/inside"))
 		m.refused(wire.AccessDenied, &wire.ReadDir{Dir: private})

@@ -148,7 +148,8 @@ func (w *twin) rename(p string) (string, error, error) {
 
 func (w *twin) link(p string) (string, error, error) {
 	// Links to other people's files depend on the machine's fs.protected_hardlinks.
-	if reply, err := w.do(lookupOf(p)); err == nil && w.caller.Uid != 0 && reply.Attr.Uid != w.caller.Uid {
+	protected, _ := os.ReadFile("/proc/sys/fs/protected_hardlinks")
+	if reply, err := w.do(lookupOf(p)); string(protected) != "1\n" && err == nil && w.caller.Uid != 0 && reply.Attr.Uid != w.caller.Uid {
 		return "nothing", nil, nil
 	}
 	to := w.path()

@@ -70,6 +70,14 @@ func (c *call) require(n *inode, want rights) error {
 // owns reports whether the caller may do what only the inode's owner may.
 func (c *call) owns(n *inode) bool { return c.who.Root() || c.who.UID == n.uid }
 
+// mayLink is Linux's fs.protected_hardlinks, which the kernel does not apply to a mount
+// that checks permissions itself. Without it anyone could keep another's private file
+// in being, on their quota, or plant it where a job of theirs will write.
+func (c *call) mayLink(n *inode) bool {
+	privileged := n.mode&setuid != 0 || n.mode&(setgid|groupExec) == setgid|groupExec
+	return c.owns(n) || n.kind() == typeFile && !privileged && c.permits(n, mayRead|mayWrite)
+}
+
 // keepsSetgid reports whether the caller may make or keep a file setgid to gid.
 func (c *call) keepsSetgid(gid uint32) bool { return c.who.Root() || c.inGroup(gid) }
 

@@ -83,6 +83,7 @@ func (g *target) tryTheFile(t *testing.T, credential string) {
 		"numbering as she does":    &wire.Create{Dir: root, Name: []byte("new"), Ino: ada.session<<32 | 1},
 		"removing":                 &wire.Remove{Dir: root, Name: []byte("secret")},
 		"renaming over it":         &wire.Rename{FromDir: root, FromName: []byte(credential), ToDir: root, ToName: []byte("secret")},
+		"linking":                  &wire.Link{File: file, Dir: root, Name: []byte("kept")},
 		"chmod":                    &wire.SetAttr{File: file, Change: &wire.AttrChange{Mode: new(uint32(0o666))}},
 		"locking":                  &wire.SetLock{File: file, Lock: &wire.Lock{Kind: wire.Lock_SHARED}, Grant: hers.Grant},
 		"committing her blob":      adopt(blob.Id),

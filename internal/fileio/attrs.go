@@ -218,13 +218,14 @@ func (v *view) postpone(caller *wire.Caller, c *wire.AttrChange, u AttrUpdate) *
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if caller == nil || v.saving != nil && v.saving.change != nil || shutsOut(c, v.base.attr) {
+	if caller == nil || v.saving != nil && v.saving.change != nil {
 		return nil
 	}
 	i := slices.IndexFunc(v.writers, func(h *Handle) bool {
 		return (h == u.Handle || u.Pid != 0 && h.flags.Pid == u.Pid) && h.yetToFlush()
 	})
-	if i < 0 || !surelyAllowed(caller, c, v.base.attr, v.writers[i].created) {
+	// With no writer, the view may still be waiting for its first attributes.
+	if i < 0 || shutsOut(c, v.base.attr) || !surelyAllowed(caller, c, v.base.attr, v.writers[i].created) {
 		return nil
 	}
 	d := v.draftFor(v.writers[i])

@@ -31,6 +31,7 @@ func TestOnAGrid(t *testing.T) {
 		"the owner's chmod and utimes ride in the save":    postponedAttrs,
 		"so does a chmod before the first write":           attrsOfAnEmptyFile,
 		"but not one that shuts others out":                narrowingChmod,
+		"a chmod may come while the file is being opened":  chmodInMidOpen,
 		"a put appears whole, even if it loses a race":     puts,
 		"locks carry writes from one machine to the other": locking,
 		"a save outlives its session, unless under a lock": sessionLoss,
@@ -252,6 +253,16 @@ func postponedAttrs(t *testing.T, g *grid, here, there *Engine) {
 		if a.Mode&0o777 != 0o660 || a.Mtime != 42 || a.Size != 1 {
 			t.Errorf("got %v", a)
 		}
+	}
+}
+
+func chmodInMidOpen(t *testing.T, g *grid, here, there *Engine) {
+	h, err := there.Create(t.Context(), alice, g.newName(), Flags{Write: true, Exclusive: true})
+	check(t, err)
+	defer here.release(here.acquire(h.Attr().Ino, false)) // as an open does before it asks
+	attr, err := here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o640))}})
+	if check(t, err); attr.Mode&0o777 != 0o640 {
+		t.Errorf("got %v", attr)
 	}
 }
 

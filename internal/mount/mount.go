@@ -27,6 +27,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -146,6 +147,11 @@ func kernelOptions(o Options) *fuse.MountOptions {
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_AUTO_INVAL_DATA,
 		Debug:                o.Debug,
 		Logger:               slog.NewLogLogger(o.Log.Handler(), slog.LevelInfo),
+		// A bug fails its own call, and the mount goes on.
+		PanicHandler: func(cause any) fuse.Status {
+			o.Log.Error("a handler panicked", "cause", cause, "stack", string(debug.Stack()))
+			return fuse.EIO
+		},
 	}
 }
 

@@ -82,9 +82,12 @@ func errnoOf(err error) string {
 func contents(path string, value uint64) []byte {
 	source := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, path, " ", value)))
 	limit, random := 4096, rand.New(source)
-	if dice := random.IntN(400); dice == 0 {
+	switch dice := random.IntN(4000); {
+	case dice == 0:
+		limit = 32 << 20 // stores write most of such a file past the page cache
+	case dice < 10:
 		limit = 2 << 20
-	} else if dice < 25 {
+	case dice < 250:
 		limit = 150 << 10
 	}
 	data := make([]byte, 16+random.IntN(limit))

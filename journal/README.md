@@ -39,6 +39,8 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [reads-in-bundles](reads-in-bundles.md): what held back four servers on one machine.
 - [overlay-of-versions](overlay-of-versions.md): views of records that Pebble does not have yet.
 - [index-of-changed-keys](index-of-changed-keys.md): catching up when the journal no longer reaches.
+- [one-crossing-for-a-site](one-crossing-for-a-site.md): a returning site's two servers share one compressed export.
+- [a-namespace-larger-than-memory](a-namespace-larger-than-memory.md): malloc's arenas, reads in line, a slow restart, and the cost of a path.
 
 ## Contents and repair
 

@@ -49,3 +49,5 @@ An export reads the whole index, however little is asked for. If the journal wra
 another as long, and might never arrive. Skipping blocks by their newest record would cure that, but Pebble does not show
 values to the collectors of block properties. So the journal may outgrow its limit, up to the size of the state, while a
 follower is making progress. This was reasoned, and has a test, but was never seen on a grid.
+
+**Later:** a whole grid caught up with 40 million files in about a minute. See [one-crossing-for-a-site](one-crossing-for-a-site.md).

@@ -1,0 +1,71 @@
+# A namespace larger than memory
+
+Three minutes at 100 million files, on a machine of 32 cores, had looked nearly as good as a million. Thirty minutes on
+separate machines of 4 and 8 cores showed four things. [docs/scale.md](../docs/scale.md#many-files) has the final figures.
+
+## Memory beyond the cache
+
+A server had reached 5.3 GiB with a cache of 3. There were two causes, one for each way to build it. Uniform look-ups among
+60 million files, on 8 threads, gave these resident sizes after 40 s:
+
+| build | GiB | |
+|---|--:|---|
+| cgo, with glibc's default arenas | 5.3; 4.7 on another machine | still growing |
+| cgo, two arenas | 3.7 | still growing |
+| cgo, one arena | 3.4 | level |
+| no cgo, with garbage held to 26% | 4.6 | level |
+
+With cgo, blocks come from malloc, and a freed one returns to the arena that it came from. One arena cost no speed that
+these noisy machines could show, but that was 4 cores, and its lock has not been measured on many more. Another allocator
+would have been a new dependency in C.
+
+Without cgo, which is how the binary is deployed, the cache is on Go's heap. The collector would let that double, to
+nearly 8 GiB. Garbage is now held to 1 GiB, or a quarter of the heap if that is more. The collector then took 11% of the
+primary's processor time under uniform reads.
+
+## Reads that waited in line
+
+A read that came alone was answered on its stream's goroutine, to spare a hand-over. Most reads come alone, even from a
+busy client. So a server with four busy clients had four disk reads in flight. It now hands them over while more than one
+in five is slow. With 200 million files and the kernel's cache emptied, two runs each:
+
+| | operations a second |
+|---|--:|
+| before | 7,400; 5,600 |
+| reads handed over | 11,200; 10,500 |
+| rehearsals of changes too | 12,100; 11,400 |
+
+The first guess had been that the sequencer waited for the disk, and a pool of goroutines was written to rehearse for it.
+But changes took 11 ms in all six runs. The last row gains too little to pay for that pool, which was dropped. It may yet
+matter for a load that is mostly changes to cold files, which was not run.
+
+## A restart that waited for a compaction
+
+After the long outage, a server took 11 to 22 s to start. Pebble's Open begins any compaction that is due, and then waits
+for it before it looks for obsolete files. A freshly loaded namespace has none due, so the earlier runs never saw that.
+
+A concurrency of zero during Open would divide by zero in Pebble, and its default scheduler cannot be wrapped. The ledger
+now has its own, which grants nothing until Open has returned. The same disk then opened in 0.2 s. A store's index is opened
+the old way; it is far smaller, and was not measured with a compaction due.
+
+## The cost of a look-up, which remains
+
+A whole path is 19 keys. At a million files the ledger's rows hold most of them. At 100 million they cannot, and the profile
+puts half of all time in Pebble's Get. It is spread thin, much of it in comparisons and counters that wait for memory:
+reading and decompressing blocks is only 12%.
+
+Processor time for one look-up, among 10 million files with the cache scaled down, on a busy machine:
+
+| | microseconds |
+|---|--:|
+| (a million files, all cached) | 34-37 |
+| before | 74-79 |
+| a tag in each slot, to spare reading another key's row | 73 |
+| a row in use gets a second chance | 64 |
+| a key is kept only when it is missed twice | 66 |
+| either, with four times the rows | 56-67 |
+| missed twice, with sixteen times the rows | 57 |
+
+The second chance was kept, with twice the rows. Waiting for a second miss would have undone rehearsals, and rows are work
+for the collector. Transparent huge pages, set to `always`, took another test from 76 to 63. None of this comes near the goal.
+Fewer keys on a path would: a directory's rights could be kept in its entry. That changes the format, and was not tried.

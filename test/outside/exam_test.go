@@ -135,7 +135,9 @@ func (e *exam) status(flags ...string) (s status) {
 func (e *exam) report() {
 	e.stop()
 	for _, s := range e.spells {
-		e.t.Logf("%-40s slowest call %v", s.name, time.Duration(s.slowest.Load()).Round(time.Millisecond))
+		if s.slowest.Load() > 0 {
+			e.t.Logf("%-40s slowest call %v", s.name, time.Duration(s.slowest.Load()).Round(time.Millisecond))
+		}
 	}
 	e.t.Logf("faults:%d violations:%d %v", e.faults, e.violations, e.counts)
 }

@@ -1,0 +1,221 @@
+package outside
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// An act is a few system calls in a directory. It does the same each time that it is run.
+type act struct {
+	name string
+	do   func(dir string) error
+}
+
+var fewNames = []string{"/a", "/b", "/c", "/d/a", "/d/b"}
+
+func anyAct() act {
+	one, two, n := pick(fewNames), pick(fewNames), rand.Int64N(200<<10)>>rand.N(12)
+	mode, when := uint32(0o600|rand.N(0o200)), unix.NsecToTimespec(rand.Int64N(1e18))
+	flags := pick([]uint{0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE})
+	opened := anyOpen(one)
+	return pick([]act{opened, opened, opened, opened, opened, opened,
+		{"chmod " + one, func(d string) error { return unix.Chmod(d+one, mode) }},
+		{"chown " + one, func(d string) error { return unix.Lchown(d+one, int(n%3), int(n%5)) }},
+		{"truncate " + one, func(d string) error { return unix.Truncate(d+one, n) }},
+		{"utimes " + one, func(d string) error { return unix.UtimesNano(d+one, []unix.Timespec{when, when}) }},
+		{"setxattr " + one, func(d string) error { return unix.Setxattr(d+one, "user.a", fmt.Append(nil, n), 0) }},
+		{"removexattr " + one, func(d string) error { return unix.Removexattr(d+one, "user.a") }},
+		{"link " + one + two, func(d string) error { return unix.Link(d+one, d+two) }},
+		{"symlink " + one, func(d string) error { return unix.Symlink("b", d+one) }},
+		{"unlink " + one, func(d string) error { return unix.Unlink(d + one) }},
+		{"rename " + one + two, func(d string) error { return unix.Renameat2(unix.AT_FDCWD, d+one, unix.AT_FDCWD, d+two, flags) }},
+	})
+}
+
+// anyOpen opens a file, does some things with it, and closes it.
+func anyOpen(name string) act {
+	flags := pick([]int{unix.O_RDWR, unix.O_WRONLY}) | pick([]int{0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT | unix.O_EXCL}) |
+		pick([]int{0, 0, unix.O_TRUNC, unix.O_APPEND, unix.O_SYNC})
+	title := fmt.Sprintf("open %s %#o", name, flags)
+	var steps []func(fd int, path string) error
+	for range rand.N(5) {
+		at, data, mode := rand.Int64N(200<<10)>>rand.N(18), newVersion().bytes(), uint32(0o600|rand.N(0o200))
+		all := []func(int, string) error{
+			func(fd int, _ string) error { _, err := unix.Write(fd, data); return err },
+			func(fd int, _ string) error { _, err := unix.Pwrite(fd, data, at); return err },
+			func(fd int, _ string) error { return unix.Ftruncate(fd, at) },
+			func(fd int, _ string) error { return unix.Fchmod(fd, mode) },
+			func(_ int, path string) error { return unix.Chmod(path, mode) },
+			func(fd int, _ string) error { return unix.Fchown(fd, -1, int(at%5)) },
+			func(fd int, _ string) error { return unix.Fsetxattr(fd, "user.a", data[:16], 0) },
+			func(fd int, _ string) error { return unix.Fsync(fd) },
+			func(fd int, _ string) error { return unix.Flock(fd, unix.LOCK_UN) },
+			func(fd int, _ string) error {
+				return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, int64(len(data)))
+			},
+			func(_ int, path string) error { return unix.Rename(path, filepath.Dir(path)+"/b") },
+		}
+		i := rand.N(len(all)+4) % len(all)
+		steps, title = append(steps, all[i]), fmt.Sprintf("%s, step %d (at %d, %d bytes, mode %o)", title, i, at, len(data), mode)
+	}
+	return act{title, func(dir string) error {
+		fd, err := unix.Open(dir+name, flags|unix.O_CLOEXEC, 0o644)
+		if err != nil {
+			return err
+		}
+		for _, step := range steps {
+			err = errors.Join(err, step(fd, dir+name))
+		}
+		return errors.Join(err, unix.Close(fd))
+	}}
+}
+
+// describe gives all that should be the same on any file system.
+func describe(dir string) string {
+	var text strings.Builder
+	for _, name := range fewNames {
+		var s unix.Stat_t
+		if err := unix.Lstat(dir+name, &s); err != nil {
+			fmt.Fprintln(&text, name, err)
+			continue
+		}
+		data, err := os.ReadFile(dir + name)
+		attribute := make([]byte, 32)
+		n, _ := unix.Lgetxattr(dir+name, "user.a", attribute)
+		set := s.Mtim.Sec * min(1, max(0, 1e9-s.Mtim.Sec)) // the times that acts set are before 2001
+		fmt.Fprintf(&text, "%s mode %o, %d links, owner %d:%d, time %d, %q, %d bytes %.4x %v\n",
+			name, s.Mode, s.Nlink, s.Uid, s.Gid, set, attribute[:max(n, 0)], s.Size, sha256.Sum256(data), errors.Unwrap(err))
+	}
+	return text.String()
+}
+
+func (e *exam) mounts() []string {
+	return []string{e.Mount(north), e.Mount(north + "-2"), e.Mount(south), e.Mount(south + "-2")}
+}
+
+// pausesOnly inflicts faults that programs may notice only as a pause.
+func (e *exam) pausesOnly() {
+	for _, site := range everywhere {
+		for _, target := range []func() string{func() string { return e.status().Primary }, func() string { return site + "-store1" }, func() string { return site }} {
+			e.work()
+			struck := target()
+			e.strike(struck + " is killed")
+			e.Kill(struck)
+			e.work()
+			e.Start(struck)
+			e.WaitHealthy()
+		}
+	}
+}
+
+// The other checks save, rename and remove. Here every kind of change goes through one
+// mount after another, and to a local disk, and the two must stay alike.
+func TestEveryKindOfChangeIsAsOnALocalDisk(t *testing.T) {
+	if gridtest.Long(t); os.Geteuid() != 0 {
+		t.Skip("only root can change owners")
+	}
+	e, local := newExam(t), t.TempDir()
+	var dirs []string
+	for i := range 32 {
+		dir := fmt.Sprint("/", i)
+		if err := errors.Join(os.MkdirAll(local+dir+"/d", 0o755), os.MkdirAll(e.Mount(north)+dir+"/d", 0o755)); err != nil {
+			t.Fatal(err)
+		}
+		dirs = append(dirs, dir)
+		e.load.Go(func() { e.mirror(local, dir) })
+	}
+	e.pausesOnly()
+	e.stop()
+	for _, site := range everywhere {
+		e.awaitSafety()
+		e.Kill(peer(site), witness)
+		for _, dir := range dirs {
+			if got, want := describe(e.Mount(site)+dir), describe(local+dir); got != want && !t.Failed() {
+				e.violation("%s alone has in %s\n%snot\n%s", site, dir, got, want)
+			}
+		}
+		e.Start(peer(site), witness)
+	}
+}
+
+func (e *exam) mirror(local, dir string) {
+	for !e.stopping.Load() {
+		a, through, from := anyAct(), pick(e.mounts()), pick(e.mounts())
+		e.count("acts")
+		if got, want := a.do(through+dir), a.do(local+dir); fmt.Sprint(got) != fmt.Sprint(want) {
+			e.violation("%s in %s gave %v, not %v", a.name, through+dir, got, want)
+			return
+		}
+		if got, want := describe(from+dir), describe(local+dir); got != want {
+			e.violation("after %s in %s, %s has\n%snot\n%s", a.name, through+dir, from, got, want)
+			return
+		}
+		e.changes.Add(1)
+	}
+}
+
+// When programs race on a few names there is no one right answer. But no call may fail
+// as none would on a local disk, and the mounts must agree at the end.
+func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
+	gridtest.Long(t)
+	ordinary := []syscall.Errno{unix.ENOENT, unix.EEXIST, unix.ELOOP, unix.ENODATA, unix.EPERM}
+	e := newExam(t)
+	for i := range 6 {
+		dir := fmt.Sprint("/", i)
+		if err := os.MkdirAll(e.Mount(north)+dir+"/d", 0o755); err != nil {
+			t.Fatal(err)
+		}
+		for _, mount := range slices.Repeat(e.mounts()[i%4:], 3) {
+			e.load.Go(func() {
+				for ; !e.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
+					a := anyAct()
+					if rand.N(4) == 0 {
+						a = act{"read", func(d string) error { _, err := os.ReadFile(d + pick(fewNames)); return err }}
+					}
+					for _, err := range each(a.do(mount + dir)) {
+						if !slices.ContainsFunc(ordinary, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
+							e.violation("%s in %s gave %v", a.name, mount+dir, err)
+						}
+					}
+					e.count("acts")
+					e.changes.Add(1)
+				}
+			})
+		}
+	}
+	e.pausesOnly()
+	e.stop()
+	for i := range 6 {
+		for _, mount := range e.mounts() {
+			if got, want := describe(fmt.Sprint(mount, "/", i)), describe(fmt.Sprint(e.Mount(north), "/", i)); got != want {
+				e.violation("%s has in %d\n%sand the first mount\n%s", mount, i, got, want)
+			}
+		}
+	}
+	e.Run("fsck", "--verify")
+}
+
+// each takes joined errors apart.
+func each(err error) (all []error) {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		for _, part := range joined.Unwrap() {
+			all = append(all, each(part)...)
+		}
+	} else if err != nil {
+		all = append(all, err)
+	}
+	return all
+}

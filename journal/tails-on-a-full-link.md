@@ -40,8 +40,13 @@ clients' changes take, and holds back its batches while that is well above the b
 | braking at 4 ms above the best (`4381fb5`) | 3,900 | 57% | 1.1 |
 | at 8 ms, with the experiment below | 17,000 | 81% | 1.7 |
 
-At 4 ms noise alone kept it at its floor, so 8 was kept. The experiment was to allow less for late probes while repair
-has more than its share. By itself, on 8 cores, it used less of the link and gave no better p99, and was dropped.
+The second row was blamed on noise, and so 8 ms was kept. That was probably wrong. The brake let repair grow only to twice
+what was in flight, and looked just after a batch had ended, when nothing was. An idle grid at 500 Mbit/s then copied 4,000
+files a second, which showed the fault; mended (`dc475cc`), it copied 12,000. The table was not measured again, so 4 ms may
+yet be the better choice.
+
+The experiment was to allow less for late probes while repair has more than its share. By itself, on 8 cores, it used less
+of the link and gave no clearly better p99, and was dropped.
 
 ## Loss
 

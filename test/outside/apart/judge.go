@@ -169,15 +169,16 @@ func (j *court) window(w *window) {
 }
 
 // pauses prints the longest calls of the clients that go on, and how long the others
-// waited for their first EROFS.
+// waited, at most, for their first EROFS.
 func (j *court) pauses(e *episode) {
 	var write, read, refusal int64
+	refused := map[string]bool{}
 	for _, c := range j.calls {
 		switch took := c.End - c.Start; {
 		case c.End < e.Start || e.End < c.Start || c.Audit:
 		case e.strands(c.Site):
-			if c.Errno == "EROFS" && c.Start >= e.Start {
-				refusal = cmp.Or(refusal, c.End-e.Start)
+			if c.Errno == "EROFS" && c.Start >= e.Start && !refused[c.Client] {
+				refusal, refused[c.Client] = c.End-e.Start, true
 			}
 		case c.Op == "save":
 			write = max(write, took)

@@ -45,6 +45,10 @@ func anyAct() act {
 	})
 }
 
+// errCreationRaced is the exception in docs/posix.md for an open that loses its name to
+// a symbolic link twice.
+var errCreationRaced = errors.New("ESTALE from O_CREAT")
+
 // anyOpen opens a file, does some things with it, and closes it.
 func anyOpen(name string) act {
 	flags := pick([]int{unix.O_RDWR, unix.O_WRONLY}) | pick([]int{0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT | unix.O_EXCL}) |
@@ -73,7 +77,9 @@ func anyOpen(name string) act {
 	}
 	return act{title, func(dir string) error {
 		fd, err := unix.Open(dir+name, flags|unix.O_CLOEXEC, 0o644)
-		if err != nil {
+		if err == unix.ESTALE && flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT {
+			return errCreationRaced
+		} else if err != nil {
 			return err
 		}
 		for _, step := range steps {
@@ -171,34 +177,20 @@ func (e *exam) mirror(local, dir string) {
 // as none would on a local disk, and the mounts must agree at the end.
 func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
 	gridtest.Long(t)
-	ordinary := []syscall.Errno{unix.ENOENT, unix.EEXIST, unix.ELOOP, unix.ENODATA, unix.EPERM}
+	const dirs = 12
 	e := newExam(t)
-	for i := range 6 {
+	for i := range dirs {
 		dir := fmt.Sprint("/", i)
 		if err := os.MkdirAll(e.Mount(north)+dir+"/d", 0o755); err != nil {
 			t.Fatal(err)
 		}
 		for _, mount := range slices.Repeat(e.mounts()[i%4:], 3) {
-			e.load.Go(func() {
-				for ; !e.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
-					a := anyAct()
-					if rand.N(4) == 0 {
-						a = act{"read", func(d string) error { _, err := os.ReadFile(d + pick(fewNames)); return err }}
-					}
-					for _, err := range each(a.do(mount + dir)) {
-						if !slices.ContainsFunc(ordinary, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
-							e.violation("%s in %s gave %v", a.name, mount+dir, err)
-						}
-					}
-					e.count("acts")
-					e.changes.Add(1)
-				}
-			})
+			e.load.Go(func() { e.jostle(mount+dir, i < dirs/2) })
 		}
 	}
 	e.pausesOnly()
 	e.stop()
-	for i := range 6 {
+	for i := range dirs {
 		for _, mount := range e.mounts() {
 			if got, want := describe(fmt.Sprint(mount, "/", i)), describe(fmt.Sprint(e.Mount(north), "/", i)); got != want {
 				e.violation("%s has in %d\n%sand the first mount\n%s", mount, i, got, want)
@@ -206,6 +198,27 @@ func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
 		}
 	}
 	e.Run("fsck", "--verify")
+}
+
+func (e *exam) jostle(dir string, symlinks bool) {
+	ordinary := []syscall.Errno{unix.ENOENT, unix.EEXIST, unix.ELOOP, unix.ENODATA, unix.EPERM}
+	for ; !e.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
+		a := anyAct()
+		if rand.N(4) == 0 || !symlinks && strings.HasPrefix(a.name, "symlink") {
+			a = act{"read", func(d string) error { _, err := os.ReadFile(d + pick(fewNames)); return err }}
+		}
+		for _, err := range each(a.do(dir)) {
+			switch {
+			case slices.ContainsFunc(ordinary, func(errno syscall.Errno) bool { return errors.Is(err, errno) }):
+			case symlinks && err == errCreationRaced:
+				e.count("raced")
+			default:
+				e.violation("%s in %s gave %v", a.name, dir, err)
+			}
+		}
+		e.count("acts")
+		e.changes.Add(1)
+	}
 }
 
 // each takes joined errors apart.

@@ -60,7 +60,7 @@ Seven tenths of the heap was read buffers, 64 KiB for each connection. A connect
 
 ## Later: a crowd on the servers' own processors
 
-With 10,000 clients and 1,000 stores sharing 12 busy cores with the servers, the grid went through eight failovers, and
+With 10,000 clients and 1,000 stores sharing 12 busy cores with the servers, the grid failed over again and again, and
 stayed overloaded. Part of that was a mistake made the same hour: each store connected to new partners whenever the list grew. With
 that mended and the crowd under `nice`, at a higher load, the only failover was the one that was provoked, though most of
 the crowd's stores counted as down. The two changes were not tried apart. Nothing inside a process can make up for its

@@ -23,7 +23,9 @@ connections. Three things were wrong with that, all found by reading:
 
 - A store's window began at its number. Numbers are dealt out to both sites as stores happen to register, so some far
   stores had many more feeders than others. Windows now begin at the store's rank within its site.
-- Clients' windows overlap by chance. A client now jumps to another after each 16 MiB, which is worth a handshake.
+- Clients' windows overlap by chance. A client now jumps to another after an upload of 16 MiB or more. At first it jumped
+  after every 16 MiB in all. With 100 stores a site on one busy machine, that saved 1,350 to 1,490 files a second of up to 1 MiB,
+  and the present rule 1,520 to 1,770. A build from before all these changes, and many others, saved 1,920 to 2,210.
 - Settling chose its two stores independently, and so in time connected every pair. It now keeps to the windows.
 
 They were expected to make throughput linear in the stores, and did not: see [the figures](../docs/scale.md).

@@ -73,7 +73,6 @@ type Client struct {
 	reports   *reports
 	siteLeft  atomic.Pointer[time.Time] // nil while saves need both sites
 	lastTurn  atomic.Int64
-	sent      atomic.Int64
 	window    atomic.Int64 // where this client's share of a large site's stores starts
 
 	ctx   context.Context

@@ -16,9 +16,10 @@ const (
 	windowStores = 8
 	anyWindow    = 1 << 20
 	windowStep   = 15 * time.Second
-	// A client that has sent windowBytes jumps to another window. Windows overlap by
-	// chance, and the stores that most of them cover would otherwise set the pace.
-	windowBytes = 16 << 20
+	// After a large upload a client jumps to another window. Windows overlap by chance,
+	// and the stores that most of them cover would otherwise set the pace. Small
+	// uploads gain more by sharing connections and syncs.
+	jumpAfter = 16 << 20
 
 	// maxFullTries is how many stores must refuse a copy before the listing is
 	// believed that the rest are full too. It lags when space comes back.
@@ -53,9 +54,9 @@ func (c *Client) ownWindow() int {
 	return int(c.window.Load() + time.Now().UnixNano()/int64(windowStep))
 }
 
-// uploaded counts the bytes of an upload that has ended.
+// uploaded notes that an upload has ended.
 func (c *Client) uploaded(bytes int64) {
-	if sent := c.sent.Add(bytes); sent/windowBytes != (sent-bytes)/windowBytes {
+	if bytes >= jumpAfter {
 		c.window.Store(rand.Int64N(anyWindow))
 	}
 }

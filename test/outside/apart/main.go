@@ -6,8 +6,9 @@
 //	apart judge -skew 5ms faults.jsonl n1*.jsonl s1*.jsonl                anywhere
 //
 // Its records have the form of `twinfs check`'s, so either can judge them, but it shares
-// no code with that. faults.jsonl has an episode for each fault, and may have windows.
-// Each file has one writer, whose saves are numbered upwards.
+// no code with that. faults.jsonl has an episode for each fault, and may have windows;
+// history.go has their fields. Each file has one writer, whose saves are numbered upwards.
+// So this judge, unlike the other, allows for saves in flight when a recorder was killed.
 package main
 
 import (

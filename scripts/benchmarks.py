@@ -10,6 +10,7 @@ TWINFS is too old to have all of it. The row unix_tools needs strace and rsync.
 
 import contextlib
 import json
+import math
 import os
 import re
 import shutil
@@ -65,13 +66,13 @@ class Grid:
         return seconds, written
 
     def late_acks(self):
-        """Returns the share of the far servers' acknowledgements that took over 50 ms."""
+        """Returns how many of the far servers' acknowledgements have taken over 50 ms."""
         url = self.process("northgate-meta1")[-1]
         if not url.startswith("http"):
-            return "-"
+            return math.nan
         text = urllib.request.urlopen(url + "/metrics").read().decode()
         count = lambda le: sum(map(float, re.findall(rf'journal_ack_seconds_bucket{{follower="south.*le="{le}"}} (\S+)', text)))
-        return f"{100 * (1 - count('0.05') / count('.Inf')):.2f}%"
+        return count(".Inf") - count("0.05")
 
 
 @contextlib.contextmanager
@@ -133,9 +134,10 @@ def one_writer():
 
 def burst():
     with grid() as g:
+        before = g.late_acks()
         phases, _ = load("save", g.all_near, g.all_far, workers=512, dirs=64, files=200000, size=4096, limit="15s")
         peak = re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{g.pid('northgate-mount')}/status").read())[1]
-        yield f"{phases[0][0]:.0f}/s late {g.late_acks()} mount {int(peak) >> 10}MiB"
+        yield f"{phases[0][0]:.0f}/s late {g.late_acks() - before:.0f} (and {before:.0f} as the grid started) mount {int(peak) >> 10}MiB"
 
 
 def one_directory():

@@ -39,6 +39,13 @@ collector fills every idle processor, so each collection looked like load. It no
   0.5 to 0.8 with all 32.
 - We now mount by ourselves, directly or through `fusermount3`: 100 lines that the library had.
 
+## Tried, for nothing
+
+- Polling the device for 150 µs after a look-up or a create, to spare the reader's waking: one directory took 3,654 files a second, against 3,626.
+- The first 50 to 150 ms of a load are slow, which sets the p99 of a short run. It is the same with all processors from the start,
+  without delegation, and with the data in memory. The load program's table of descriptors, as it grows, explains the longest opens
+  (85 ms, against about 40) but not the median. The cause is unknown.
+
 ## Not built
 
 Two of a save's seven calls from the kernel look up directories, and the kernel could remember those while a

@@ -117,7 +117,7 @@ func testPermissions(t *testing.T, w *world) {
 	ada.want(201, "MKCOL /ada", "")
 	ada.want(201, "PUT /ada/diary", "secret")
 	bob.holds("/ada/diary", "secret")
-	succeed(t, w.Client(gridtest.North).Chmod(t.Context(), "/ada/diary", 0o600))
+	succeed(t, w.ClientOf("ada", gridtest.North).Chmod(t.Context(), "/ada/diary", 0o600))
 	ada.want(201, "COPY /ada/diary", "", "Destination: /ada/copy")
 	for _, request := range []string{"GET /ada/diary", "GET /ada/copy", "PUT /ada/diary", "PUT /ada/new", "DELETE /ada", "MKCOL /ada/d"} {
 		bob.want(403, request, "")

@@ -84,9 +84,9 @@ func testScopes(t *testing.T, w *world) {
 		ada.want(201, "MKCOL "+dir, "")
 		ada.want(201, "PUT "+dir+"/f", "secret")
 	}
-	admin := w.Client(gridtest.North)
-	succeed(t, admin.Symlink(t.Context(), "../out/f", "/in/relative"))
-	succeed(t, admin.Symlink(t.Context(), "/out", "/in/absolute"))
+	admin, owner := w.Client(gridtest.North), w.ClientOf("ada", gridtest.North)
+	succeed(t, owner.Symlink(t.Context(), "../out/f", "/in/relative"))
+	succeed(t, owner.Symlink(t.Context(), "/out", "/in/absolute"))
 
 	token := w.issuer.Token(claims{"scope": "storage.read:/in storage.modify:/in storage.create:/drop"})
 	job := w.bearer(t, token)

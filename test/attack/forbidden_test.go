@@ -235,8 +235,8 @@ func (g *target) connectAsStrangers(t *testing.T) {
 }
 
 func (g *target) outstayRevocation(t *testing.T) {
-	g.Run("--credential=mallory", "mkdir", "/loot")
-	g.Run("cp", "twinfs:/secret", "twinfs:/loot/copy")
+	g.Run("--credential=ada", "mkdir", "/loot")
+	g.Run("--credential=ada", "cp", "twinfs:/secret", "twinfs:/loot/copy")
 	admin, m := g.connect(t, config.Admin), g.connect(t, "mallory")
 	path := &wire.Lookup{Dir: root, Names: [][]byte{[]byte("loot"), []byte("copy")}, Open: true}
 	admin.must(&wire.SetAttr{File: admin.must(path).Attr.Ref(), Change: &wire.AttrChange{Mode: new(uint32(0o644))}})

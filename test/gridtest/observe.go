@@ -15,7 +15,14 @@ import (
 // Client returns the administrator's client at a site. It lasts as long as the test.
 func (g *Grid) Client(site string) *client.Client {
 	g.t.Helper()
-	c, err := client.Dial(context.Background(), g.ConfigPath(), client.Options{Site: site})
+	return g.ClientOf(config.Admin, site)
+}
+
+// ClientOf is Client with any credential. The administrator's acts as whoever runs
+// the test, who need not be root.
+func (g *Grid) ClientOf(credential, site string) *client.Client {
+	g.t.Helper()
+	c, err := client.Dial(context.Background(), g.ConfigPath(), client.Options{Site: site, Credential: g.Config().Credential(credential)})
 	g.check(err)
 	g.t.Cleanup(func() { c.Close() })
 	return c

@@ -45,10 +45,6 @@ func anyAct() act {
 	})
 }
 
-// errCreationRaced is the exception in docs/posix.md for an open that loses its name to
-// a symbolic link twice.
-var errCreationRaced = errors.New("ESTALE from O_CREAT")
-
 // anyOpen opens a file, does some things with it, and closes it.
 func anyOpen(name string) act {
 	flags := pick([]int{unix.O_RDWR, unix.O_WRONLY}) | pick([]int{0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT | unix.O_EXCL}) |
@@ -77,9 +73,7 @@ func anyOpen(name string) act {
 	}
 	return act{title, func(dir string) error {
 		fd, err := unix.Open(dir+name, flags|unix.O_CLOEXEC, 0o644)
-		if err == unix.ESTALE && flags&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT {
-			return errCreationRaced
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		for _, step := range steps {
@@ -208,11 +202,7 @@ func (e *exam) jostle(dir string, symlinks bool) {
 			a = act{"read", func(d string) error { _, err := os.ReadFile(d + pick(fewNames)); return err }}
 		}
 		for _, err := range each(a.do(dir)) {
-			switch {
-			case slices.ContainsFunc(ordinary, func(errno syscall.Errno) bool { return errors.Is(err, errno) }):
-			case symlinks && err == errCreationRaced:
-				e.count("raced")
-			default:
+			if !slices.ContainsFunc(ordinary, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
 				e.violation("%s in %s gave %v", a.name, dir, err)
 			}
 		}

@@ -19,6 +19,12 @@ Figures are single runs on 32 cores that other work shared, so only large differ
 
 The code before these is at c64426a. With [fewer wakings](fewer-wakings.md), they let the ration rise to 192 MiB/s.
 
+Two more choices were reasoned, and not measured apart:
+
+- **Settling is not paced.** A new grid's pacer started at 32 MB/s, and we suspected it of holding settling back and so narrowing the
+  valve. The valve has already fitted those bytes to the link. But after a far store's absence a backlog may cross at once.
+- **A read goes to the near server with the fewest calls in flight,** not to each in turn, which keeps look-ups from behind saves.
+
 ## That was too much for a slow disk
 
 With the disk held to 400 MB/s, 10,000 files offered a second then gave 5,839, with a p99 of 3.6 s. The old ration gave

@@ -26,8 +26,6 @@ import (
 )
 
 const (
-	// MaxBlob is the size of the largest blob.
-	MaxBlob = 1 << 30
 	// SmallBlob is the most that is put or read in one batched request.
 	SmallBlob = 256 << 10
 	// PartSize is how many bytes of a stream travel in one message.

@@ -15,9 +15,6 @@ import (
 // for a store that is still listed as up, as one is during a quick restart.
 const readPatienceDivisor = 4
 
-// checksumBlock is how many bytes a store verifies as one.
-const checksumBlock = 64 << 10
-
 // A Range is some bytes of a blob, and the authority to read them.
 type Range struct {
 	Grant          *wire.Grant // a server needs none
@@ -75,12 +72,12 @@ type reading struct {
 func (r *reading) round(ctx context.Context) error {
 	for {
 		err := r.tryEach(ctx)
-		if !r.allBad || len(r.Blob.Copies) < 2 || r.Offset%checksumBlock+r.Length <= checksumBlock {
+		if !r.allBad || len(r.Blob.Copies) < 2 || r.Offset%wire.ChecksumBlock+r.Length <= wire.ChecksumBlock {
 			return err
 		}
 		end := r.Offset + r.Length
 		for past := min(end, r.Offset+PartSize); r.Offset < past; {
-			r.Length = min(end-r.Offset, checksumBlock-r.Offset%checksumBlock)
+			r.Length = min(end-r.Offset, wire.ChecksumBlock-r.Offset%wire.ChecksumBlock)
 			err := r.tryEach(ctx)
 			if r.Length = end - r.Offset; err != nil {
 				return err

@@ -142,8 +142,8 @@ func (u *uploader) awaitSource(ctx context.Context, have int64) (err error) {
 	if err != nil {
 		return err
 	}
-	if u.size, u.final = size, final; size > MaxBlob {
-		return wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", MaxBlob)
+	if u.size, u.final = size, final; size > wire.MaxBlob {
+		return wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
 	}
 	return nil
 }

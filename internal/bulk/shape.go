@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // The shape is made up, to be like research data: most directories and files are
@@ -51,5 +51,5 @@ func logNormal(r *rand.Rand, median, sigma float64) float64 {
 func folderSize(r *rand.Rand) int { return int(min(logNormal(r, 8, 2), projectFiles)) }
 
 func fileSize(r *rand.Rand) uint64 {
-	return 1 + uint64(min(logNormal(r, 64<<10, 3), catalog.MaxBlobSize-1))
+	return 1 + uint64(min(logNormal(r, 64<<10, 3), wire.MaxBlob-1))
 }

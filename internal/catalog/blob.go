@@ -41,9 +41,6 @@ func (d *decoder) blobName() BlobName {
 	return BlobName{ino, d.blobID(ino)}
 }
 
-// lifeShift is where a store's life begins in its serials.
-const lifeShift = 40
-
 // Copy is one store's copy of a blob.
 type Copy struct {
 	Store   uint32
@@ -122,7 +119,7 @@ func (b *Blob) sites() wire.Sites {
 }
 
 // covers reports whether the sound copies that pass the test are enough for a
-// save that must reach the given sites: one at each of two, or two at one.
+// save that must reach the given sites.
 func (b *Blob) covers(sites wire.Sites, counts func(Copy) bool) bool {
 	var at [2]int
 	for _, c := range b.Copies {
@@ -130,10 +127,7 @@ func (b *Blob) covers(sites wire.Sites, counts func(Copy) bool) bool {
 			at[c.Site]++
 		}
 	}
-	if sites == wire.BothSites {
-		return at[0] > 0 && at[1] > 0
-	}
-	return sites.Has(0) && at[0] > 1 || sites.Has(1) && at[1] > 1
+	return sites.CoveredBy(at)
 }
 
 func anyCopy(Copy) bool { return true }
@@ -164,7 +158,7 @@ func (b *Blob) append(v []byte) []byte {
 	v = b.ID.append(v, b.Ino)
 	v = appendUints(v, b.Size, b.Size-b.live, uint64(b.Checksum), uint64(b.Inline), b.place, uint64(len(b.Copies)))
 	for _, c := range b.Copies {
-		v = appendUints(v, uint64(c.Store), c.Serial>>lifeShift, c.Serial&(1<<lifeShift-1),
+		v = appendUints(v, uint64(c.Store), c.Serial>>wire.LifeShift, c.Serial&(1<<wire.LifeShift-1),
 			packBits(c.Site == 1, c.Damaged, c.Leaving))
 	}
 	return v
@@ -180,7 +174,7 @@ func (d *decoder) blob(ino uint64) *Blob {
 	for i := range b.Copies {
 		c := &b.Copies[i]
 		c.Store = uint32(d.upTo(math.MaxUint32))
-		c.Serial = d.Uint()<<lifeShift | d.upTo(1<<lifeShift-1)
+		c.Serial = d.Uint()<<wire.LifeShift | d.upTo(1<<wire.LifeShift-1)
 		var second bool
 		if d.bits(&second, &c.Damaged, &c.Leaving); second {
 			c.Site = 1

@@ -45,7 +45,6 @@ import (
 // The limits that keep every transaction bounded.
 const (
 	MaxFileSize    = math.MaxInt64
-	MaxBlobSize    = 1 << 30
 	MaxInline      = 128 << 10 // bytes in one inline blob
 	MaxInlineTotal = 1 << 20   // inline bytes in one save
 	MaxUnsettled   = 256 << 20 // inline bytes in the whole catalog

@@ -135,7 +135,7 @@ func (f *file) planBlobs(m *Merge, blobs []*Blob) {
 		chosen[b.ID] = b
 	}
 	f.eachExtent(0, func(e Extent) bool {
-		if b := chosen[e.Blob]; b != nil && m.Size+e.Length <= MaxBlobSize {
+		if b := chosen[e.Blob]; b != nil && m.Size+e.Length <= wire.MaxBlob {
 			m.take(b, e)
 		}
 		return len(m.Pieces) < maxPieces
@@ -159,7 +159,7 @@ func (f *file) chooseSources(candidates []*Blob) []*Blob {
 		count := 0
 		for _, b := range candidates {
 			n := pieces[b.ID]
-			if n > 0 && tierOf(b.live) == tier && len(chosen) < batch && count+n <= maxPieces && bytes+b.live <= MaxBlobSize {
+			if n > 0 && tierOf(b.live) == tier && len(chosen) < batch && count+n <= maxPieces && bytes+b.live <= wire.MaxBlob {
 				chosen, count, bytes = append(chosen, b), count+n, bytes+b.live
 			}
 		}

@@ -44,7 +44,7 @@ func (k *books) has(key []byte) bool {
 // on its store and has never been committed.
 func (k *books) committable(c *wire.Copy) (Copy, bool) {
 	s := k.store(c.GetStore())
-	if s == nil || c.Serial>>lifeShift > s.Life || s.hasLost(c.Serial) {
+	if s == nil || c.Serial>>wire.LifeShift > s.Life || s.hasLost(c.Serial) {
 		return Copy{}, false
 	}
 	if c.Serial <= s.Floor {

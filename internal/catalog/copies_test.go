@@ -31,7 +31,7 @@ func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
 func TestRegisteringAgainWithTheSameBootKeepsTheLife(t *testing.T) {
 	w := newWorld(t)
 	register := func(tx kv.Txn, _ uint32) (*Store, error) {
-		return Register(tx, "new", 0, &wire.RegisterStore{Boot: 5, LastSerial: 9<<lifeShift | 3})
+		return Register(tx, "new", 0, &wire.RegisterStore{Boot: 5, LastSerial: 9<<wire.LifeShift | 3})
 	}
 	if first, second := w.alter(register, 0), w.alter(register, 0); first.Life != 10 || second.Life != 10 || first.ID != second.ID {
 		t.Errorf("%+v, then %+v", first, second)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // An Extent maps a range of a file to a range of a blob.
@@ -64,7 +66,7 @@ func (d *decoder) page(ino, end uint64) *page {
 	for i := range p.extents {
 		e := &p.extents[i]
 		e.Offset = at + d.upTo(limit-at)
-		e.Length, e.BlobOffset, e.Blob = d.upTo(limit-e.Offset), d.upTo(MaxBlobSize), d.blobID(ino)
+		e.Length, e.BlobOffset, e.Blob = d.upTo(limit-e.Offset), d.upTo(wire.MaxBlob), d.blobID(ino)
 		at = e.end()
 	}
 	return p

@@ -99,7 +99,7 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		return nil, wire.Errorf(wire.Invalid, "an upload has no name, or too many receipts")
 	case b.ID.Session != session:
 		return nil, wire.Errorf(wire.Unauthorized, "upload %v is not of session %d", b.ID, session)
-	case b.Size > MaxBlobSize || len(u.Inline) > MaxInline:
+	case b.Size > wire.MaxBlob || len(u.Inline) > MaxInline:
 		return nil, wire.Errorf(wire.TooLarge, "upload %v has %d bytes", b.ID, max(b.Size, uint64(len(u.Inline))))
 	case len(u.Inline) > 0:
 		if uint64(len(u.Inline)) != b.Size || wire.Checksum(0, u.Inline) != b.Checksum {

@@ -223,13 +223,13 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 		s = &Store{ID: 1, Name: name, Site: site}
 		k.eachStore(func(other *Store) { s.ID = other.ID + 1 })
 	}
-	life := max(s.Life, req.LastSerial>>lifeShift) + 1
+	life := max(s.Life, req.LastSerial>>wire.LifeShift) + 1
 	switch {
 	case s.Removed:
 		return nil, wire.Errorf(wire.NotPermitted, "store %s was removed from the grid; `twinfs node add` takes it back", name)
 	case s.Site != site || site < 0 || site > 1:
 		return nil, wire.Errorf(wire.Invalid, "store %s cannot move to site %d", name, site)
-	case life >= 1<<(64-lifeShift):
+	case life >= 1<<(64-wire.LifeShift):
 		return nil, wire.Errorf(wire.OverLimit, "store %s has run out of serials; give it a new name", name)
 	}
 	if s.Life == 0 {
@@ -243,7 +243,7 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 		s.hear(Room{req.Capacity, req.Free, req.Full})
 		if s.boot != req.Boot || s.Life == 0 {
 			s.boot, s.Life = req.Boot, life
-			k.lose(s, Span{req.LastSerial, life << lifeShift})
+			k.lose(s, Span{req.LastSerial, life << wire.LifeShift})
 			if req.LastWrite < s.erased {
 				s.Swept = 0
 			}

@@ -99,7 +99,7 @@ func (w *world) restart(id uint32, last uint64) {
 	w.number++
 	w.serial[id] = w.alter(func(tx kv.Txn, id uint32) (*Store, error) {
 		return Register(tx, fmt.Sprint("store", id), siteOf(id), &wire.RegisterStore{Boot: w.number, LastSerial: last})
-	}, id).Life << lifeShift
+	}, id).Life << wire.LifeShift
 }
 
 func (w *world) survey(id uint32) {

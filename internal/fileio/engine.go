@@ -54,7 +54,7 @@ type limits struct {
 	logs   int   // likewise
 }
 
-var defaultLimits = limits{blob: blobio.MaxBlob, lead: 32 << 20, edits: 1 << 15, layers: 64, logs: 4000}
+var defaultLimits = limits{blob: wire.MaxBlob, lead: 32 << 20, edits: 1 << 15, layers: 64, logs: 4000}
 
 // Engine holds one client's open files. It is safe for concurrent use.
 type Engine struct {

@@ -42,7 +42,7 @@ var tallies = func() map[reflect.Type]*tally {
 func (c call) account(failure *wire.Failure) {
 	t, outcome := tallies[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
 	t.outcomes[outcome].Inc()
-	if outcome == monitor.OK && (c.GetSave() != nil || c.GetCreate().GetSave() != nil) {
+	if outcome == monitor.OK && wire.SaveIn(c.Request) != nil {
 		saveSeconds.Observe(time.Since(c.arrived).Seconds())
 	}
 	switch act := c.act(); {

@@ -90,7 +90,7 @@ func (v *valve) fit(linkRate float64) {
 // take counts a change, and reports whether it may have inline bytes. A client may
 // not have heard the latest limit, so only a valve that is shut refuses.
 func (v *valve) take(req *wire.Request) bool {
-	for _, u := range cmp.Or(req.GetSave(), req.GetCreate().GetSave()).GetUploads() {
+	for _, u := range wire.SaveIn(req).GetUploads() {
 		if v.rode.Add(int64(len(u.GetInline()))); u.GetSize() <= uint64(v.tuning.InlineBytes) {
 			v.offered.Add(int64(u.GetSize()))
 		}

@@ -15,9 +15,8 @@ const (
 	// buffers. Every read and write is a trip to this process, so it is large.
 	preferredTransfer = 128 << 10
 	// statfsBlock is the unit in which space is reported.
-	statfsBlock = 4096
-	maxName     = 255
-	nanosecond  = 1_000_000_000 // in a second
+	statfsBlock    = 4096
+	nanosPerSecond = 1_000_000_000
 )
 
 // fillAttr describes an inode to the kernel, this mount's unsaved work included.
@@ -40,17 +39,17 @@ func (fs *fileSystem) fillAttr(out *fuse.Attr, a *wire.Attr) {
 
 // splitTime gives a time as the kernel has it: signed seconds, rounded down.
 func splitTime(t int64) (seconds uint64, nanos uint32) {
-	s, ns := t/nanosecond, t%nanosecond
+	s, ns := t/nanosPerSecond, t%nanosPerSecond
 	if ns < 0 {
-		s, ns = s-1, ns+nanosecond
+		s, ns = s-1, ns+nanosPerSecond
 	}
 	return uint64(s), uint32(ns)
 }
 
 // joinTime is the inverse of splitTime. It clamps to the years 1677 to 2262.
 func joinTime(seconds uint64, nanos uint32) int64 {
-	const limit = math.MaxInt64/nanosecond - 1
-	return min(max(int64(seconds), -limit), limit)*nanosecond + int64(nanos)
+	const limit = math.MaxInt64/nanosPerSecond - 1
+	return min(max(int64(seconds), -limit), limit)*nanosPerSecond + int64(nanos)
 }
 
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -183,7 +182,7 @@ func (fs *fileSystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 	capacity, free := room(stores, fs.router.Sites())
 	*out = fuse.StatfsOut{
 		Blocks: capacity / statfsBlock, Bfree: free / statfsBlock, Bavail: free / statfsBlock,
-		Bsize: statfsBlock, Frsize: statfsBlock, NameLen: maxName,
+		Bsize: statfsBlock, Frsize: statfsBlock, NameLen: wire.MaxName,
 	}
 	c.showProject(fs.nodes.get(in.NodeId), out)
 	return fuse.OK

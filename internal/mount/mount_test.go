@@ -103,12 +103,12 @@ func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 }
 
 func TestTimesSurviveTheKernelsForm(t *testing.T) {
-	for _, want := range []int64{0, 1, -1, -nanosecond, 1_700_000_000_123_456_789} {
-		if seconds, nanos := splitTime(want); nanos >= nanosecond || joinTime(seconds, nanos) != want {
+	for _, want := range []int64{0, 1, -1, -nanosPerSecond, 1_700_000_000_123_456_789} {
+		if seconds, nanos := splitTime(want); nanos >= nanosPerSecond || joinTime(seconds, nanos) != want {
 			t.Errorf("%d became %d s and %d ns", want, int64(seconds), nanos)
 		}
 	}
-	if joinTime(math.MaxInt64, nanosecond-1) < 0 {
+	if joinTime(math.MaxInt64, nanosPerSecond-1) < 0 {
 		t.Error("a distant time overflowed")
 	}
 }

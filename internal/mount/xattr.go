@@ -13,10 +13,9 @@ import (
 // The attributes that show a file's state. They are not listed, so that copying
 // tools leave them alone.
 const (
-	statePrefix     = "user.twinfs."
-	generationXattr = statePrefix + "generation"
-	sitesXattr      = statePrefix + "sites"
-	staleXattr      = statePrefix + "stale"
+	generationXattr = wire.StateXattrs + "generation"
+	sitesXattr      = wire.StateXattrs + "sites"
+	staleXattr      = wire.StateXattrs + "stale"
 )
 
 // capabilityXattr grants privileges, which a nosuid mount never does. It cannot
@@ -31,7 +30,7 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	get := c.getXattr
-	if strings.HasPrefix(name, statePrefix) {
+	if strings.HasPrefix(name, wire.StateXattrs) {
 		get = c.getState
 	}
 	value, err := get(fs.nodes.get(in.NodeId), name)
@@ -143,7 +142,7 @@ func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, nam
 }
 
 func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, set *wire.SetXattr) fuse.Status {
-	if strings.HasPrefix(name, statePrefix) {
+	if strings.HasPrefix(name, wire.StateXattrs) {
 		return fuse.EPERM
 	}
 	c := fs.begin(cancel, in, untilKilled)

@@ -12,7 +12,7 @@ import (
 
 // Limits on names and directories.
 const (
-	MaxName    = 255
+	MaxName    = wire.MaxName
 	MaxTarget  = 4095  // bytes in a symbolic link
 	MaxLinks   = 65000 // names of one file
 	MaxPage    = 1024  // entries in one ReadDir

@@ -15,10 +15,7 @@ import (
 // takes no delete and no scan.
 const (
 	outcomeBuckets = 256
-	bucketLimit    = 512
-
-	// MaxOutcomes is how far a session's ids may run ahead of its floor.
-	MaxOutcomes = outcomeBuckets * bucketLimit
+	bucketLimit    = wire.MaxOutcomes / outcomeBuckets
 )
 
 // shown says which parts a reply has.
@@ -103,7 +100,7 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	}
 	bucket = slices.DeleteFunc(bucket, func(o outcome) bool { return o.id < floor })
 	if len(bucket) >= bucketLimit {
-		return wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", MaxOutcomes)
+		return wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
 	}
 
 	o, err := c.attempt(tx, req)
@@ -187,7 +184,7 @@ func (c *call) present(res result, req *wire.Request) error {
 	if res.show&showAccount != 0 {
 		c.reply.Account = accounts.Added(c.r, req.GetAccountChange())
 	}
-	c.brief = req.GetSave().GetBrief() || req.GetCreate().GetSave().GetBrief()
+	c.brief = wire.SaveIn(req).GetBrief()
 	c.reply.Created = res.show&showCreated != 0
 	return c.show(res, 0)
 }

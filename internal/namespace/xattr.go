@@ -17,10 +17,7 @@ const (
 	maxXattrList  = 60 << 10  // all its names, so that with the ACLs' they fit Linux's 64 KiB
 )
 
-const (
-	reservedXattrs  = "user.twinfs." // answered by the mount
-	capabilityXattr = "security.capability"
-)
+const capabilityXattr = "security.capability"
 
 type xattr struct{ name, value []byte }
 
@@ -94,7 +91,7 @@ func (c *call) mayUseXattr(n *inode, name string, want rights) error {
 		return wire.Invalid
 	case space == "security" && want == mayRead, space != "user" && c.who.Root():
 		return nil
-	case space != "user", strings.HasPrefix(name, reservedXattrs), n.kind() != typeFile && !n.isDir():
+	case space != "user", strings.HasPrefix(name, wire.StateXattrs), n.kind() != typeFile && !n.isDir():
 		return refusal
 	case want == mayWrite && n.isDir() && n.mode&sticky != 0 && !c.owns(n):
 		return refusal

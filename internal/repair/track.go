@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,19 +75,16 @@ type recent[K comparable] struct {
 	until map[K]time.Time
 }
 
-const maxRecent = 4096
+// With more than maxRecent the set starts again, and so some are tried too soon.
+const maxRecent = 3072
 
 func (r *recent[K]) add(key K, period time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
-	if len(r.until) >= maxRecent {
-		maps.DeleteFunc(r.until, func(_ K, until time.Time) bool { return until.Before(now) })
-	}
-	if r.until == nil || len(r.until) > maxRecent*3/4 {
+	if r.until == nil || len(r.until) > maxRecent {
 		r.until = make(map[K]time.Time)
 	}
-	r.until[key] = now.Add(period)
+	r.until[key] = time.Now().Add(period)
 }
 
 func (r *recent[K]) has(key K) bool {

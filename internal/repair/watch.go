@@ -270,11 +270,5 @@ func (r *Repairer) UsableStores() (usable [2]int) {
 }
 
 // CanSettle reports whether inline bytes would find the stores that a save to the
-// given sites needs: one at each of two, or two at one.
-func (r *Repairer) CanSettle(sites wire.Sites) bool {
-	usable := r.UsableStores()
-	if sites == wire.BothSites {
-		return usable[0] > 0 && usable[1] > 0
-	}
-	return sites.Has(0) && usable[0] > 1 || sites.Has(1) && usable[1] > 1
-}
+// given sites needs.
+func (r *Repairer) CanSettle(sites wire.Sites) bool { return sites.CoveredBy(r.UsableStores()) }

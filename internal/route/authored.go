@@ -11,7 +11,6 @@ import (
 const (
 	maxAuthoredNames = 1 << 20
 	maxAuthoredDirs  = 1 << 14
-	maxName          = 255 // a longer one is not absent, but an error
 )
 
 // authored knows every name that this client has tried to give in the directories
@@ -52,5 +51,6 @@ func (a *authored) lacks(dir uint64, name []byte) bool {
 	defer a.mu.Unlock()
 	names := a.dirs[dir]
 	_, given := names[maphash.Bytes(nameSeed, name)]
-	return names != nil && !given && len(name) <= maxName && string(name) != "." && string(name) != ".."
+	// A name that is too long is not absent, but an error.
+	return names != nil && !given && len(name) <= wire.MaxName && string(name) != "." && string(name) != ".."
 }

@@ -14,10 +14,6 @@ import (
 // what became of the others.
 const drainLimit = time.Second
 
-// maxAboveFloor is how many outcomes a primary remembers for a session. Behind
-// one very slow change, later ones wait here rather than be refused there.
-const maxAboveFloor = 1 << 17
-
 // changes are the calls that must happen at most once, and in order.
 type changes struct {
 	last    uint64 // the highest id given out
@@ -114,8 +110,8 @@ func (r *Router) advanceChanges(now time.Time) {
 	}
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
 	q.unsent = slices.DeleteFunc(q.unsent, func(c *Call) bool {
-		if c.id >= q.floor+maxAboveFloor {
-			return false
+		if c.id >= q.floor+wire.MaxOutcomes {
+			return false // behind one very slow change, later ones wait here rather than be refused there
 		}
 		if !c.finished {
 			req := c.attempt()

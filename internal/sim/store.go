@@ -14,7 +14,6 @@ const (
 	storesPerSite = 3
 	storeCount    = 2 * storesPerSite
 	heartbeat     = 300 * time.Millisecond
-	lifeShift     = 40
 )
 
 // A store keeps copies as package store does, with no bytes but their checksum.
@@ -81,7 +80,7 @@ func (s *store) put(name catalog.BlobName, size uint64, checksum uint32) *wire.R
 	if s.life == 0 || s.full {
 		return nil
 	}
-	s.last = max(s.last, s.life<<lifeShift) + 1
+	s.last = max(s.last, s.life<<wire.LifeShift) + 1
 	s.copies = append(s.copies, storedCopy{BlobName: name, serial: s.last, size: size, checksum: checksum})
 	receipt := &wire.Receipt{Ino: name.Ino, Blob: name.ID.Wire(), Size: size, Checksum: checksum, Copy: &wire.Copy{Store: s.id, Serial: s.last}}
 	s.world.seal.SealReceipt(receipt)

@@ -59,11 +59,11 @@ func composedSize(c *wire.ComposeBlob) (total int64, err error) {
 			return 0, wire.Errorf(wire.Invalid, "a piece of source %d, of %d", piece.Blob, len(c.Sources))
 		}
 		size := c.Sources[piece.Blob].Size
-		if size > blobio.MaxBlob || piece.BlobOffset > size || piece.Length > size-piece.BlobOffset {
+		if size > wire.MaxBlob || piece.BlobOffset > size || piece.Length > size-piece.BlobOffset {
 			return 0, wire.Errorf(wire.Invalid, "a piece lies outside its source")
 		}
-		if total += int64(piece.Length); total > blobio.MaxBlob {
-			return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", blobio.MaxBlob)
+		if total += int64(piece.Length); total > wire.MaxBlob {
+			return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
 		}
 	}
 	return total, nil

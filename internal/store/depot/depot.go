@@ -35,10 +35,7 @@ import (
 const (
 	// MaxPacked is the size of the largest copy that is kept in a pack.
 	MaxPacked = 256 << 10
-	// MaxSize is the size of the largest copy.
-	MaxSize = 1 << 30
 
-	lifeShift        = 40
 	defaultPackBytes = 64 << 20
 	writeCategory    = vfs.WriteCategoryUnspecified
 )
@@ -154,10 +151,10 @@ func (d *Depot) Suspend() uint64 {
 func (d *Depot) Begin(life uint64) error {
 	d.logMu.Lock()
 	defer d.logMu.Unlock()
-	if last := d.LastSerial() >> lifeShift; life <= last || life >= 1<<(64-lifeShift) {
+	if last := d.LastSerial() >> wire.LifeShift; life <= last || life >= 1<<(64-wire.LifeShift) {
 		return wire.Errorf(wire.Invalid, "life %d cannot follow life %d", life, last)
 	}
-	d.serial = life << lifeShift
+	d.serial = life << wire.LifeShift
 	d.living.Store(true)
 	return nil
 }

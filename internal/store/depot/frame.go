@@ -18,7 +18,7 @@ const (
 	maxFrameEntries = groupBytes/entrySize + maxJobEntries
 	maxFrameData    = 4 * groupBytes
 
-	blockSize = 64 << 10
+	blockSize = wire.ChecksumBlock
 	sumSize   = 4
 )
 
@@ -117,7 +117,7 @@ func decodeEntries(h header, b []byte) (entries []entry, ok bool) {
 			*v = order.Uint64(b[1+8*i:])
 		}
 		e.Size, e.Checksum = int64(order.Uint32(b[41:])), order.Uint32(b[45:])
-		if e.op < opPack || e.op > opDelete || e.Size > MaxSize || (e.op == opFile) != (e.file != 0) {
+		if e.op < opPack || e.op > opDelete || e.Size > wire.MaxBlob || (e.op == opFile) != (e.file != 0) {
 			return nil, false
 		}
 		dataLen += e.dataLen()

@@ -50,7 +50,7 @@ func decodePlace(serial uint64, b []byte) (p place, err error) {
 	if err := decodeValue(b, &p.Ino, &p.Session, &p.Number, &size, &checksum, &p.file, &p.pack, &offset); err != nil {
 		return p, err
 	}
-	if size > MaxSize || checksum > math.MaxUint32 || offset > math.MaxInt64/2 || (p.file == 0) == (p.pack == 0) {
+	if size > wire.MaxBlob || checksum > math.MaxUint32 || offset > math.MaxInt64/2 || (p.file == 0) == (p.pack == 0) {
 		return p, errBadValue
 	}
 	p.Serial, p.Size, p.Checksum, p.offset = serial, int64(size), uint32(checksum), int64(offset)

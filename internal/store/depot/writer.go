@@ -34,8 +34,8 @@ func (d *Depot) Create(blob Blob) *Writer {
 // Write adds bytes to the copy. After an error, only Close may be called.
 func (w *Writer) Write(p []byte) (int, error) {
 	size := w.size + int64(len(p))
-	if size > MaxSize {
-		return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", MaxSize)
+	if size > wire.MaxBlob {
+		return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
 	}
 	w.size, w.checksum = size, wire.Checksum(w.checksum, p)
 	if size <= MaxPacked {

@@ -1,0 +1,38 @@
+package wire
+
+// What clients, metadata servers and stores must all agree on, though no message says it.
+const (
+	// MaxName is the length of the longest name in a directory.
+	MaxName = 255
+	// MaxBlob is the size of the largest blob.
+	MaxBlob = 1 << 30
+	// ChecksumBlock is how many bytes of a copy a store verifies as one, and so how much
+	// of it one damaged byte makes unreadable.
+	ChecksumBlock = 64 << 10
+	// LifeShift divides a copy's serial. The bits above it are the life of the store that
+	// made the copy, and those below count the copies made in that life.
+	LifeShift = 40
+	// MaxOutcomes is how far the ids of a session's changes may run ahead of its floor,
+	// and so how many outcomes a primary remembers for it.
+	MaxOutcomes = 1 << 17
+	// StateXattrs starts the names of the extended attributes that show a file's state.
+	// A mount answers them itself, and the namespace refuses to store them.
+	StateXattrs = "user.twinfs."
+)
+
+// CoveredBy reports whether copies, counted by site, are enough for a save that must
+// reach these sites: one at each of two, or two at one.
+func (s Sites) CoveredBy(copies [2]int) bool {
+	if s == BothSites {
+		return copies[0] > 0 && copies[1] > 0
+	}
+	return s.Has(0) && copies[0] > 1 || s.Has(1) && copies[1] > 1
+}
+
+// SaveIn returns the save that a request is, or that rides in its Create, or nil.
+func SaveIn(r *Request) *Save {
+	if save := r.GetSave(); save != nil {
+		return save
+	}
+	return r.GetCreate().GetSave()
+}

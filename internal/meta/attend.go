@@ -133,25 +133,21 @@ func (s *server) switchover(peer auth.Identity, req *wire.Switchover) error {
 	if int(req.GetSite()) >= len(s.grid.Sites) {
 		return wire.Errorf(wire.Invalid, "there is no site %d", req.GetSite())
 	}
-	var err error = wire.WrongServer
-	s.step(func(r *replica.Replica, now time.Duration) { err = r.Switchover(now, int(req.GetSite())) })
+	err := s.request(func(r *replica.Replica, now time.Duration) error { return r.Switchover(now, int(req.GetSite())) })
 	s.log.Info("asked to switch over", "by", peer.Holder(), "to", s.grid.Sites[req.GetSite()], "error", err)
 	return err
 }
 
 func (s *server) confine(req *wire.Confine) error {
-	var err error = wire.WrongServer
 	only := wire.Sites(min(req.GetOnlySite(), uint32(wire.BothSites)))
-	s.step(func(r *replica.Replica, now time.Duration) { err = r.Confine(now, only) })
-	return err
+	return s.request(func(r *replica.Replica, now time.Duration) error { return r.Confine(now, only) })
 }
 
 func (s *server) promote(peer auth.Identity, req *wire.Promote) error {
 	if lost := s.grid.Sites[1-s.holder.Seat.Site()]; req.GetLoseSite() != lost {
 		return wire.Errorf(wire.Invalid, "promoting this server gives up changes at %s, which must be named", lost)
 	}
-	var err error = wire.WrongServer
-	s.step(func(r *replica.Replica, now time.Duration) { err = r.Force(now) })
+	err := s.request((*replica.Replica).Force)
 	s.log.Warn("asked to promote itself by force", "by", peer.Holder(), "error", err)
 	return err
 }

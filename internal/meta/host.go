@@ -44,6 +44,13 @@ func (s *server) step(input func(*replica.Replica, time.Duration)) {
 	s.outbox = s.outbox[:0]
 }
 
+// request is step for an input that can be refused, as all are by a server that is stopping.
+func (s *server) request(input func(*replica.Replica, time.Duration) error) error {
+	var err error = wire.WrongServer
+	s.step(func(r *replica.Replica, now time.Duration) { err = input(r, now) })
+	return err
+}
+
 // publish brings the office and the standing into line with the replica.
 func (s *server) publish(now time.Duration) {
 	o, epoch := s.office.Load(), s.replica.Office()

@@ -5,6 +5,10 @@
 // office, whose sequencer runs the rules, numbers the result and answers once it
 // is committed.
 //
+// To follow a request, start at calls.go. A read goes on to readers.go and read.go, a
+// change to office.go and sequencer.go, and anything else to attend.go. host.go is the
+// replica's side: its clock, its messages, and the start and end of an office.
+//
 // Invariants:
 //   - A read is current only if the lease holds after the work is done.
 //   - The standing that readers see is published before the messages of the same

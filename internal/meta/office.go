@@ -11,7 +11,9 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/meta/fairqueue"
 	"github.com/twinfs/twinfs/internal/meta/tenancy"
+	"github.com/twinfs/twinfs/internal/meta/valve"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/repair"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -27,7 +29,7 @@ type office struct {
 	ctx      context.Context
 	end      context.CancelFunc
 	repairer *repair.Repairer
-	valve    *valve
+	valve    *valve.Valve
 	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
 	// The clients' changes that have been answered, and their nanoseconds.
 	changes, changesTook atomic.Int64
@@ -35,15 +37,15 @@ type office struct {
 	// showed that its disk is the one that the catalog describes.
 	storeStreams sync.Map
 
-	jobs    *jobQueue
+	jobs    *fairqueue.Queue[job]
 	draft   kv.Draft // the sequencer's own
 	batches chan *batch
 }
 
 func newOffice(s *server, epoch uint64) *office {
-	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: newJobQueue(), batches: make(chan *batch, batchQueue)}
+	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: fairqueue.New[job](), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
-	o.valve = newValve(s.grid.Tuning)
+	o.valve = valve.New(s.grid.Tuning)
 	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)
 	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)
 	return o
@@ -152,7 +154,7 @@ func (o *office) change(c call, repairs int) {
 	o.submit(&job{
 		from: c.from,
 		run: func(tx kv.Txn, env namespace.Env) {
-			env.Peer, env.NoInline = c.from.peer, !o.valve.take(c.Request)
+			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
 		},
 		done: func(err error) {

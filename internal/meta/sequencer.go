@@ -57,7 +57,7 @@ func (o *office) submit(j *job) {
 	if j.from != nil {
 		lane = j.from.share.lane()
 	}
-	if o.ctx.Err() != nil || !o.jobs.put(lane, j) {
+	if o.ctx.Err() != nil || !o.jobs.Put(lane, j) {
 		j.turnAway(wire.WrongServer)
 	}
 }
@@ -67,7 +67,7 @@ func (o *office) submit(j *job) {
 // A creation's are known. Any other change is run, and its result thrown away, which
 // is worth it only when the sequencer is far behind.
 func (o *office) rehearse(c call) {
-	farBehind := o.jobs.length.Load() >= batchJobs/2 && c.cost <= batchBytes
+	farBehind := o.jobs.Len() >= batchJobs/2 && c.cost <= batchBytes
 	if !farBehind && (c.GetCreate() == nil || len(o.batches) == 0) || !c.from.share.tryTurn() {
 		return
 	}
@@ -85,8 +85,8 @@ func (o *office) sequence() {
 	defer close(o.batches)
 	var last time.Time
 	for o.ctx.Err() == nil {
-		if j := o.jobs.take(); j != nil {
-			if len(o.batches) > 0 && o.jobs.length.Load() < batchJobs {
+		if j := o.jobs.Take(); j != nil {
+			if len(o.batches) > 0 && o.jobs.Len() < batchJobs {
 				time.Sleep(time.Until(last.Add(recordGap)))
 			}
 			last = time.Now()
@@ -94,12 +94,12 @@ func (o *office) sequence() {
 			continue
 		}
 		select {
-		case <-o.jobs.filled:
+		case <-o.jobs.Filled():
 		case <-o.ctx.Done():
 		}
 	}
-	o.jobs.close()
-	for j := o.jobs.take(); j != nil; j = o.jobs.take() {
+	o.jobs.Close()
+	for j := o.jobs.Take(); j != nil; j = o.jobs.Take() {
 		j.turnAway(wire.WrongServer)
 	}
 }
@@ -122,7 +122,7 @@ func (o *office) runBatch(first *job) {
 		}
 		began, size := o.holder.Now(), tx.Size()
 		j.run(tx, env)
-		o.jobs.charge(o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0)))
+		o.jobs.Charge(o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0)))
 		b.jobs = append(b.jobs, j)
 	}
 	if err = b.view.Close(); err != nil {
@@ -146,7 +146,7 @@ func (o *office) runBatch(first *job) {
 
 func (o *office) nextInBatch(b *batch, tx *kv.Draft) *job {
 	if len(b.jobs) < batchJobs && tx.Size() < batchBytes {
-		return o.jobs.take()
+		return o.jobs.Take()
 	}
 	return nil
 }
@@ -181,7 +181,7 @@ func (o *office) confirm() {
 		case b.seq != 0:
 			took := o.holder.Now() - b.numbered
 			commitSeconds.Observe(took.Seconds())
-			o.valve.committed(took)
+			o.valve.Committed(took)
 		}
 		for _, j := range b.jobs {
 			if err != nil {

@@ -1,4 +1,12 @@
-package meta
+// Package valve decides how large a save may be and still carry its contents in the
+// journal ("ride" there). That spares the save a round trip, but costs the grid three
+// times the writing. So all small saves ride while that is affordable. When it is not, a
+// ration goes to the smallest, where it buys the most round trips.
+//
+// Invariants:
+//   - The limit is advice to clients. A save is turned away only while the valve is shut.
+//   - Nothing here reads a clock or takes a lock.
+package valve
 
 import (
 	"cmp"
@@ -7,12 +15,12 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
 const (
-	valveTick = 25 * time.Millisecond
+	// Tick is how often Adjust is due.
+	Tick = 25 * time.Millisecond
 	// tinyInline is the size that rides whatever the load: it costs the journal less
 	// than the record of its copies would.
 	tinyInline = 256
@@ -44,11 +52,9 @@ const (
 	lightRecovery = 0.3
 )
 
-// A valve decides how large a save may be and still carry its contents in the
-// journal. That spares the save a round trip, but costs the grid three times the
-// writing. So all small saves ride while that is affordable. When it is not, a
-// ration goes to the smallest, where it buys the most round trips.
-type valve struct {
+// A Valve is one primary's. Take and Limit are for anyone, Committed for one goroutine,
+// and Adjust for one other.
+type Valve struct {
 	tuning config.Tuning
 
 	limit atomic.Int64 // what clients are told
@@ -59,7 +65,7 @@ type valve struct {
 	quickest      atomic.Int64 // of the commits, in nanoseconds; zero if there was none
 	commits, took atomic.Int64 // their number, and their nanoseconds in all
 
-	// Only the regulator uses these.
+	// Only Adjust uses these.
 	most                  int64
 	rate                  float64 // bytes a second
 	offeredRate, rodeRate float64
@@ -70,8 +76,9 @@ type valve struct {
 	ticks, calm, slow     int
 }
 
-func newValve(t config.Tuning) *valve {
-	v := &valve{tuning: t, afforded: float64(t.InlineRate), lastCut: -stallTicks}
+// New returns a valve that is fully open.
+func New(t config.Tuning) *Valve {
+	v := &Valve{tuning: t, afforded: float64(t.InlineRate), lastCut: -stallTicks}
 	v.fit(0)
 	v.limit.Store(v.most)
 	return v
@@ -80,16 +87,16 @@ func newValve(t config.Tuning) *valve {
 // fit narrows the valve to a link that is full at the given rate. Zero is one that has
 // room. The journal is not paced, so what rides in it must be small beside the link,
 // both in all and in any one burst.
-func (v *valve) fit(linkRate float64) {
+func (v *Valve) fit(linkRate float64) {
 	v.most, v.rate = min(v.tuning.InlineBytes, catalog.MaxInline), v.afforded
 	if linkRate > 0 {
 		v.most, v.rate = min(v.most, max(int64(linkRate/8000), tinyInline)), min(v.rate, linkRate/16)
 	}
 }
 
-// take counts a change, and reports whether it may have inline bytes. A client may
+// Take counts a change, and reports whether it may have inline bytes. A client may
 // not have heard the latest limit, so only a valve that is shut refuses.
-func (v *valve) take(req *wire.Request) bool {
+func (v *Valve) Take(req *wire.Request) bool {
 	for _, u := range wire.SaveIn(req).GetUploads() {
 		if v.rode.Add(int64(len(u.GetInline()))); u.GetSize() <= uint64(v.tuning.InlineBytes) {
 			v.offered.Add(int64(u.GetSize()))
@@ -98,8 +105,8 @@ func (v *valve) take(req *wire.Request) bool {
 	return !v.shut.Load()
 }
 
-// committed notes how long a record took. One goroutine calls it.
-func (v *valve) committed(took time.Duration) {
+// Committed notes how long a record took.
+func (v *Valve) Committed(took time.Duration) {
 	v.took.Add(int64(took))
 	v.commits.Add(1)
 	if was := v.quickest.Load(); was == 0 || int64(took) < was {
@@ -108,7 +115,7 @@ func (v *valve) committed(took time.Duration) {
 }
 
 // queued reports whether records are waiting for the link or a disk.
-func (v *valve) queued() bool {
+func (v *Valve) queued() bool {
 	if v.ticks++; v.ticks%memoryTicks == 0 {
 		v.floors = [2]time.Duration{0, v.floors[0]}
 	}
@@ -124,12 +131,12 @@ func (v *valve) queued() bool {
 }
 
 // floor returns the quickest commit of the last few seconds.
-func (v *valve) floor() time.Duration {
+func (v *Valve) floor() time.Duration {
 	return min(cmp.Or(v.floors[0], v.floors[1]), cmp.Or(v.floors[1], v.floors[0]))
 }
 
 // learn finds the rate that the disks can take.
-func (v *valve) learn(elapsed time.Duration) {
+func (v *Valve) learn(elapsed time.Duration) {
 	if commits := v.commits.Swap(0); commits > 0 {
 		v.usualCommit += (time.Duration(v.took.Swap(0)/commits) - v.usualCommit) / 4
 	}
@@ -146,8 +153,16 @@ func (v *valve) learn(elapsed time.Duration) {
 	v.rate = min(v.rate, v.afforded)
 }
 
-// adjust moves the limit a step, given what has happened since the last.
-func (v *valve) adjust(elapsed time.Duration, unsettled uint64, canSettle bool) {
+// Conditions are what a valve cannot see for itself.
+type Conditions struct {
+	Unsettled    uint64  // bytes that have ridden, and are not yet on the stores
+	CanSettle    bool    // there are stores to take them
+	FullLinkRate float64 // bytes a second; zero while the link has room
+}
+
+// Adjust moves the limit a step, given what has happened since the last.
+func (v *Valve) Adjust(elapsed time.Duration, c Conditions) {
+	v.fit(c.FullLinkRate)
 	rodeNow := float64(v.rode.Swap(0)) / elapsed.Seconds()
 	v.offeredRate += (float64(v.offered.Swap(0))/elapsed.Seconds() - v.offeredRate) / 4
 	v.rodeRate += (rodeNow - v.rodeRate) / 4
@@ -158,7 +173,7 @@ func (v *valve) adjust(elapsed time.Duration, unsettled uint64, canSettle bool) 
 		allowed /= rationShare
 	}
 	switch v.calm++; {
-	case unsettled > settleBacklog, min(rodeNow, v.rodeRate) > allowed, queued && rodeNow > v.rate/lightShare:
+	case c.Unsettled > settleBacklog, min(rodeNow, v.rodeRate) > allowed, queued && rodeNow > v.rate/lightShare:
 		limit, v.calm = limit/2, 0
 	case v.offeredRate < v.rate/lightShare:
 		limit = v.most
@@ -166,37 +181,13 @@ func (v *valve) adjust(elapsed time.Duration, unsettled uint64, canSettle bool) 
 		limit, v.calm = limit*2, 0
 	}
 	v.limit.Store(min(max(limit, tinyInline), v.most))
-	v.shut.Store(!canSettle || v.most == 0)
+	v.shut.Store(!c.CanSettle || v.most == 0)
 }
 
-// regulate works the valve until the office ends.
-func (o *office) regulate() {
-	ticker := time.NewTicker(valveTick)
-	defer ticker.Stop()
-	for last := time.Now(); ; {
-		select {
-		case <-o.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		var unsettled uint64
-		err := o.View(o.ctx, func(r kv.Reader) (err error) {
-			unsettled, err = catalog.UnsettledBytes(r)
-			return err
-		})
-		if elapsed := time.Since(last); err == nil {
-			last = last.Add(elapsed)
-			o.valve.fit(o.fullLinkRate())
-			o.valve.adjust(elapsed, unsettled, o.repairer.CanSettle(o.Sites()))
-		}
-	}
-}
-
-// inlineLimit returns the most bytes that this server wants to ride in a save.
-func (s *server) inlineLimit() uint32 {
-	o := s.office.Load()
-	if o == nil || o.valve.shut.Load() {
+// Limit returns the most bytes that should ride in one save.
+func (v *Valve) Limit() uint32 {
+	if v.shut.Load() {
 		return 0
 	}
-	return uint32(o.valve.limit.Load())
+	return uint32(v.limit.Load())
 }

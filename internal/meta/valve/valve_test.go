@@ -1,4 +1,4 @@
-package meta
+package valve
 
 import (
 	"testing"
@@ -18,7 +18,7 @@ type load struct {
 }
 
 // run returns the bytes a second that rode in the journal.
-func (l load) run(v *valve, ticks int) float64 {
+func (l load) run(v *Valve, ticks int) float64 {
 	data, rode := make([]byte, 64<<10), 0
 	for range ticks {
 		for size := 1 << 10; size <= len(data); size *= 2 {
@@ -27,16 +27,15 @@ func (l load) run(v *valve, ticks int) float64 {
 				u.Inline = data[:size]
 			}
 			for range l.saves {
-				v.take(&wire.Request{Op: &wire.Request_Save{Save: &wire.Save{Uploads: []*wire.Upload{u}}}})
+				v.Take(&wire.Request{Op: &wire.Request_Save{Save: &wire.Save{Uploads: []*wire.Upload{u}}}})
 				rode += len(u.Inline)
 			}
 		}
-		v.committed(l.commit)
-		v.committed(max(l.commit, l.stall))
-		v.fit(0)
-		v.adjust(valveTick, l.unsettled, true)
+		v.Committed(l.commit)
+		v.Committed(max(l.commit, l.stall))
+		v.Adjust(Tick, Conditions{Unsettled: l.unsettled, CanSettle: true})
 	}
-	return float64(rode) / (time.Duration(ticks) * valveTick).Seconds()
+	return float64(rode) / (time.Duration(ticks) * Tick).Seconds()
 }
 
 func TestTheValve(t *testing.T) {
@@ -55,7 +54,7 @@ func TestTheValve(t *testing.T) {
 		"so does a backlog of settling":      {load{saves: 5, commit: roundTrip, unsettled: settleBacklog + 1}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := newValve(tuning)
+			v := New(tuning)
 			affordable.run(v, 20)
 			test.load.run(v, 20)
 			if rode := test.load.run(v, 200); rode < test.least || rode > test.most {
@@ -73,8 +72,8 @@ func TestTheValve(t *testing.T) {
 }
 
 func TestTheValveShutsWhenNoStoreHasRoom(t *testing.T) {
-	v := newValve(config.DefaultTuning())
-	if v.adjust(valveTick, 0, false); v.take(&wire.Request{}) {
+	v := New(config.DefaultTuning())
+	if v.Adjust(Tick, Conditions{}); v.Take(&wire.Request{}) {
 		t.Error("it takes bytes that could not be settled")
 	}
 }

@@ -88,7 +88,7 @@ func (c *checker) checkFile(ino uint64) {
 			"blob %v does not match its extents", b.BlobName)
 		delete(used, b.ID)
 		blobs++
-		short.replace(tally{}, b.standing().short)
+		short.replace(tally{}, b.condition().short)
 		c.checkBlob(f, b)
 		return true
 	})
@@ -106,7 +106,7 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 		c.expect['Y']++
 		f.inlineBytes(b)
 	}
-	s := b.standing()
+	s := b.condition()
 	c.want.bytes += b.Size * s.short.owing
 	c.want.inline += b.Size * s.short.unsettled
 	c.want.untidy += packBits(s.need == Untidy)

@@ -50,16 +50,16 @@ func (d *decoder) tally() (t tally) {
 	return t
 }
 
-// standing is all that the queues and counters know of a blob. The zero value
+// A condition is all that the queues and counters know of a blob. The zero value
 // is that of a blob with nothing wrong, and equally of no blob.
-type standing struct {
+type condition struct {
 	need  Need
 	short tally
 }
 
-func (b *Blob) standing() standing {
+func (b *Blob) condition() condition {
 	need, sites := b.Need(), b.sites()
-	return standing{need, tally{
+	return condition{need, tally{
 		owing:     packBits(need != Nothing && need != Untidy),
 		single:    packBits(sites != wire.BothSites),
 		lost:      packBits(sites == 0),
@@ -126,8 +126,8 @@ func AddTotals(tx kv.Txn, before, after kv.Reader) error {
 	return cmp.Or(from.close(), to.close(), k.close())
 }
 
-// account moves a blob between queues and counters.
-func (f *file) account(b *Blob, before, after standing) {
+// requeue moves a blob between queues and counters.
+func (f *file) requeue(b *Blob, before, after condition) {
 	if before == after {
 		return
 	}

@@ -189,15 +189,15 @@ func (f *file) add(b *Blob, inline []byte) {
 	if b.Inline != 0 {
 		f.tx.Put(inlineKey(f.ino, b.ID), inline)
 	}
-	f.account(b, standing{}, b.standing())
+	f.requeue(b, condition{}, b.condition())
 	f.put(b)
 }
 
 // change runs do, which alters a blob's copies, and keeps the queues in step.
 func (f *file) change(b *Blob, do func()) {
-	before := b.standing()
+	before := b.condition()
 	do()
-	f.account(b, before, b.standing())
+	f.requeue(b, before, b.condition())
 	f.put(b)
 }
 
@@ -210,7 +210,7 @@ func (f *file) put(b *Blob) {
 // remove ends a blob that layouts from the given version on do not have. Inline
 // bytes go at once, since readers got them with the layout.
 func (f *file) remove(b *Blob, version uint64) {
-	f.account(b, b.standing(), standing{})
+	f.requeue(b, b.condition(), condition{})
 	for _, c := range b.Copies {
 		f.bury(c.Store, Dead{BlobName: b.BlobName, Serial: c.Serial, Version: version})
 	}

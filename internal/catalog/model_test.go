@@ -132,7 +132,7 @@ func (m *model) mishap() {
 	case kind == 1:
 		m.alter(Drain, id)
 	case kind == 2:
-		m.alter(Restore, id)
+		m.alter(Reinstate, id)
 	case kind == 3:
 		m.hear(id)
 	case !m.dispensable(id):
@@ -194,7 +194,7 @@ func (m *model) check() {
 func (m *model) recover() {
 	m.env.Sites = wire.BothSites
 	for id := uint32(north1); id <= south3; id++ {
-		m.alter(Restore, id)
+		m.alter(Reinstate, id)
 		m.hear(id)
 		m.upkeep(id)
 	}

@@ -319,8 +319,8 @@ func Remove(tx kv.Txn, id uint32) (*Store, error) {
 	})
 }
 
-// Restore undoes Drain and Remove.
-func Restore(tx kv.Txn, id uint32) (*Store, error) {
+// Reinstate undoes Drain and Remove.
+func Reinstate(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
 		if s.Draining {
 			s.resurvey(everything)

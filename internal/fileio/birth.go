@@ -87,7 +87,7 @@ func (e *Engine) createEarly(ctx context.Context, n NewFile, f Flags) (*Handle, 
 	defer v.mu.Unlock()
 	b := &birth{NewFile: n, early: &early{began: time.Now(), turn: make(chan struct{}, 1), done: make(chan struct{})}}
 	attr := n.foresee(v.ino, b.began)
-	b.handle = &Handle{view: v, permit: newPermit(e.router, n.Vacancy.Caller, f.Read), flags: f, created: true, birth: b}
+	b.handle = &Handle{view: v, access: newAccess(e.router, n.Vacancy.Caller, f.Read), flags: f, created: true, birth: b}
 	v.birth, v.writers, v.latest = b, []*Handle{b.handle}, b.handle
 	v.adopt(sighting{attr: attr, layout: &wire.Layout{Sites: uint32(e.router.Sites())}})
 	e.retain(v) // until the birth is over, even if the handle goes first
@@ -103,7 +103,7 @@ func (b *birth) due() {
 	if isClosed(b.done) {
 		return
 	}
-	if v.saver && time.Since(b.began) < announceBy {
+	if v.saverRuns && time.Since(b.began) < announceBy {
 		b.timer.Reset(announceAfter)
 	} else {
 		b.hurry()
@@ -168,7 +168,7 @@ func (b *birth) send() (*wire.Reply, error) {
 	v.numberFor(session)
 	create.Ino = v.ino
 	v.mu.Unlock()
-	return e.router.Do(e.ctx, &wire.Request{Session: session.ID(), Caller: b.handle.permit.caller, Op: &wire.Request_Create{Create: create}})
+	return e.router.Do(e.ctx, &wire.Request{Session: session.ID(), Caller: b.handle.access.caller, Op: &wire.Request_Create{Create: create}})
 }
 
 // numberFor gives a file that is yet to be created a number of the session's.
@@ -182,7 +182,7 @@ func (v *view) numberFor(session *route.Session) {
 func (v *view) born(reply *wire.Reply) {
 	b := v.birth
 	v.ino, v.birth = reply.Attr.GetIno(), nil
-	b.handle.permit.bind(reply)
+	b.handle.access.bind(reply)
 	if b.early != nil {
 		v.engine.alias(v, v.ino)
 		b.finish(nil)

@@ -7,6 +7,10 @@
 // draft is a stack of layers of edits. Their bytes are in append-only logs, each
 // of which streams to the stores as one blob while the program writes.
 //
+// To follow a save, read write.go (a write becomes an edit and a log), upload.go (the
+// log becomes a blob) and save.go (the edits are committed). birth.go is for a file
+// whose creation was answered before it was committed. A read starts in read.go.
+//
 // Invariants:
 //   - A view's base only moves forward, and never includes a draft that is
 //     still stacked on it.
@@ -232,6 +236,8 @@ func await(ctx context.Context, done <-chan struct{}) error {
 	}
 }
 
+// isClosed is worth asking before await: a mount's context hands the kernel's other
+// requests to another goroutine as soon as it is asked for its Done channel.
 func isClosed(done <-chan struct{}) bool {
 	select {
 	case <-done:

@@ -165,10 +165,10 @@ func renewedInMidRead(t *testing.T, g *grid, here, there *Engine) {
 	check(t, err)
 	check(t, h.WriteAt(t.Context(), noise(2, len(old)), 0))
 	check(t, h.Flush(t.Context()))
-	expired := reader.permit.held().CloneVT()
+	expired := reader.access.held().CloneVT()
 	expired.Expires = 1
 	g.Dialer(g.Metas()[0].Name).Cred.Seal().SealGrant(expired)
-	reader.permit.grant = expired
+	reader.access.grant = expired
 	_, err = reader.ReadAt(t.Context(), got[10:], 10)
 	if check(t, err); !slices.Equal(got, old) {
 		t.Error("the reader got parts of two generations")

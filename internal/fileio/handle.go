@@ -44,11 +44,11 @@ func (n NewFile) request(f Flags) *wire.Create {
 // Handle is one opening of a regular file. It is safe for concurrent use.
 type Handle struct {
 	view    *view
-	permit  *permit
+	access  *access
 	flags   Flags
 	created bool
 	birth   *birth // if it created its file early
-	stream  stream
+	streak  streak
 	written atomic.Int64 // bytes, ever
 	next    atomic.Int64 // where its last read ended
 
@@ -119,10 +119,10 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 // join makes a handle from the reply that opened the file. The handle takes
 // over the caller's use of the view.
 func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
-	h := &Handle{view: v, permit: newPermit(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
-	h.permit.bind(opened)
+	h := &Handle{view: v, access: newAccess(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
+	h.access.bind(opened)
 	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
-	if err == nil && !v.private && h.permit.read && !h.mayWrite() {
+	if err == nil && !v.private && h.access.read && !h.mayWrite() {
 		h.tryWholeLayout(ctx)
 	}
 	v.mu.Lock()

@@ -156,8 +156,8 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 }
 
 func (h *Handle) startSetLock(ctx context.Context, session *route.Session, l *wire.Lock) *route.Call {
-	set := &wire.SetLock{File: h.permit.ref(), Lock: l, Grant: h.permit.held()}
-	req := &wire.Request{Session: session.ID(), Caller: h.permit.caller, Op: &wire.Request_SetLock{SetLock: set}}
+	set := &wire.SetLock{File: h.access.ref(), Lock: l, Grant: h.access.held()}
+	req := &wire.Request{Session: session.ID(), Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
 	return h.view.engine.router.Start(ctx, req)
 }
 
@@ -166,8 +166,8 @@ func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error)
 	if err := h.birth.await(ctx); err != nil {
 		return nil, err
 	}
-	test := &wire.TestLock{File: h.permit.ref(), Lock: l}
-	reply, err := h.view.engine.router.Do(ctx, &wire.Request{Caller: h.permit.caller, Op: &wire.Request_TestLock{TestLock: test}})
+	test := &wire.TestLock{File: h.access.ref(), Lock: l}
+	reply, err := h.view.engine.router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TestLock{TestLock: test}})
 	return reply.GetLock(), err
 }
 

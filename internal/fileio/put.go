@@ -40,7 +40,7 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, n NewFile, exclus
 		}
 	}
 	v := e.acquire(session.NewIno(), true)
-	h := &Handle{view: v, permit: newPermit(e.router, caller, false), flags: flags}
+	h := &Handle{view: v, access: newAccess(e.router, caller, false), flags: flags}
 	v.mu.Lock()
 	v.birth = &birth{NewFile: n, handle: h, exclusive: exclusive}
 	v.mu.Unlock()
@@ -80,7 +80,7 @@ func (h *Handle) adoptExisting(ctx context.Context) error {
 	if h.birth != nil {
 		return h.birth.await(ctx)
 	}
-	v, e, caller := h.view, h.view.engine, h.permit.caller
+	v, e, caller := h.view, h.view.engine, h.access.caller
 	file, err := e.lookUpRegular(ctx, caller, v.birth.NewFile)
 	if errors.Is(err, wire.NotFound) {
 		return nil

@@ -23,7 +23,7 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 	}
 	v := h.view
 	v.mu.Lock()
-	d, query := v.open, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: h.permit.ref()}
+	d, query := v.open, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: h.access.ref()}
 	if v.birth != nil {
 		query.File = v.birth.Dir
 	}
@@ -33,7 +33,7 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 	v.mu.Unlock()
 	asking, cancel := context.WithTimeout(ctx, quotaPatience)
 	defer cancel()
-	reply, err := v.engine.router.Do(asking, &wire.Request{Caller: h.permit.caller, Op: &wire.Request_QuotaQuery{QuotaQuery: query}})
+	reply, err := v.engine.router.Do(asking, &wire.Request{Caller: h.access.caller, Op: &wire.Request_QuotaQuery{QuotaQuery: query}})
 	if d == nil || !errors.Is(err, wire.OverQuota) || reply.GetStale() {
 		return nil
 	}

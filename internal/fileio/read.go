@@ -35,7 +35,7 @@ func (h *Handle) readAt(ctx context.Context, p []byte, off int64, onward bool) (
 	if off < 0 {
 		return 0, wire.Errorf(wire.Invalid, "a negative offset")
 	}
-	if !h.permit.read {
+	if !h.access.read {
 		return 0, wire.Errorf(wire.AccessDenied, "the file is not open for reading")
 	}
 	relocations := map[int64]int{}

@@ -13,34 +13,34 @@ const (
 	aheadStep = 2 << 20 // planned at once, beyond what the reader has just used up
 )
 
-// stream follows a handle's reads, to notice when they are sequential.
-type stream struct {
+// A streak follows a handle's reads, to notice when they are sequential.
+type streak struct {
 	mu      sync.Mutex
 	next    int64 // where the furthest read of the streak ended
-	streak  int64 // bytes
+	bytes   int64
 	fetched int64 // how far reading ahead has got
 }
 
 // advance notes a read, and returns the range to read ahead. The kernel sends a
 // sequential reader's requests several at a time, so near enough is in order.
-func (s *stream) advance(off, end int64) (from, length int64) {
+func (s *streak) advance(off, end int64) (from, length int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slack := 16 * min(end-off, 1<<20); off-s.next > slack || s.next-off > slack {
-		s.next, s.streak, s.fetched = end, 0, 0
+		s.next, s.bytes, s.fetched = end, 0, 0
 		return 0, 0
 	}
-	s.streak += max(end-max(s.next, off), 0)
+	s.bytes += max(end-max(s.next, off), 0)
 	s.next = max(s.next, end)
 	s.fetched = max(s.fetched, s.next)
-	window, have := min(4*s.streak, maxAhead), s.fetched-s.next
-	if s.streak < minStreak || window-have < window/16 {
+	window, have := min(4*s.bytes, maxAhead), s.fetched-s.next
+	if s.bytes < minStreak || window-have < window/16 {
 		return 0, 0
 	}
 	return s.fetched, min(window-have, aheadStep+end-off)
 }
 
-func (s *stream) reached(from, to int64) {
+func (s *streak) reached(from, to int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fetched == from {
@@ -51,7 +51,7 @@ func (s *stream) reached(from, to int64) {
 // readAhead starts to fetch what a sequential reader will want next, as far as
 // the caches have room.
 func (h *Handle) readAhead(off, end int64) {
-	from, length := h.stream.advance(off, end)
+	from, length := h.streak.advance(off, end)
 	if length == 0 {
 		return
 	}
@@ -76,13 +76,13 @@ func (h *Handle) readAhead(off, end int64) {
 			break
 		}
 	}
-	h.stream.reached(from, max(from, to))
+	h.streak.reached(from, max(from, to))
 }
 
 // prefetch reports whether the cache had room for all of the piece.
 func (h *Handle) prefetch(c *cache, x piece) bool {
 	for at := x.at - x.at%c.blockSize; at < x.at+x.length; at += c.blockSize {
-		if h.view.engine.ahead.find(h.permit.ref().GetIno(), x.blob, at) == nil && h.load(c, x.blob, at) == nil {
+		if h.view.engine.ahead.find(h.access.ref().GetIno(), x.blob, at) == nil && h.load(c, x.blob, at) == nil {
 			return false
 		}
 	}
@@ -94,7 +94,7 @@ func (h *Handle) prefetch(c *cache, x piece) bool {
 // readers when the first is interrupted.
 func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
 	e := h.view.engine
-	b, isNew := c.claim(h.permit.ref().GetIno(), blob, at)
+	b, isNew := c.claim(h.access.ref().GetIno(), blob, at)
 	if isNew {
 		e.spawn(func() {
 			if b.data == nil {
@@ -110,7 +110,7 @@ func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
 func (h *Handle) cached(blob *wire.Blob, at int64) (*cache, *block) {
 	e := h.view.engine
 	for _, c := range [...]*cache{e.ahead, e.recent, e.scraps} {
-		if b := c.find(h.permit.ref().GetIno(), blob, at); b != nil {
+		if b := c.find(h.access.ref().GetIno(), blob, at); b != nil {
 			return c, b
 		}
 	}
@@ -147,5 +147,5 @@ func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int
 }
 
 func (h *Handle) readStores(ctx context.Context, blob *wire.Blob, p []byte, at int64) error {
-	return h.view.engine.blobs.ReadAt(ctx, h.permit.fresh(ctx), h.permit.ref().GetIno(), blob, p, at)
+	return h.view.engine.blobs.ReadAt(ctx, h.access.fresh(ctx), h.access.ref().GetIno(), blob, p, at)
 }

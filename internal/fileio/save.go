@@ -78,8 +78,8 @@ func (v *view) want(d *draft) {
 		return
 	}
 	d.wanted = true
-	if !v.saver && v.engine.retain(v) {
-		v.saver = true
+	if !v.saverRuns && v.engine.retain(v) {
+		v.saverRuns = true
 		v.engine.spawn(v.saveDrafts)
 	}
 }
@@ -90,7 +90,7 @@ func (v *view) saveDrafts() {
 	defer v.engine.release(v)
 	for s := v.freeze(); s != nil; s = v.freeze() {
 		reply, err := s.commit(v.engine.ctx)
-		v.settle(s, reply, err)
+		v.conclude(s, reply, err)
 		s.yield()
 	}
 }
@@ -118,7 +118,7 @@ func (v *view) freeze() *save {
 	defer v.mu.Unlock()
 	d := v.open
 	if d == nil || !d.wanted {
-		v.saver = false
+		v.saverRuns = false
 		return nil
 	}
 	v.saving, v.open = d, nil
@@ -134,8 +134,8 @@ func (v *view) freeze() *save {
 	return s
 }
 
-// settle replaces the draft that was being saved with its outcome.
-func (v *view) settle(s *save, reply *wire.Reply, err error) {
+// conclude replaces the draft that was being saved with its outcome.
+func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.saving = nil
@@ -285,12 +285,12 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}
-	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.permit.caller), Expect: d.expect}
+	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.access.caller), Expect: d.expect}
 	if s.creates = v.birth != nil; s.creates {
-		req.Caller = s.author.permit.caller
+		req.Caller = s.author.access.caller
 		req.Op = &wire.Request_Create{Create: v.birth.request(v.ino, body)}
 	} else {
-		body.File, body.Grant = s.author.permit.ref(), s.author.permit.held()
+		body.File, body.Grant = s.author.access.ref(), s.author.access.held()
 		req.Op = &wire.Request_Save{Save: body}
 	}
 	return req, nil

@@ -10,12 +10,12 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// target is the inode that a log is uploaded for. Without a permit the inode
+// target is the inode that a log is uploaded for. Without an access the inode
 // does not exist yet, and the session's own grant covers it.
 type target struct {
 	ino    uint64
-	permit *permit
-	user   uint32 // if there is no permit to say
+	access *access
+	user   uint32 // whose upload it is, while there is no access to tell
 }
 
 // upload is one attempt to put a log on the stores. The fields after done are
@@ -50,9 +50,9 @@ func (e *Engine) uploading(l *log, t target) *upload {
 	return l.upload
 }
 
-// stream begins to upload a log that is too long to be sent in one piece. If
-// that fails nobody is told: whoever next needs the upload tries it again.
-func (e *Engine) stream(l *log, t target) {
+// uploadEarly begins to upload a log that is too long to be sent in one piece.
+// If that fails nobody is told: whoever next needs the upload tries it again.
+func (e *Engine) uploadEarly(l *log, t target) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.upload == nil && !l.freed && l.size > blobio.SmallBlob {
@@ -99,10 +99,10 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 
 func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t target, have *upload) (err error) {
 	job := blobio.Upload{Ino: t.ino, User: t.user, Source: source, Grant: func() *wire.Grant {
-		if t.permit == nil {
+		if t.access == nil {
 			return u.session.Grant()
 		}
-		return t.permit.forSession(ctx, u.session)
+		return t.access.forSession(ctx, u.session)
 	}}
 	sites := e.router.Sites()
 	switch {
@@ -115,7 +115,7 @@ func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t ta
 		if u.session, err = e.router.Session(ctx); err != nil {
 			return err
 		}
-		if t.permit == nil && wire.SessionOf(t.ino) != u.session.ID() {
+		if t.access == nil && wire.SessionOf(t.ino) != u.session.ID() {
 			return wire.Errorf(wire.SessionExpired, "it ended while a new file was being written")
 		}
 		if job.ID = u.offered; job.ID.GetSession() != u.session.ID() {
@@ -136,8 +136,8 @@ func (e *Engine) reauthorize(ctx context.Context, session *route.Session, t targ
 	if errors.Is(err, wire.SessionExpired) {
 		return nil
 	}
-	if err == nil && t.permit != nil {
-		_, err = t.permit.look(ctx, 0)
+	if err == nil && t.access != nil {
+		_, err = t.access.look(ctx, 0)
 	}
 	return err
 }

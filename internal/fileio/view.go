@@ -19,19 +19,19 @@ type view struct {
 	writing  sync.Mutex // held through each edit, so that a save cannot split one
 	ordering sync.Mutex // keeps lock requests in the order of their bookkeeping
 
-	mu      sync.Mutex
-	ino     uint64 // changes only while birth is set
-	birth   *birth // how the first save is to create the file, if it must
-	base    base
-	newest  uint64 // a later generation than the base's that has been seen to exist
-	moves   uint64
-	stale   bool
-	saving  *draft
-	open    *draft
-	saver   bool // a goroutine is saving drafts
-	writers []*Handle
-	latest  *Handle // the last to be opened; it may have closed
-	locks   map[lockOwner]*heldLock
+	mu        sync.Mutex
+	ino       uint64 // changes only while birth is set
+	birth     *birth // how the first save is to create the file, if it must
+	base      base
+	newest    uint64 // a later generation than the base's that has been seen to exist
+	moves     uint64
+	stale     bool
+	saving    *draft
+	open      *draft
+	saverRuns bool // a goroutine is saving drafts
+	writers   []*Handle
+	latest    *Handle // the last to be opened; it may have closed
+	locks     map[lockOwner]*heldLock
 }
 
 // unsaved returns the edits that lie on the base.
@@ -133,7 +133,7 @@ func (h *Handle) Refresh(ctx context.Context) error {
 	if unborn {
 		return nil
 	}
-	s, err := h.permit.look(ctx, 0)
+	s, err := h.access.look(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ var errChangingTooFast = wire.Errorf(wire.Unreachable, "the file changes faster 
 func (h *Handle) moveTo(ctx context.Context, s sighting) error {
 	v := h.view
 	for chases := 0; chases < maxChases; {
-		if err := v.catchUp(ctx, s); err != nil || !v.private || !h.permit.read {
+		if err := v.catchUp(ctx, s); err != nil || !v.private || !h.access.read {
 			return err
 		}
 		v.mu.Lock()
@@ -169,7 +169,7 @@ func (h *Handle) moveTo(ctx context.Context, s sighting) error {
 		}
 		last := s
 		var err error
-		if s, err = h.permit.look(ctx, gap); err != nil {
+		if s, err = h.access.look(ctx, gap); err != nil {
 			return err
 		}
 		if s.attr.GetGeneration() != last.attr.GetGeneration() || gap == last.from {
@@ -195,7 +195,7 @@ func (h *Handle) tryWholeLayout(ctx context.Context) {
 		if !found {
 			return
 		}
-		s, err := h.permit.look(ctx, gap)
+		s, err := h.access.look(ctx, gap)
 		if err != nil || s.attr.GetGeneration() != generation || v.catchUp(ctx, s) != nil {
 			return
 		}
@@ -205,7 +205,7 @@ func (h *Handle) tryWholeLayout(ctx context.Context) {
 // relocate asks again where the bytes from an offset on are. A private view keeps
 // its generation. So does a shared one that is told to stay, if it has the layout.
 func (h *Handle) relocate(ctx context.Context, from int64, stay bool) error {
-	s, err := h.permit.look(ctx, from)
+	s, err := h.access.look(ctx, from)
 	if err != nil {
 		return err
 	}

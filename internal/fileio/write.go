@@ -126,7 +126,7 @@ func (h *Handle) tryEdit(data []byte, record func(*draft, []piece)) error {
 		l, t := v.logFor(d, n), v.target(h)
 		v.mu.Unlock()
 		p, err := l.append(data[:n])
-		v.engine.stream(l, t)
+		v.engine.uploadEarly(l, t)
 		v.mu.Lock()
 		if v.open != d {
 			return d.err
@@ -150,9 +150,9 @@ func (h *Handle) refusal() error {
 
 func (v *view) target(h *Handle) target {
 	if v.birth != nil {
-		return target{ino: v.ino, user: v.birth.handle.permit.caller.GetUid()}
+		return target{ino: v.ino, user: v.birth.handle.access.caller.GetUid()}
 	}
-	return target{ino: v.ino, permit: h.permit}
+	return target{ino: v.ino, access: h.access}
 }
 
 // logFor returns a log of the draft's with room for n more bytes.

@@ -47,7 +47,7 @@ type call struct {
 
 func (c call) answer(reply *wire.Reply) {
 	reply.Id = c.Id
-	c.account(reply.Failure)
+	c.countAndAudit(reply.Failure)
 	c.from.queue(reply, c.cost)
 }
 
@@ -67,8 +67,8 @@ type caller struct {
 	turnedAway atomic.Bool
 	worksUntil atomic.Int64 // by holder.Now
 
-	leases *pathlease.Holder
-	recall atomic.Uint64 // to be sent
+	pathLeases *pathlease.Holder
+	recall     atomic.Uint64 // to be sent
 
 	wake    wait.Bell
 	mu      sync.Mutex
@@ -127,7 +127,7 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	defer c.depart()
 	s.callers.Add(1)
 	defer s.callers.Add(-1)
-	c.holdLeases()
+	c.holdPathLeases()
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
 	s.tasks.Go(func() { hangUp(s.receive(c, stream)) })
@@ -147,7 +147,7 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
 		if batch.Recalled != 0 {
-			s.leasesReturned(c, batch.Recalled)
+			s.pathLeasesReturned(c, batch.Recalled)
 		} else if len(batch.Requests) == 0 {
 			c.queue(nil, 0)
 		}

@@ -54,12 +54,12 @@ type server struct {
 	wire.UnimplementedMetaServer
 	wire.UnimplementedStateServer
 
-	grid   *config.Grid
-	holder *seat.Holder
-	ledger *ledger.Ledger
-	leases *pathlease.Table
-	ferry  *ferry.Ferry
-	log    *slog.Logger
+	grid       *config.Grid
+	holder     *seat.Holder
+	ledger     *ledger.Ledger
+	pathLeases *pathlease.Table
+	ferry      *ferry.Ferry
+	log        *slog.Logger
 
 	coordinator *pace.Coordinator
 	pacer       *pace.Pacer
@@ -123,7 +123,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 }
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
-	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), leases: pathlease.New(holder.Now())}
+	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), pathLeases: pathlease.New(holder.Now())}
 	s.ferry = ferry.New()
 	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
 	// The server outlives stop for as long as it takes to hand over.
@@ -178,7 +178,7 @@ func (s *server) setReplica(r *replica.Replica) {
 }
 
 func (s *server) tick() {
-	s.leases.Sweep(s.holder.Now(), s.ledger.Committed())
+	s.pathLeases.Sweep(s.holder.Now(), s.ledger.Committed())
 	s.step(func(r *replica.Replica, now time.Duration) {
 		r.Tick(now)
 		r.Synced(now) // a lease that held up a record may have run out
@@ -212,7 +212,7 @@ func (s *server) retireOn(stop context.Context) {
 	}
 	defer s.fail(nil)
 	// Once it is dropped, nobody waits for it, nor for the leases that it has granted.
-	time.Sleep(s.leases.Close(s.holder.Now()))
+	time.Sleep(s.pathLeases.Close(s.holder.Now()))
 	s.step((*replica.Replica).Retire)
 	for awaited, deadline := true, time.Now().Add(handoverPatience); awaited && time.Now().Before(deadline); {
 		time.Sleep(roster.Tick)

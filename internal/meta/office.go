@@ -91,9 +91,9 @@ func (o *office) View(ctx context.Context, do func(kv.Reader) error) error {
 	return err
 }
 
-// settled is leased, once the step that is under way has published what it did. A
-// drop is made known only after the commits that it lets through.
-func (o *office) settled() bool {
+// leasedAfterStep is leased, once the step that is under way has published what it
+// did. A drop is made known only after the commits that it lets through.
+func (o *office) leasedAfterStep() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.leased()

@@ -45,7 +45,7 @@ func (s *server) answerRead(c call) {
 	case !s.stillCurrent(before):
 		c.refuse(wire.WrongServer)
 	case view.Needs() == 0:
-		s.lease(c, reply, before, committed)
+		s.addPathLease(c, reply, before, committed)
 		c.answer(reply)
 	default:
 		s.tasks.Go(func() {

@@ -174,7 +174,7 @@ func (o *office) confirm() {
 		// The lease is checked last. A paused primary may wake to find its record
 		// committed, in a grid that has since come to ask more of a save.
 		switch {
-		case b.seq != 0 && (o.ledger.WaitCommitted(o.ctx, o.epoch, b.seq) != nil || !o.settled()):
+		case b.seq != 0 && (o.ledger.WaitCommitted(o.ctx, o.epoch, b.seq) != nil || !o.leasedAfterStep()):
 			err = wire.Deposed
 		case b.seq == 0 && (b.view.Wait(o.ctx) != nil || !o.leased()):
 			err = wire.WrongServer

@@ -38,8 +38,8 @@ var tallies = func() map[reflect.Type]*tally {
 	return all
 }()
 
-// account counts an answer, and audits it if it should be.
-func (c call) account(failure *wire.Failure) {
+// countAndAudit counts an answer, and audits it if it should be.
+func (c call) countAndAudit(failure *wire.Failure) {
 	t, outcome := tallies[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
 	t.outcomes[outcome].Inc()
 	if outcome == monitor.OK && wire.SaveIn(c.Request) != nil {

@@ -32,17 +32,17 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 	})
 	// A directory's entries lie together, so its inode is read once.
 	var dir uint64
-	var settled *inode // the directory, unless it awaits adoption
+	var adopted *inode // the directory, unless it awaits adoption
 	c.eachKey(entryTable, func(parent uint64, name, value []byte) {
 		if parent != dir {
 			n, err := loadInode(r, parent)
 			c.require(parent, err == nil && n.isDir() && n.links > 0, "it has entries, but is not a named directory")
-			if settled = nil; err == nil && !c.has(Adoption{n.project, parent}.key()) {
-				settled = n
+			if adopted = nil; err == nil && !c.has(Adoption{n.project, parent}.key()) {
+				adopted = n
 			}
 		}
 		dir = parent
-		c.checkEntry(parent, settled, name, value)
+		c.checkEntry(parent, adopted, name, value)
 	})
 	for _, table := range []byte{activityTable, aliasTable, xattrTable, orphanTable} {
 		c.eachKey(table, func(ino uint64, _, _ []byte) {
@@ -157,7 +157,7 @@ func (c checker) reachesRoot(n *inode) bool {
 	return true
 }
 
-func (c checker) checkEntry(dir uint64, settled *inode, name, value []byte) {
+func (c checker) checkEntry(dir uint64, adopted *inode, name, value []byte) {
 	ino, kind, err := decodeEntry(value)
 	var n *inode
 	if err == nil {
@@ -168,5 +168,5 @@ func (c checker) checkEntry(dir uint64, settled *inode, name, value []byte) {
 	}
 	known := n.links > 0 && n.parent == dir && bytes.Equal(n.name, name) || n.links > 1 && c.has(aliasKey(ino, dir, name))
 	c.require(dir, known && kind == n.kind(), "its entry %q disagrees with inode %d", name, ino)
-	c.require(ino, settled == nil || n.links > 1 || !n.strays(settled), "it is not in its directory's project")
+	c.require(ino, adopted == nil || n.links > 1 || !n.strays(adopted), "it is not in its directory's project")
 }

@@ -57,7 +57,7 @@ func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.Store
 		return before, err
 	}
 	change := map[wire.ChangeStore_Action]func(kv.Txn, uint32) (*catalog.Store, error){
-		wire.ChangeStore_DRAIN: catalog.Drain, wire.ChangeStore_REMOVE: catalog.Remove, wire.ChangeStore_RESTORE: catalog.Restore,
+		wire.ChangeStore_DRAIN: catalog.Drain, wire.ChangeStore_REMOVE: catalog.Remove, wire.ChangeStore_RESTORE: catalog.Reinstate,
 	}[req.Action]
 	if change == nil {
 		return nil, wire.Errorf(wire.Invalid, "unknown action %d", req.Action)

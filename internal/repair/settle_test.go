@@ -79,7 +79,7 @@ func TestEveryBlobSettlesOnceTheFaultsHaveStopped(t *testing.T) {
 				}
 				g.setSites(wire.BothSites)
 				g.power(true, all...)
-				g.changeStores(catalog.Restore, all...)
+				g.changeStores(catalog.Reinstate, all...)
 				g.locked(func() {
 					for _, d := range g.disks {
 						d.full = false

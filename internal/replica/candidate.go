@@ -38,8 +38,9 @@ func (r *Replica) journalState() *wire.JournalState {
 	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
 }
 
-// considerStanding runs on a server that is not primary.
-func (r *Replica) considerStanding(now time.Duration) {
+// considerBidding has a server that is not primary bid for a vacancy, or take office
+// if its bid has been committed.
+func (r *Replica) considerBidding(now time.Duration) {
 	c := &r.candidacy
 	if c.forceUntil != 0 && (now >= c.forceUntil || r.voter.Promised(now) && r.following.leaseEnd > now) {
 		r.endForce()

@@ -8,6 +8,10 @@
 // A Replica does no I/O and reads no clock. Messages and the time come in, and it
 // acts through a Journal and a Host, neither of which may call back into it.
 //
+// To follow a failover, read candidate.go (who bids, and when), primary.go (the phases
+// of an epoch) and members.go (who is dropped, and who may rejoin). Records go out in
+// stream.go, and are taken in by follow.go.
+//
 // Invariants:
 //   - The primary waits for a joiner from before it proposes the join, and for a
 //     leaver until the drop is committed and its read lease is over.
@@ -154,7 +158,7 @@ func (r *Replica) review(now time.Duration) {
 		return
 	}
 	if r.primary == nil {
-		r.considerStanding(now)
+		r.considerBidding(now)
 	}
 	if r.primary != nil {
 		r.primary.review(now)

@@ -72,9 +72,6 @@ func (r *Replica) Office() uint64 {
 	return 0
 }
 
-// Elected reports whether the server is primary, if only just or only still.
-func (r *Replica) Elected() bool { return r.primary != nil }
-
 // Status describes the roster and the voters as this server sees them.
 func (r *Replica) Status(now time.Duration) *wire.Status {
 	committed, standing := r.Roster(), r.Standing(now)

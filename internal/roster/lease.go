@@ -15,8 +15,8 @@ type promise struct {
 	until time.Duration
 }
 
-// office is the primary's side of the lease.
-type office struct {
+// A tenure is the primary's side of the lease.
+type tenure struct {
 	epoch      uint64 // zero unless it wants the lease
 	released   uint64
 	successors Seats
@@ -25,7 +25,7 @@ type office struct {
 // Hold starts asking for the lease of the committed roster, which must have been
 // this very process's proposal: a restarted primary needs a new epoch.
 func (v *Voter) Hold(now time.Duration) {
-	v.office = office{epoch: v.Committed().Epoch}
+	v.tenure = tenure{epoch: v.Committed().Epoch}
 	for seat := range v.peers {
 		v.peers[seat].granted = 0
 	}
@@ -36,7 +36,7 @@ func (v *Voter) Hold(now time.Duration) {
 // Release gives up the lease, so that nobody has to wait for it to run out. The
 // caller must have stopped using it, and every lease under it must have ended.
 func (v *Voter) Release(now time.Duration, successors Seats) {
-	v.office = office{released: v.office.epoch, successors: successors}
+	v.tenure = tenure{released: v.tenure.epoch, successors: successors}
 	v.motion = nil
 	if v.promise.to == v.Seat {
 		v.promise.until = 0
@@ -46,12 +46,12 @@ func (v *Voter) Release(now time.Duration, successors Seats) {
 }
 
 // Lapse stops asking for the lease, and leaves it to run out.
-func (v *Voter) Lapse() { v.office, v.motion = office{}, nil }
+func (v *Voter) Lapse() { v.tenure, v.motion = tenure{}, nil }
 
 // LeaseEnd returns when this voter's write lease ends: zero if it has none. The
 // lease runs from when it was asked for, so no delay can stretch it.
 func (v *Voter) LeaseEnd() time.Duration {
-	if !v.backs(v.Seat, v.office.epoch) {
+	if !v.backs(v.Seat, v.tenure.epoch) {
 		return 0
 	}
 	var granted [Voters]time.Duration
@@ -85,8 +85,8 @@ func (v *Voter) Vacant(now time.Duration) bool {
 // Successors returns the seats that the last primary asked to take over.
 func (v *Voter) Successors() Seats {
 	latest := v.Latest()
-	if v.office.released == latest.Epoch {
-		return v.office.successors
+	if v.tenure.released == latest.Epoch {
+		return v.tenure.successors
 	}
 	for seat := range Servers.All() {
 		if g := v.peers[seat].gossip; g != nil && g.Released == latest.Epoch {
@@ -114,15 +114,15 @@ func (v *Voter) stepLease(now time.Duration, from Seat, g *wire.Gossip) {
 		v.promise.until = 0
 		v.tellAll()
 	}
-	if asked := time.Duration(g.GrantedAsk); g.Grants != 0 && g.Grants == v.office.epoch && asked <= now {
+	if asked := time.Duration(g.GrantedAsk); g.Grants != 0 && g.Grants == v.tenure.epoch && asked <= now {
 		p.granted = max(p.granted, asked)
 	}
 }
 
 // renewOwnPromise counts the primary as one of its own backers.
 func (v *Voter) renewOwnPromise(now time.Duration) {
-	if v.backs(v.Seat, v.office.epoch) {
-		v.promise = promise{to: v.Seat, epoch: v.office.epoch, until: now + Lease}
+	if v.backs(v.Seat, v.tenure.epoch) {
+		v.promise = promise{to: v.Seat, epoch: v.tenure.epoch, until: now + Lease}
 		v.peers[v.Seat].granted = now
 	}
 }

@@ -42,7 +42,7 @@ func (v *Voter) pursueMotion(now time.Duration) {
 	if m == nil || v.err != nil {
 		return
 	}
-	if !v.heeds(now, v.Seat, v.office.epoch) {
+	if !v.heeds(now, v.Seat, v.tenure.epoch) {
 		v.motion = nil
 		return
 	}
@@ -74,7 +74,7 @@ func (v *Voter) stepRaft(now time.Duration, from Seat, g *wire.Gossip) {
 		case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp, raftpb.MsgSnap:
 			ok = v.heeds(now, from, g.Asks)
 		case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgAppResp:
-			ok = v.motion != nil && v.heeds(now, v.Seat, v.office.epoch) && v.counts(from, g)
+			ok = v.motion != nil && v.heeds(now, v.Seat, v.tenure.epoch) && v.counts(from, g)
 		}
 		if ok {
 			v.drive(func(node *raft.RawNode) error { return node.Step(m) })

@@ -48,7 +48,7 @@ type Voter struct {
 	nextBeat  time.Duration
 
 	promise promise
-	office  office
+	tenure  tenure
 	motion  *motion
 }
 
@@ -222,8 +222,8 @@ func (v *Voter) gossipFor(now time.Duration, to Seat) *wire.Gossip {
 		Sent: int64(now), Echo: p.echoSent, Boots: make([]uint64, Voters),
 		Recovering: v.recovering, Blank: v.blank, Forcing: v.forcing,
 		Term: v.log.term, LastEntry: v.log.last(), BaseIndex: v.log.base.Index, Raft: p.raft,
-		Asks: v.office.epoch, Promised: v.Promised(now),
-		Released: v.office.released, Successors: uint32(v.office.successors),
+		Asks: v.tenure.epoch, Promised: v.Promised(now),
+		Released: v.tenure.released, Successors: uint32(v.tenure.successors),
 		HighWater: v.highWater,
 	}
 	for seat := range everyone.All() {

@@ -131,7 +131,7 @@ func (r *Router) whyReadOnly(now time.Time) error {
 		return err
 	}
 	if r.writable.overdue(now) {
-		return wire.Errorf(wire.ReadOnly, "%s", r.survey())
+		return wire.Errorf(wire.ReadOnly, "%s", r.describeServers())
 	}
 	return nil
 }

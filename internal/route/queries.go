@@ -132,9 +132,9 @@ func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
 	case !found && (!r.readable.overdue(now) || now.Sub(c.started) < redialledAfter):
 		return nil, nil
 	case !found:
-		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.survey())
+		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.describeServers())
 	case r.refuseStale && c.req.GetListStores() == nil: // an old list of stores misleads nobody
-		return nil, wire.Errorf(wire.StaleRefused, "no lease holder can be reached: %s", r.survey())
+		return nil, wire.Errorf(wire.StaleRefused, "no lease holder can be reached: %s", r.describeServers())
 	}
 	return r.choose(func(l *link) bool {
 		return l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) == 0 && !now.Before(l.shunned)

@@ -165,8 +165,8 @@ func (r *Router) rouse() {
 	}
 }
 
-// survey says what each server is doing, for an error message.
-func (r *Router) survey() string {
+// describeServers says what each server is doing, for an error message.
+func (r *Router) describeServers() string {
 	states := make([]string, len(r.links))
 	for i, l := range r.links {
 		var state string

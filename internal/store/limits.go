@@ -13,42 +13,42 @@ import (
 )
 
 // limits bounds what peers can make the store hold. Requests from clients and from
-// servers draw on separate quotas, since the first may be waiting for the second.
-type limits struct{ clients, servers quotas }
+// servers draw on separate budgets, since the first may be waiting for the second.
+type limits struct{ clients, servers budgets }
 
-type quotas struct {
-	callBytes  *quota
-	topUpBytes *quota
-	reads      *quota
+type budgets struct {
+	callBytes  *budget
+	topUpBytes *budget
+	reads      *budget
 	// Uploads that are still being written can pause for hours. They have their own
-	// quota, so that they never keep a closed file from being saved, and a large one,
+	// budget, so that they never keep a closed file from being saved, and a large one,
 	// since a single program may write to hundreds of files in turn.
-	uploads, growing *quota
+	uploads, growing *budget
 }
 
 func newLimits() limits {
-	fresh := func(uploads int64) quotas {
-		return quotas{
-			topUpBytes: newQuota(128<<20, 512<<20),
-			callBytes:  newQuota(64<<20, 256<<20),
-			reads:      newQuota(128, 1024),
-			uploads:    newQuota(uploads, 8*uploads),
-			growing:    newQuota(32*uploads, 128*uploads),
+	fresh := func(uploads int64) budgets {
+		return budgets{
+			topUpBytes: newBudget(128<<20, 512<<20),
+			callBytes:  newBudget(64<<20, 256<<20),
+			reads:      newBudget(128, 1024),
+			uploads:    newBudget(uploads, 8*uploads),
+			growing:    newBudget(32*uploads, 128*uploads),
 		}
 	}
 	// First hops do not spread their second hops evenly, so those get more room.
 	return limits{clients: fresh(32), servers: fresh(64)}
 }
 
-func (l *limits) of(peer auth.Identity) *quotas {
+func (l *limits) of(peer auth.Identity) *budgets {
 	if isServer(peer) {
 		return &l.servers
 	}
 	return &l.clients
 }
 
-// A quota is an amount that is shared out, with a limit on each holder's share.
-type quota struct {
+// A budget is an amount that is shared out, with a limit on each holder's share.
+type budget struct {
 	each int64
 	all  *semaphore.Weighted
 
@@ -56,9 +56,9 @@ type quota struct {
 	shares map[string]*share
 }
 
-// A share is one holder's use of a quota. It exists only while it has users.
+// A share is one holder's use of a budget. It exists only while it has users.
 type share struct {
-	quota  *quota
+	budget *budget
 	holder string
 	own    *semaphore.Weighted
 	users  int
@@ -70,18 +70,18 @@ func overLimit(holder string) error {
 	return wire.Errorf(wire.OverLimit, "the store is busy with other calls from %s", holder)
 }
 
-func newQuota(each, all int64) *quota {
-	return &quota{each: each, all: semaphore.NewWeighted(all), shares: map[string]*share{}}
+func newBudget(each, all int64) *budget {
+	return &budget{each: each, all: semaphore.NewWeighted(all), shares: map[string]*share{}}
 }
 
-// join fails with OverLimit if too many of the holder's calls use or await the quota.
-func (q *quota) join(holder string) (*share, error) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	s := q.shares[holder]
+// join fails with OverLimit if too many of the holder's calls use or await the budget.
+func (b *budget) join(holder string) (*share, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := b.shares[holder]
 	if s == nil {
-		s = &share{quota: q, holder: holder, own: semaphore.NewWeighted(q.each)}
-		q.shares[holder] = s
+		s = &share{budget: b, holder: holder, own: semaphore.NewWeighted(b.each)}
+		b.shares[holder] = s
 	}
 	if s.users >= maxUsers {
 		return nil, overLimit(holder)
@@ -91,10 +91,10 @@ func (q *quota) join(holder string) (*share, error) {
 }
 
 func (s *share) leave() {
-	s.quota.mu.Lock()
-	defer s.quota.mu.Unlock()
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
 	if s.users--; s.users == 0 {
-		delete(s.quota.shares, s.holder)
+		delete(s.budget.shares, s.holder)
 	}
 }
 
@@ -102,7 +102,7 @@ func (s *share) acquire(ctx context.Context, n int64) error {
 	if err := s.own.Acquire(ctx, n); err != nil {
 		return err
 	}
-	err := s.quota.all.Acquire(ctx, n)
+	err := s.budget.all.Acquire(ctx, n)
 	if err != nil {
 		s.own.Release(n)
 	}
@@ -110,13 +110,13 @@ func (s *share) acquire(ctx context.Context, n int64) error {
 }
 
 func (s *share) release(n int64) {
-	s.quota.all.Release(n)
+	s.budget.all.Release(n)
 	s.own.Release(n)
 }
 
 // await takes n units, waiting for them if need be.
-func (q *quota) await(ctx context.Context, holder string, n int64) (release func(), err error) {
-	s, err := q.join(holder)
+func (b *budget) await(ctx context.Context, holder string, n int64) (release func(), err error) {
+	s, err := b.join(holder)
 	if err != nil {
 		return nil, err
 	}
@@ -128,13 +128,13 @@ func (q *quota) await(ctx context.Context, holder string, n int64) (release func
 }
 
 // try takes one unit, or fails with OverLimit.
-func (q *quota) try(holder string) (release func(), err error) {
-	s, err := q.join(holder)
+func (b *budget) try(holder string) (release func(), err error) {
+	s, err := b.join(holder)
 	if err != nil {
 		return nil, err
 	}
 	if s.own.TryAcquire(1) {
-		if q.all.TryAcquire(1) {
+		if b.all.TryAcquire(1) {
 			return func() { s.release(1); s.leave() }, nil
 		}
 		s.own.Release(1)

@@ -71,14 +71,14 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	}
 	h.User = userOf(peer, h)
 	// A forwarded upload counts against the client that it came from.
-	quotas, holder := s.limits.of(peer), auth.AccountOf(h.Grant.GetHolder())
+	budgets, holder := s.limits.of(peer), auth.AccountOf(h.Grant.GetHolder())
 	switch {
 	case h.Growing: // it can come back as a closed file, which may get a turn sooner
-		return quotas.growing.try(holder)
+		return budgets.growing.try(holder)
 	case isServer(peer): // waiting would hold up the first hop, which has its turn
-		return quotas.uploads.try(holder)
+		return budgets.uploads.try(holder)
 	}
-	return quotas.uploads.await(ctx, holder, 1)
+	return budgets.uploads.await(ctx, holder, 1)
 }
 
 // A relay is an upload's second hop. Its failure does not stop the first: the

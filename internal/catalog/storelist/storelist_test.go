@@ -85,7 +85,7 @@ func TestARemovedStoreLeavesTheCopyAndCanComeBack(t *testing.T) {
 	g.must(catalog.Remove(g.table, 50))
 	g.now += time.Second
 	g.refresh(c, 99)
-	g.must(catalog.Restore(g.table, 50))
+	g.must(catalog.Reinstate(g.table, 50))
 	g.now += time.Second
 	g.refresh(c, 1)
 }

@@ -105,12 +105,12 @@ func (w *Writer) Commit() (Copy, error) {
 	if err := d.submit(j); err != nil {
 		return Copy{}, err
 	}
-	w.settle()
+	w.releaseNumber()
 	return j.entries[0].Copy, nil
 }
 
-// settle lets the file floor pass the file, which is now logged or removed.
-func (w *Writer) settle() {
+// releaseNumber lets the file floor pass the file, which is now logged or removed.
+func (w *Writer) releaseNumber() {
 	w.depot.mu.Lock()
 	defer w.depot.mu.Unlock()
 	delete(w.depot.unlogged, w.number)
@@ -127,7 +127,7 @@ func (w *Writer) Close() {
 		if err := w.depot.removeFiles([]uint64{w.number}); err != nil {
 			w.depot.opts.Log.Warn("a partial copy stays until the next start", "error", err)
 		} else {
-			w.settle()
+			w.releaseNumber()
 		}
 	}
 	w.depot.release(w.reserved)

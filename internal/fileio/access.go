@@ -13,9 +13,9 @@ import (
 // clock, which need not agree with the one that grants expire by.
 const renewAfter = 2 * time.Minute
 
-// permit is a handle's right to its file: who opened it, and the grant that
+// An access is a handle's right to its file: who opened it, and the grant that
 // stands in for the permission check from then on.
-type permit struct {
+type access struct {
 	router *route.Router
 	caller *wire.Caller
 	read   bool
@@ -26,26 +26,26 @@ type permit struct {
 	got   time.Time
 }
 
-// newPermit returns a permit that has yet to be bound.
-func newPermit(router *route.Router, caller *wire.Caller, read bool) *permit {
-	return &permit{router: router, caller: caller, read: read}
+// newAccess returns an access that has yet to be bound.
+func newAccess(router *route.Router, caller *wire.Caller, read bool) *access {
+	return &access{router: router, caller: caller, read: read}
 }
 
 // bind takes the file and its grant from the reply that opened it.
-func (p *permit) bind(opened *wire.Reply) {
+func (p *access) bind(opened *wire.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now()
 }
 
-func (p *permit) ref() *wire.Ref {
+func (p *access) ref() *wire.Ref {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.file
 }
 
 // held returns the grant, expired or not. That is enough for a metadata server.
-func (p *permit) held() *wire.Grant {
+func (p *access) held() *wire.Grant {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.grant
@@ -53,7 +53,7 @@ func (p *permit) held() *wire.Grant {
 
 // fresh returns a grant for the stores. If it cannot be renewed the old one is
 // tried, as it may still be good.
-func (p *permit) fresh(ctx context.Context) *wire.Grant {
+func (p *access) fresh(ctx context.Context) *wire.Grant {
 	p.mu.Lock()
 	due := time.Since(p.got) > renewAfter
 	if due {
@@ -68,7 +68,7 @@ func (p *permit) fresh(ctx context.Context) *wire.Grant {
 
 // forSession returns a grant for a session's uploads. The file may have been
 // opened before that session was.
-func (p *permit) forSession(ctx context.Context, s *route.Session) *wire.Grant {
+func (p *access) forSession(ctx context.Context, s *route.Session) *wire.Grant {
 	if p.held().GetSession() != s.ID() {
 		_, _ = p.look(ctx, 0) // a store will refuse the old grant, and say why
 	}
@@ -76,7 +76,7 @@ func (p *permit) forSession(ctx context.Context, s *route.Session) *wire.Grant {
 }
 
 // look fetches the newest layout from an offset on, and renews the grant.
-func (p *permit) look(ctx context.Context, from int64) (sighting, error) {
+func (p *access) look(ctx context.Context, from int64) (sighting, error) {
 	asked := time.Now()
 	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from)}
 	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})

@@ -26,36 +26,36 @@ func (j leasedJournal) Append(records []*wire.Record) {
 	now := j.server.holder.Now()
 	for _, record := range records {
 		// The ledger will say so if the changes are malformed.
-		namespace.ChangedDirectories(record.Changes, func(dir uint64) { j.server.leases.Changes(now, record.Seq, dir) })
+		namespace.ChangedDirectories(record.Changes, func(dir uint64) { j.server.pathLeases.Changes(now, record.Seq, dir) })
 	}
 	j.Ledger.Append(records)
 }
 
 func (j leasedJournal) Synced() uint64 {
-	return j.server.leases.Acknowledgeable(j.server.holder.Now(), j.Ledger.Synced())
+	return j.server.pathLeases.Acknowledgeable(j.server.holder.Now(), j.Ledger.Synced())
 }
 
-func (c *caller) holdLeases() {
+func (c *caller) holdPathLeases() {
 	// One user's clients are penalized together, or new streams would get round it.
-	c.leases = &pathlease.Holder{Account: c.peer.Account(), Notify: func(recall uint64) {
+	c.pathLeases = &pathlease.Holder{Account: c.peer.Account(), Notify: func(recall uint64) {
 		c.recall.Store(recall)
 		c.queue(nil, 0)
 	}}
 	if c.peer.Role != auth.RoleUser {
-		c.leases.Account, c.leases.Crowd = fmt.Sprintf("%p", c), c.share.lane()
+		c.pathLeases.Account, c.pathLeases.Crowd = fmt.Sprintf("%p", c), c.share.lane()
 	}
 }
 
-func (s *server) leasesReturned(c *caller, recall uint64) {
-	if s.leases.Returned(s.holder.Now(), c.leases, recall) {
+func (s *server) pathLeasesReturned(c *caller, recall uint64) {
+	if s.pathLeases.Returned(s.holder.Now(), c.pathLeases, recall) {
 		s.step((*replica.Replica).Synced)
 	}
 }
 
-// lease adds a lease to the reply, if the client wants one and has found a directory,
+// addPathLease adds one to the reply, if the client wants it and has found a directory,
 // or a vacancy in a directory of its own. The read began under the standing, with
 // the given record committed.
-func (s *server) lease(c call, reply *wire.Reply, under *standing, committed uint64) {
+func (s *server) addPathLease(c call, reply *wire.Reply, under *standing, committed uint64) {
 	op := c.GetLookup()
 	from, to := op.GetDir().GetIno(), reply.Attr.GetIno()
 	switch {
@@ -66,5 +66,5 @@ func (s *server) lease(c call, reply *wire.Reply, under *standing, committed uin
 	case reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR:
 		return
 	}
-	reply.LeaseNanos = int64(s.leases.Grant(s.holder.Now(), under.Until, c.from.leases, committed, from, to))
+	reply.LeaseNanos = int64(s.pathLeases.Grant(s.holder.Now(), under.Until, c.from.pathLeases, committed, from, to))
 }

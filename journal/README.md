@@ -26,6 +26,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [applying-in-bulk](applying-in-bulk.md): what made riding cheap, and a valve that learns what the disks can take.
 - [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
+- [reserving-a-name](reserving-a-name.md): an open that loses its name to a link cannot lose twice.
 - [leases-on-paths](leases-on-paths.md): steps to directories are leased, and recalled before a change commits.
 - [calls-that-must-commit](calls-that-must-commit.md): what `cp`, `tar` and `rsync` wait for, call by call.
 - [unsaved-work](unsaved-work.md): layers of edits over a log that streams to the stores.

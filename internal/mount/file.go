@@ -85,6 +85,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if errors.Is(err, wire.Exists) && !flags.Exclusive {
 		// A symbolic link or special file took the name after the look-up. This
 		// makes the kernel follow the path again.
+		fs.rematches.begin(in.Pid)
 		return fuse.Status(unix.ESTALE)
 	}
 	if err != nil {

@@ -36,6 +36,7 @@ type fileSystem struct {
 	streams   handleTable[dirStream]
 	recent    recentAnswers
 	foresight foresight
+	rematches rematches
 	scans     scanTable
 	changes   changeClock
 

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -47,6 +48,12 @@ func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
 		}
 		return err
 	})
+	if errors.Is(err, wire.NotFound) && c.fs.rematches.has(c.from.Pid) {
+		if taken := c.reserve(dir, name); taken != nil {
+			return taken, nil
+		}
+		reply = nil // so that the creation is committed before it is answered
+	}
 	c.noteVacancy(dir, name, reply)
 	return reply.GetAttr(), err
 }

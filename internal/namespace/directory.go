@@ -194,7 +194,7 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	if n.strays(dir) {
 		n.join(c.tx, dir.project)
 	}
-	return c.count(dir, n, +1)
+	return c.count(place{dir, name, n}, +1)
 }
 
 // detach takes a name from the file that has it. The caller stores the file.
@@ -215,21 +215,24 @@ func (c *call) detach(p place) error {
 	if err := c.touch(n); err != nil {
 		return err
 	}
-	return c.count(p.dir, n, -1)
+	return c.count(p, -1)
 }
 
-// count records that dir has gained or lost n.
-func (c *call) count(dir, n *inode, delta int) error {
-	a, err := loadActivity(c.r.Get, dir.ino)
+// count records that a directory has gained or lost a name.
+func (c *call) count(p place, delta int) error {
+	a, err := loadActivity(c.r.Get, p.dir.ino)
+	if err == nil && delta > 0 {
+		err = c.takeReserved(&a, p.name, p.file)
+	}
 	if err != nil {
 		return err
 	}
 	a.entries += uint64(delta)
-	if n.isDir() {
+	if p.file.isDir() {
 		a.subdirs += uint64(delta)
 	}
-	a.time, a.revision = c.env.Now, dir.revision
-	a.store(c.tx, dir.ino)
+	a.time, a.revision = c.env.Now, p.dir.revision
+	a.store(c.tx, p.dir.ino)
 	return nil
 }
 

@@ -169,6 +169,7 @@ var wrappers = []any{
 	&wire.Request_Rename{}, &wire.Request_SetAttr{}, &wire.Request_SetXattr{}, &wire.Request_Save{},
 	&wire.Request_SetLock{}, &wire.Request_AccountChange{}, &wire.Request_KeepAlive{},
 	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},
+	&wire.Request_Reserve{},
 }
 
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {

@@ -214,6 +214,7 @@ type activity struct {
 	time             int64
 	revision         uint64 // the inode's, at that time; if it has moved on, its own times are newer
 	present          bool
+	reserved         []reservation // nearly always none
 }
 
 func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error) {
@@ -222,12 +223,19 @@ func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error)
 		return activity{}, nil
 	}
 	r := compact.NewReader(value)
-	a := activity{r.Uint(), r.Uint(), r.Int(), r.Uint(), true}
+	a := activity{r.Uint(), r.Uint(), r.Int(), r.Uint(), true, nil}
+	for r.More() {
+		a.reserved = append(a.reserved, reservation{r.Bytes(), r.Uint(), r.Int()})
+	}
 	return a, r.Close("directory")
 }
 
 func (a activity) store(tx kv.Txn, dir uint64) {
-	tx.Put(key(activityTable, dir, nil), compact.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision))
+	w := compact.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
+	for _, r := range a.reserved {
+		w = w.Bytes(r.name).Uint(r.session).Int(r.made)
+	}
+	tx.Put(key(activityTable, dir, nil), w)
 }
 
 func (a activity) times(dir *inode) (mtime, ctime int64) {

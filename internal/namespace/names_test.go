@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -220,4 +223,37 @@ func TestHotPathsDoNotScanOrDependOnSiblings(t *testing.T) {
 	}))
 	g.must(Change(draft, env, c.request(c.removeOf("d/empty", true))).Failure.Err())
 	equal(t, "the scans for a create, a save and an rmdir", writes.scans, 0)
+}
+
+func TestAReservedNameIsKeptForARegularFile(t *testing.T) {
+	g := newGrid(t)
+	c, rival := g.root, g.connect(auth.RoleAdmin, "rival")
+	dir := c.create("d", typeDir|0o755).Attr
+	c.create("fifo", typeFIFO)
+	reserve := func(name string) *wire.Reserve { return &wire.Reserve{Dir: dir.Ref(), Name: []byte(name)} }
+	moveTo := func(name string) *wire.Rename {
+		return &wire.Rename{FromDir: rival.ref(""), FromName: []byte("fifo"), ToDir: rival.ref("d"), ToName: []byte(name)}
+	}
+
+	c.as(1, 1).refused(wire.AccessDenied, reserve("f"))
+	equal(t, "what has a free name", c.ok(reserve("f")).Attr, nil)
+	equal(t, "the directory's time", c.stat("d").Mtime, dir.Mtime)
+	rival.refused(wire.Reserved, rival.createOf("d/f", typeFIFO))
+	rival.refused(wire.Reserved, moveTo("f"))
+	rival.create("d/other", typeFIFO)
+	file := c.create("d/f", 0o644).Attr
+	equal(t, "what has a taken name", c.ok(reserve("f")).Attr.Ino, file.Ino)
+	rival.ok(moveTo("f")) // the creation ended the reservation
+
+	for _, step := range []time.Duration{reservationLife, -time.Hour} {
+		c.ok(reserve(step.String()))
+		g.env.Now += int64(step)
+		rival.create("d/"+step.String(), typeFIFO)
+	}
+	for i := range 2 * maxReservations {
+		c.ok(reserve(strconv.Itoa(i)))
+	}
+	a, err := loadActivity(g.keys.Get, dir.Ino)
+	g.must(err)
+	equal(t, "the count of reservations", len(a.reserved), maxReservations)
 }

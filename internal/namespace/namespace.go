@@ -187,6 +187,8 @@ func (c *call) change(req *wire.Request) (result, error) {
 	switch op := req.GetOp().(type) {
 	case *wire.Request_Create:
 		return c.create(op.Create)
+	case *wire.Request_Reserve:
+		return c.reserve(op.Reserve)
 	case *wire.Request_Link:
 		return c.link(op.Link)
 	case *wire.Request_Remove:

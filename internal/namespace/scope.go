@@ -141,6 +141,8 @@ func (c *call) inScope(req *wire.Request) bool {
 		return c.createInScope(op.Create)
 	case *wire.Request_Remove:
 		return c.reachOfName(op.Remove.GetDir().GetIno(), op.Remove.GetName()).at&auth.Modify != 0
+	case *wire.Request_Reserve:
+		return c.reachOfName(op.Reserve.GetDir().GetIno(), op.Reserve.GetName()).at&auth.Create != 0
 	case *wire.Request_Link:
 		return mayMove(c.reachOfInode(op.Link.GetFile().GetIno()), c.reachOfName(op.Link.GetDir().GetIno(), op.Link.GetName()))
 	case *wire.Request_Rename:

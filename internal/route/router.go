@@ -55,6 +55,9 @@ const (
 	queryLimit  = time.Minute // for a server that answers pings but not the query
 	changeLimit = 10 * time.Minute
 
+	reservedPause = 50 * time.Millisecond // between tries at a name that is reserved
+	reservedLimit = 30 * time.Second
+
 	maxChanges = 8192 // in flight
 )
 
@@ -158,11 +161,18 @@ var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
 // reply even with an error, so that a stale NotFound can be told from a sure one.
 //
 // A change that names no session moves to a new one if the old one has expired.
-// A Create without an inode number is given one.
+// One that finds its name reserved waits for that to end. A Create without an inode
+// number is given one.
 func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	reply, err := r.Start(ctx, req).Wait(ctx)
 	if req.Session == 0 && errors.Is(err, wire.SessionExpired) {
-		return r.Start(ctx, req).Wait(ctx)
+		reply, err = r.Start(ctx, req).Wait(ctx)
+	}
+	for waited := time.Duration(0); errors.Is(err, wire.Reserved) && waited < reservedLimit; waited += reservedPause {
+		if !wait.Sleep(ctx, reservedPause) {
+			return nil, gaveUp(ctx)
+		}
+		reply, err = r.Start(ctx, req).Wait(ctx)
 	}
 	return reply, err
 }

@@ -50,6 +50,7 @@ const (
 	OldEpoch       // the sender is no longer the primary
 	Changed        // the file is not the one that the change expects
 	CrossProject   // a rename or link between projects that only a copy can stand in for
+	Reserved       // the name is kept for a regular file, for a moment; try again
 )
 
 var kinds = [...]struct {
@@ -91,6 +92,7 @@ var kinds = [...]struct {
 	OldEpoch:       {"old epoch", syscall.EIO},
 	Changed:        {"the file has changed", syscall.ESTALE},
 	CrossProject:   {"not in the same project", syscall.EXDEV},
+	Reserved:       {"another client is creating the name", syscall.EBUSY},
 }
 
 func (k Kind) Error() string {

@@ -130,7 +130,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30, 0}
+	return file_meta_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Lock_Kind int32
@@ -179,7 +179,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31, 0}
+	return file_meta_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
@@ -452,6 +452,7 @@ type Request struct {
 	//	*Request_AccountChange
 	//	*Request_QuotaChange
 	//	*Request_TrashChange
+	//	*Request_Reserve
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -783,6 +784,15 @@ func (x *Request) GetTrashChange() *TrashChange {
 	return nil
 }
 
+func (x *Request) GetReserve() *Reserve {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -947,6 +957,10 @@ type Request_TrashChange struct {
 	TrashChange *TrashChange `protobuf:"bytes,56,opt,name=trash_change,json=trashChange,proto3,oneof"`
 }
 
+type Request_Reserve struct {
+	Reserve *Reserve `protobuf:"bytes,57,opt,name=reserve,proto3,oneof"`
+}
+
 type Request_KeepAlive struct {
 	// For the primary, outside any transaction.
 	KeepAlive *KeepAlive `protobuf:"bytes,70,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
@@ -1024,6 +1038,8 @@ func (*Request_AccountChange) isRequest_Op() {}
 func (*Request_QuotaChange) isRequest_Op() {}
 
 func (*Request_TrashChange) isRequest_Op() {}
+
+func (*Request_Reserve) isRequest_Op() {}
 
 func (*Request_KeepAlive) isRequest_Op() {}
 
@@ -2329,6 +2345,60 @@ func (x *Create) GetJoinable() bool {
 	return false
 }
 
+// Reserve keeps a free name for a regular file, for a few seconds or until this
+// session creates one there. Reply: attr if the name is taken, or else nothing.
+type Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_meta_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Reserve) GetDir() *Ref {
+	if x != nil {
+		return x.Dir
+	}
+	return nil
+}
+
+func (x *Reserve) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // Link's reply: attr.
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2341,7 +2411,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2423,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2436,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2403,7 +2473,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2485,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2498,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2466,7 +2536,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2548,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2561,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2552,7 +2622,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2634,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2647,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2640,7 +2710,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2722,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2735,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -2696,7 +2766,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2778,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2791,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -2782,7 +2852,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2864,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2877,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -2867,7 +2937,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +2949,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +2962,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -2943,7 +3013,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3025,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3038,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3023,7 +3093,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3105,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3118,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3111,7 +3181,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3193,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3206,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3166,7 +3236,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3248,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3261,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3225,7 +3295,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3237,7 +3307,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3250,7 +3320,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3271,7 +3341,7 @@ type Confine struct {
 
 func (x *Confine) Reset() {
 	*x = Confine{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3353,7 @@ func (x *Confine) String() string {
 func (*Confine) ProtoMessage() {}
 
 func (x *Confine) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3366,7 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confine.ProtoReflect.Descriptor instead.
 func (*Confine) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Confine) GetOnlySite() uint32 {
@@ -3315,7 +3385,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3397,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3410,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3354,7 +3424,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3436,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3449,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3418,7 +3488,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xd9\x0e\n" +
+	"\aPRIMARY\x10\x03\"\x89\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
@@ -3458,7 +3528,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bset_lock\x181 \x01(\v2\x12.twinfs.v1.SetLockH\x00R\asetLock\x12A\n" +
 	"\x0eaccount_change\x182 \x01(\v2\x18.twinfs.v1.AccountChangeH\x00R\raccountChange\x12;\n" +
 	"\fquota_change\x187 \x01(\v2\x16.twinfs.v1.QuotaChangeH\x00R\vquotaChange\x12;\n" +
-	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x125\n" +
+	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x12.\n" +
+	"\areserve\x189 \x01(\v2\x12.twinfs.v1.ReserveH\x00R\areserve\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -3571,7 +3642,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05write\x18\n" +
 	" \x01(\bR\x05write\x12#\n" +
 	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x12\x1a\n" +
-	"\bjoinable\x18\x14 \x01(\bR\bjoinable\"`\n" +
+	"\bjoinable\x18\x14 \x01(\bR\bjoinable\"?\n" +
+	"\aReserve\x12 \n" +
+	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"`\n" +
 	"\x04Link\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
@@ -3687,7 +3761,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Edit_Kind)(0),        // 1: twinfs.v1.Edit.Kind
@@ -3714,52 +3788,53 @@ var file_meta_proto_goTypes = []any{
 	(*KeepAlive)(nil),     // 22: twinfs.v1.KeepAlive
 	(*Hold)(nil),          // 23: twinfs.v1.Hold
 	(*Create)(nil),        // 24: twinfs.v1.Create
-	(*Link)(nil),          // 25: twinfs.v1.Link
-	(*Remove)(nil),        // 26: twinfs.v1.Remove
-	(*Rename)(nil),        // 27: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 28: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 29: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 30: twinfs.v1.SetXattr
-	(*Save)(nil),          // 31: twinfs.v1.Save
-	(*Upload)(nil),        // 32: twinfs.v1.Upload
-	(*Edit)(nil),          // 33: twinfs.v1.Edit
-	(*Lock)(nil),          // 34: twinfs.v1.Lock
-	(*TestLock)(nil),      // 35: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 36: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 37: twinfs.v1.Switchover
-	(*Confine)(nil),       // 38: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 39: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 40: twinfs.v1.Promote
-	(*Position)(nil),      // 41: twinfs.v1.Position
-	(*Caller)(nil),        // 42: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 43: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 44: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 45: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 46: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 47: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 48: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 49: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 50: twinfs.v1.Ref
-	(*Failure)(nil),       // 51: twinfs.v1.Failure
-	(*Attr)(nil),          // 52: twinfs.v1.Attr
-	(*Layout)(nil),        // 53: twinfs.v1.Layout
-	(*Grant)(nil),         // 54: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 55: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 56: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 57: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 58: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 59: twinfs.v1.TrashPage
-	(*Status)(nil),        // 60: twinfs.v1.Status
-	(*BlobID)(nil),        // 61: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 62: twinfs.v1.Receipt
+	(*Reserve)(nil),       // 25: twinfs.v1.Reserve
+	(*Link)(nil),          // 26: twinfs.v1.Link
+	(*Remove)(nil),        // 27: twinfs.v1.Remove
+	(*Rename)(nil),        // 28: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 29: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 30: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 31: twinfs.v1.SetXattr
+	(*Save)(nil),          // 32: twinfs.v1.Save
+	(*Upload)(nil),        // 33: twinfs.v1.Upload
+	(*Edit)(nil),          // 34: twinfs.v1.Edit
+	(*Lock)(nil),          // 35: twinfs.v1.Lock
+	(*TestLock)(nil),      // 36: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 37: twinfs.v1.SetLock
+	(*Switchover)(nil),    // 38: twinfs.v1.Switchover
+	(*Confine)(nil),       // 39: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 40: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 41: twinfs.v1.Promote
+	(*Position)(nil),      // 42: twinfs.v1.Position
+	(*Caller)(nil),        // 43: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 44: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 45: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 46: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 47: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 48: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 49: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 50: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 51: twinfs.v1.Ref
+	(*Failure)(nil),       // 52: twinfs.v1.Failure
+	(*Attr)(nil),          // 53: twinfs.v1.Attr
+	(*Layout)(nil),        // 54: twinfs.v1.Layout
+	(*Grant)(nil),         // 55: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 56: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 57: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 58: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 59: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 60: twinfs.v1.TrashPage
+	(*Status)(nil),        // 61: twinfs.v1.Status
+	(*BlobID)(nil),        // 62: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 63: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	8,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	5,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	41, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	42, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	42, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	43, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	7,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	9,  // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	11, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -3769,88 +3844,90 @@ var file_meta_proto_depIdxs = []int32{
 	16, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	17, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	18, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	35, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	36, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	19, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	43, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	44, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	45, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	44, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	45, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	46, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
 	20, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	21, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	24, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	25, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	26, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	27, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	29, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	30, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	31, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	36, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	46, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	47, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	48, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	22, // 33: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	49, // 34: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	37, // 35: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	38, // 36: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	39, // 37: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	40, // 38: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	50, // 39: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	51, // 40: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	52, // 41: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	53, // 42: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	54, // 43: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	14, // 44: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	34, // 45: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	55, // 46: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	56, // 47: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	57, // 48: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	58, // 49: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	59, // 50: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	60, // 51: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	10, // 52: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	50, // 53: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	42, // 54: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	50, // 55: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	50, // 56: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	50, // 57: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	54, // 58: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	52, // 59: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	50, // 60: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	50, // 61: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	54, // 62: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	50, // 63: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	50, // 64: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	23, // 65: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	50, // 66: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	31, // 67: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	50, // 68: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	50, // 69: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	50, // 70: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	50, // 71: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	50, // 72: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	50, // 73: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	28, // 74: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	50, // 75: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	50, // 76: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	54, // 77: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	32, // 78: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	33, // 79: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	28, // 80: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	61, // 81: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	62, // 82: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 83: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 84: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	50, // 85: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	34, // 86: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	50, // 87: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	34, // 88: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	54, // 89: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 90: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 91: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	91, // [91:92] is the sub-list for method output_type
-	90, // [90:91] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	26, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	27, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	28, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	30, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	31, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	32, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	37, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	47, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	48, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	49, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	25, // 33: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	22, // 34: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	50, // 35: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	38, // 36: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	39, // 37: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	40, // 38: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	41, // 39: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	51, // 40: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	52, // 41: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	53, // 42: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	54, // 43: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	55, // 44: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	14, // 45: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	35, // 46: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	56, // 47: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	57, // 48: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	58, // 49: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	59, // 50: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	60, // 51: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	61, // 52: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	10, // 53: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	51, // 54: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	43, // 55: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	51, // 56: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	51, // 57: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	51, // 58: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	55, // 59: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	53, // 60: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	51, // 61: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	51, // 62: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	55, // 63: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	51, // 64: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	51, // 65: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	23, // 66: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	51, // 67: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	32, // 68: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	51, // 69: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	51, // 70: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	51, // 71: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	51, // 72: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	51, // 73: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	51, // 74: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	51, // 75: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	29, // 76: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	51, // 77: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	51, // 78: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	55, // 79: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	33, // 80: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	34, // 81: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	29, // 82: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	62, // 83: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	63, // 84: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 85: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 86: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	51, // 87: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	35, // 88: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	51, // 89: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	35, // 90: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	55, // 91: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 92: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 93: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	93, // [93:94] is the sub-list for method output_type
+	92, // [92:93] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3890,6 +3967,7 @@ func file_meta_proto_init() {
 		(*Request_AccountChange)(nil),
 		(*Request_QuotaChange)(nil),
 		(*Request_TrashChange)(nil),
+		(*Request_Reserve)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
@@ -3898,14 +3976,14 @@ func file_meta_proto_init() {
 		(*Request_Promote)(nil),
 	}
 	file_meta_proto_msgTypes[7].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[25].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

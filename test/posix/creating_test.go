@@ -3,10 +3,12 @@ package posix
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -25,6 +27,7 @@ var creatingTests = []twinTest{
 	{"two creators' locks exclude each other", racingLocksExclude},
 	{"the later of two creators truncates", racingRewritesTruncate},
 	{"a removed directory fails the open", removedDirectoryFailsOpen},
+	{"an open outlasts links that keep taking its name", openOutlastsLinks},
 }
 
 const creating = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
@@ -217,4 +220,24 @@ func removedDirectoryFailsOpen(t *testing.T, top twins) {
 	must(t, os.Remove(dir.there))
 	_, err := unix.Openat(int(held.Fd()), "file", creating, 0o644)
 	wantError(t, err, unix.ENOENT)
+}
+
+// The kernel tries an open only twice. Here each try is likely to meet a link that
+// the other mount has just made: the first leads to the second.
+func openOutlastsLinks(t *testing.T, dir twins) {
+	for round := range 25 {
+		name := func(i int) string { return fmt.Sprint(round, "-", i) }
+		var linker errgroup.Group
+		linker.Go(func() error {
+			for i := range 2 {
+				if err := unix.Symlink(name(i+1), dir.join(name(i)).there); err != nil && err != unix.EEXIST {
+					return err
+				}
+				time.Sleep(rand.N(2 * time.Millisecond))
+			}
+			return nil
+		})
+		must(t, open(t, dir.join(name(0)).here, os.O_RDWR|os.O_CREATE).Close())
+		must(t, linker.Wait())
+	}
 }

@@ -58,7 +58,7 @@ func (d *Dir) Truncate(ctx context.Context, name string, size int64) (err error)
 		return err
 	}
 	_, err = d.client.engine.SetAttr(ctx, d.client.caller, at.ref, fileio.AttrUpdate{Size: new(uint64(size))})
-	return err
+	return saveOutcome(ctx, err)
 }
 
 // GetXattr returns an extended attribute, or fails with syscall.ENODATA.

@@ -78,6 +78,7 @@ func TestClient(t *testing.T) {
 		"a put shows only when whole":         testPut,
 		"a file is written, synced and moved": testFile,
 		"appends from both sites survive":     testAppends,
+		"a deadline hides no change":          testDeadlines,
 		"attributes are kept":                 testAttributes,
 		"a large tree is listed and removed":  testLargeTree,
 		"it is an fs.FS":                      testFS,
@@ -101,6 +102,38 @@ func TestClient(t *testing.T) {
 	})
 	if s, err := south.Status(t.Context()); err != nil || s.Mode != "two-site" || s.LeaseSite != gridtest.North {
 		t.Errorf("the status is %+v (%v)", s, err)
+	}
+}
+
+// A save goes on when its caller's time runs out, and the error must say that it may
+// have happened. The deadlines grow until they have fallen in every stage of a save.
+func testDeadlines(t trial) {
+	for call, change := range map[string]func(ctx context.Context, name string) error{
+		"put":      func(ctx context.Context, name string) error { return t.near.WriteFile(ctx, name, []byte("new"), 0o644) },
+		"truncate": func(ctx context.Context, name string) error { return t.near.Truncate(ctx, name, 1) },
+		"close": func(ctx context.Context, name string) error {
+			f, err := t.near.OpenFile(ctx, name, os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			return errors.Join(errOf(f.Write([]byte("new"))), f.Close())
+		},
+	} {
+		var refused []string
+		err := context.DeadlineExceeded
+		for patience := 100 * time.Microsecond; errors.Is(err, context.DeadlineExceeded); patience += patience / 2 {
+			name := fmt.Sprint(call, "-within-", patience)
+			t.write(name, "old")
+			ctx, cancel := context.WithTimeout(t.ctx, patience)
+			err = change(ctx, name)
+			if cancel(); err != nil && !errors.Is(err, client.ErrUnknownOutcome) {
+				refused = append(refused, name)
+			}
+		}
+		t.must(err)
+		for _, name := range refused {
+			t.holds(name, "old")
+		}
 	}
 }
 

@@ -229,7 +229,7 @@ func (f *File) Truncate(size int64) error {
 
 // Sync saves the writes so far as a new generation.
 func (f *File) Sync() error {
-	return f.use("sync", true, func(h *fileio.Handle) error { return saveOutcome(h.Sync(f.ctx)) })
+	return f.use("sync", true, func(h *fileio.Handle) error { return saveOutcome(f.ctx, h.Sync(f.ctx)) })
 }
 
 // Close saves the writes, and releases the file even if that fails.
@@ -249,12 +249,13 @@ func (f *File) Close() (err error) {
 		h.Discard()
 		return f.ctx.Err()
 	}
-	return saveOutcome(h.Close(f.ctx))
+	return saveOutcome(f.ctx, h.Close(f.ctx))
 }
 
-// saveOutcome allows for the fact that a save goes on when its caller gives up.
-func saveOutcome(err error) error {
-	if errors.Is(err, wire.Interrupted) {
+// saveOutcome allows for the fact that a save goes on when its caller gives up, or
+// runs out of time. The engine reports a deadline as wire.Unreachable.
+func saveOutcome(ctx context.Context, err error) error {
+	if errors.Is(err, wire.Interrupted) || errors.Is(err, wire.Unreachable) && ctx.Err() != nil {
 		return wire.Errorf(wire.Unknown, "the save was under way")
 	}
 	return err

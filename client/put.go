@@ -81,7 +81,7 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	put.Expect = o.IfVersion.expectedAt(dir, last)
 	attr, err := put.Commit(ctx, change)
 	if err != nil {
-		return nil, saveOutcome(err)
+		return nil, saveOutcome(ctx, err)
 	}
 	return &Info{name: string(last), attr: attr, sites: c.siteNames(put.Sites())}, nil
 }

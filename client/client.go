@@ -49,7 +49,8 @@ import (
 var (
 	// ErrReadOnly means that no lease holder could be reached. Nothing was changed.
 	ErrReadOnly error = wire.ReadOnly
-	// ErrUnknownOutcome means that a change may or may not have happened.
+	// ErrUnknownOutcome means that a change may or may not have happened. If its
+	// request was on its way when the call gave up, it may yet happen.
 	ErrUnknownOutcome error = wire.Unknown
 	// ErrUnreachable means that no server, or no copy of the newest generation, is
 	// within reach.

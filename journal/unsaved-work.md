@@ -42,3 +42,9 @@ mount read zeros after an append and a truncation, at the 6,935th operation. The
 mount passed attributes that already showed unsaved work back to the engine, which
 took their size for the committed one and so misplaced the append. The saved file
 was right. Such attributes are now marked, and are never adopted as the base.
+
+**Two faults of a save whose caller has given up,** found by reading, and each then shown
+by a test. The Go client said "unreachable", which promises that nothing changed, when a
+deadline passed in mid-save, and the save then committed. It now says that the outcome is
+unknown. And an abandoned `Put` went on uploading, so it could commit after the same
+program's next `Put` and replace it. It is now dropped unless its commit has been sent.

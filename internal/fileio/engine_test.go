@@ -33,6 +33,7 @@ func TestOnAGrid(t *testing.T) {
 		"but not one that shuts others out":                narrowingChmod,
 		"a chmod may come while the file is being opened":  chmodInMidOpen,
 		"a put appears whole, even if it loses a race":     puts,
+		"an abandoned put does not undo a later one":       abandonedPut,
 		"locks carry writes from one machine to the other": locking,
 		"a save outlives its session, unless under a lock": sessionLoss,
 	} {
@@ -323,6 +324,34 @@ func puts(t *testing.T, g *grid, here, there *Engine) {
 	check(t, err)
 	begin(here, "abandoned", false).Abort()
 	wantSaved(t, here, h, []byte("loser"))
+}
+
+func abandonedPut(t *testing.T, g *grid, here, there *Engine) {
+	ctx, name := t.Context(), g.newName()
+	first, err := here.Put(ctx, alice, name, false)
+	check(t, err)
+	check(t, first.Write(ctx, []byte("abandoned")))
+	v := first.handle.view
+	abandoned := v.open
+	v.writing.Lock() // holds the save back, as a slow upload would
+	release := sync.OnceFunc(v.writing.Unlock)
+	defer release()
+	ended, cancel := context.WithCancel(ctx)
+	cancel()
+	_, err = first.Commit(ended, nil)
+	wantKind(t, err, wire.Interrupted)
+
+	second, err := here.Put(ctx, alice, name, false)
+	check(t, err)
+	check(t, second.Write(ctx, []byte("later")))
+	attr, err := second.Commit(ctx, nil)
+	check(t, err)
+	release()
+	check(t, await(ctx, abandoned.done))
+
+	h, err := there.Open(ctx, alice, attr.Ref(), Flags{Read: true})
+	check(t, err)
+	wantContents(t, h, []byte("later"))
 }
 
 func exclusiveLock() *wire.Lock {

@@ -19,7 +19,8 @@ var errOtherFile = wire.Errorf(wire.Invalid, "the contents were uploaded for ano
 
 // Flush is close(2). It returns nil once all that this handle has written is
 // safe, whoever's save took it along, and costs nothing if that is so already.
-// If ctx ends, the save goes on.
+// If ctx ends, the save goes on. That of a private handle is dropped if the handle
+// is released before the commit has been sent.
 func (h *Handle) Flush(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
@@ -268,6 +269,8 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 	switch {
 	case d.lost:
 		return nil, errLocksLost
+	case v.private && s.author.closed: // its caller gave up, and may have saved something newer since
+		return nil, errDiscarded
 	case v.birth != nil && v.birth.early != nil && v.birth.err != nil:
 		return nil, v.birth.err
 	case v.ino != s.ino:

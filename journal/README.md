@@ -4,30 +4,30 @@ Why twinfs is as it is: one entry for each decision, with the options, the numbe
 records what was known when it was written, and a paragraph marked **Later** says what has changed since.
 [docs/architecture.md](../docs/architecture.md) describes the system as it is now.
 
-The *main job* is saving many new files and reading them at the other site. *Census* sizes are those of
-`twinfs bench --census`, drawn from a real file system's.
+Read that first: entries use its words, and those of [the glossary](../docs/glossary.md), without defining them again.
+"The journal" inside an entry means the metadata servers' stream of records, not this folder.
 
 ## Agreement and failover
 
-- [roster-on-raft](roster-on-raft.md): Raft that is never ticked, for voters that cannot trust their disks.
+- [roster-on-raft](roster-on-raft.md): Raft with no standing leader and no timers, for voters that cannot trust their disks.
 - [promotion](promotion.md): only the server with the newest journal becomes primary.
 - [physical-records](physical-records.md): the journal carries keys and values, not operations.
-- [journal-crosses-twice](journal-crosses-twice.md): a relay at the far site saved 12% of the bytes and no time.
-- [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows its whole journal, flagged.
+- [journal-crosses-twice](journal-crosses-twice.md): each far server gets its own stream, since a relay saved 12% of the bytes and no time.
+- [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows even its uncommitted records, flagged as stale.
 - [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
-- [a-site-with-no-stores](a-site-with-no-stores.md): an operator leaves it out; no time-out does.
-- [marks-follow-the-record](marks-follow-the-record.md): a save in flight as a site is dropped is never shown at both.
+- [a-site-with-no-stores](a-site-with-no-stores.md): only an operator, never a time-out, drops a site whose stores have all died.
+- [marks-follow-the-record](marks-follow-the-record.md): a save that is in flight when a site is dropped is never reported as being at both.
 - [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
 - [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.
 
 ## A fast save
 
-- [contents-in-the-journal](contents-in-the-journal.md): small contents ride in the record while that is affordable.
-- [applying-in-bulk](applying-in-bulk.md): what made riding cheap, and a valve that learns what the disks can take.
+- [contents-in-the-journal](contents-in-the-journal.md): small files' contents go in the journal, which saves a round trip, while that is affordable.
+- [applying-in-bulk](applying-in-bulk.md): what made that cheap, and a limit that learns what the disks can take.
 - [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
 - [reserving-a-name](reserving-a-name.md): an open that loses its name to a link cannot lose twice.
-- [leases-on-paths](leases-on-paths.md): steps to directories are leased, and recalled before a change commits.
+- [leases-on-paths](leases-on-paths.md): mounts may remember the way to a directory, under a lease that is recalled before it changes.
 - [calls-that-must-commit](calls-that-must-commit.md): what `cp`, `tar` and `rsync` wait for, call by call.
 - [unsaved-work](unsaved-work.md): layers of edits over a log that streams to the stores.
 
@@ -37,21 +37,21 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 - [extents-and-compaction](extents-and-compaction.md): extents in pages, and compaction by tiers.
 - [counting-and-the-trash](counting-and-the-trash.md): usage is counted in each change's own transaction.
 - [journal-segments](journal-segments.md): cheap syncs, and telling a torn tail from damage.
-- [reads-in-bundles](reads-in-bundles.md): what held back four servers on one machine.
-- [overlay-of-versions](overlay-of-versions.md): views of records that Pebble does not have yet.
+- [reads-in-bundles](reads-in-bundles.md): what limited the rate of look-ups, with four servers on one machine.
+- [overlay-of-versions](overlay-of-versions.md): reading records that are in memory, and not yet in the key-value store.
 - [index-of-changed-keys](index-of-changed-keys.md): catching up when the journal no longer reaches.
-- [one-crossing-for-a-site](one-crossing-for-a-site.md): a returning site's two servers share one compressed export.
-- [a-namespace-larger-than-memory](a-namespace-larger-than-memory.md): malloc's arenas, reads in line, a slow restart, and the cost of a path.
+- [one-crossing-for-a-site](one-crossing-for-a-site.md): a returning site's two servers share one compressed transfer.
+- [a-namespace-larger-than-memory](a-namespace-larger-than-memory.md): memory, queued reads, a slow restart and costly look-ups, at 100 million files.
 
 ## Contents and repair
 
 - [packs-are-the-log](packs-are-the-log.md): one sync makes a group of copies and their index entries durable.
 - [copies-are-named-by-serial](copies-are-named-by-serial.md): every upload is a copy of its own.
-- [deleting-copies](deleting-copies.md): a floor for each store decides when a copy may go.
-- [queues-of-missing-copies](queues-of-missing-copies.md): debts are queues in the catalog, never found by a scan.
+- [deleting-copies](deleting-copies.md): an unused upload is deleted only once it can no longer be committed.
+- [queues-of-missing-copies](queues-of-missing-copies.md): missing copies are listed as they arise, never found by a scan.
 - [blobs-that-never-settle](blobs-that-never-settle.md): three ways in which small files could stay in the journal.
 - [hung-stores-and-slow-links](hung-stores-and-slow-links.md): uploads have no deadline, and the store is watched instead.
-- [one-large-file](one-large-file.md): five limits of the same height, and writing past the page cache.
+- [one-large-file](one-large-file.md): five bottlenecks at about the same rate, and writing past the page cache.
 - [reading-ahead](reading-ahead.md): three caches, because of files that were written at random.
 
 ## The mount
@@ -64,7 +64,7 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 ## The network, and scale
 
 - [pacing-the-link](pacing-the-link.md): a coordinator at each site, against each store pacing itself; no compression.
-- [tails-on-a-full-link](tails-on-a-full-link.md): writers that all start at once, BBR nearby, and a brake on repair.
+- [tails-on-a-full-link](tails-on-a-full-link.md): why a few saves were slow while large uploads or repair filled the link.
 - [connections](connections.md): noticing silence, and what made gRPC faster.
 - [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
 - [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.
@@ -75,23 +75,23 @@ The *main job* is saving many new files and reading them at the other site. *Cen
 
 - [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
 - [rations-by-account](rations-by-account.md): one account cannot exhaust a server.
-- [space-outside-quotas](space-outside-quotas.md): uploads and held generations are not counted, and why.
-- [webdav-only-for-xml](webdav-only-for-xml.md): the library's handler would have broken promises.
+- [space-outside-quotas](space-outside-quotas.md): unsaved uploads, and old generations of open files, are not counted.
+- [webdav-only-for-xml](webdav-only-for-xml.md): the WebDAV library's handler would have broken promises.
 
 ## Operating
 
 - [status-without-a-primary](status-without-a-primary.md): `twinfs status` asks every metadata server.
 - [watching-without-slowing](watching-without-slowing.md): metrics, the console and the audit log.
 - [following-the-guide](following-the-guide.md): what fresh machines and a real systemd found wrong.
-- [replacing-a-voter](replacing-a-voter.md): through the configuration, since there may be no majority.
+- [replacing-a-voter](replacing-a-voter.md): a metadata server or witness is replaced through the configuration, since there may be no majority.
 - [fsck-at-one-record](fsck-at-one-record.md): comparing four busy servers without stopping them.
-- [salvage-and-restore](salvage-and-restore.md): what salvage compares, and why a restore starts a new history.
+- [salvage-and-restore](salvage-and-restore.md): finding the files that a forced promotion gave up, and why a restore starts a new history.
 - [copying-can-be-run-again](copying-can-be-run-again.md): `twinfs cp` keeps no state, yet resumes.
 
 ## Testing
 
-- [judging-histories](judging-histories.md): plain rules and a linearizability search, for each name.
+- [judging-histories](judging-histories.md): how `twinfs check` judges what clients saw: plain rules, then a linearizability search.
 - [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
-- [emulated-link](emulated-link.md): a TCP relay, and what it gets wrong.
+- [emulated-link](emulated-link.md): the lab's link is a TCP relay; what that gets wrong.
 - [lab-processes](lab-processes.md): how `twinfs up` keeps its processes and ports.
 - [tests-on-two-processors](tests-on-two-processors.md): most of the time goes on compiling.

@@ -10,9 +10,9 @@ behind them for longer than the lease.
 
 - **A port of their own for voters** does not help: the queue is for the processor.
 - **Limit the accepted connections that are in handshake.** Then a peer that connects and says nothing holds a place.
-- **Chosen:** a quarter of the processors may compute a key exchange. A turn starts when the hello has arrived and ends
-  before the next read or write. Servers say so in the hello and have their own queue. A hello that has waited 3 s is
-  dropped unanswered, since its dialer is about to give up.
+- **Chosen:** a quarter of the processors may compute a key exchange. A turn starts when TLS's hello has arrived and
+  ends before the next read or write. A server's hello says that it is a server, and joins a separate queue. A hello
+  that has waited 3 s is dropped unanswered, since its dialer is about to give up.
 
 A new primary also dialled every store in the same half second, to sweep it. The sweeps are now spread, at most 100 a
 second.
@@ -29,7 +29,7 @@ Nothing grew with the square of the grid, but each idle client cost too much. Th
 | pings of the primary | 0 | 1,400 |
 
 The ping cannot be rarer. An idle client must refuse changes at once from 10 s after a fault, yet wait 5 s for a
-failover that began just before it asked. That leaves 5 s for the gap and the time-out together.
+failover that began just before it asked. That leaves 5 s for the gap between pings and a ping's time-out together.
 
 The price: an idle client's first read from a follower that died silently waits 1.2 s, where the dead connection
 would have been found within 5 s of the death. [docs/scale.md](../docs/scale.md) has the measurements.
@@ -43,8 +43,8 @@ once, each of them pinged every server, and the voters' messages waited behind a
 - **Tell only clients with a request waiting.** A client with nowhere to send its request has none waiting.
 - **Have waiting clients poll.** A thousand stores would make a crowd of their own.
 - **Chosen:** a client that has made a call lately says that it is *at work*, and is told at once. The others are told
-  over as much as 2 s. A standing is only advice, so a late one cannot make an answer wrong. Such a client also waits up
-  to 10 s between dials to a dead server, as long as it has a primary.
+  over as much as 2 s. The news is only advice, so its lateness cannot make an answer wrong. An idle client also waits
+  up to 10 s between dials to a dead server, as long as it has a primary.
 
 The pause became 2.0 to 2.1 s, in a build that had other changes too.
 

@@ -5,8 +5,8 @@ separate machines of 4 and 8 cores showed four things. [docs/scale.md](../docs/s
 
 ## Memory beyond the cache
 
-A server had reached 5.3 GiB with a cache of 3. There were two causes, one for each way to build it. Uniform look-ups among
-60 million files, on 8 threads, gave these resident sizes after 40 s:
+A server had reached 5.3 GiB with a cache of 3. There were two causes, one for builds with cgo and one for builds without.
+Uniform look-ups among 60 million files, on 8 threads, gave these resident sizes after 40 s:
 
 | build | GiB | |
 |---|--:|---|
@@ -35,9 +35,10 @@ in five is slow. With 200 million files and the kernel's cache emptied, two runs
 | reads handed over | 11,200; 10,500 |
 | rehearsals of changes too | 12,100; 11,400 |
 
-The first guess had been that the sequencer waited for the disk, and a pool of goroutines was written to rehearse for it.
-But changes took 11 ms in all six runs. The last row gains too little to pay for that pool, which was dropped. It may yet
-matter for a load that is mostly changes to cold files, which was not run.
+The first guess had been that the sequencer waited for the disk, and a pool of goroutines was written to *rehearse*
+changes: to read their keys into the cache beforehand. But changes took 11 ms in all six runs. The last row gains too
+little to pay for that pool, which was dropped. It may yet matter for a load that is mostly changes to cold files, which
+was not run.
 
 ## A restart that waited for a compaction
 
@@ -45,14 +46,14 @@ After the long outage, a server took 11 to 22 s to start. Pebble's Open begins a
 for it before it looks for obsolete files. A freshly loaded namespace has none due, so the earlier runs never saw that.
 
 A concurrency of zero during Open would divide by zero in Pebble, and its default scheduler cannot be wrapped. The ledger
-now has its own, which grants nothing until Open has returned. The same disk then opened in 0.2 s. A store's index is opened
-the old way; it is far smaller, and was not measured with a compaction due.
+now has a scheduler of its own, which grants nothing until Open has returned. The same disk then opened in 0.2 s. A
+store's index is opened the old way; it is far smaller, and was not measured with a compaction due.
 
 ## The cost of a look-up, which remains
 
-A whole path is 19 keys. At a million files the ledger's rows hold most of them. At 100 million they cannot, and the profile
-puts half of all time in Pebble's Get. It is spread thin, much of it in comparisons and counters that wait for memory:
-reading and decompressing blocks is only 12%.
+A whole path is 19 keys. At a million files the ledger's cache of single keys, its *rows*, holds most of them. At 100
+million they cannot, and the profile puts half of all time in Pebble's Get. It is spread thin, much of it in comparisons
+and counters that wait for memory: reading and decompressing blocks is only 12%.
 
 Processor time for one look-up, among 10 million files with the cache scaled down, on a busy machine:
 
@@ -66,6 +67,7 @@ Processor time for one look-up, among 10 million files with the cache scaled dow
 | either, with four times the rows | 56-67 |
 | missed twice, with sixteen times the rows | 57 |
 
-The second chance was kept, with twice the rows. Waiting for a second miss would have undone rehearsals, and rows are work
-for the collector. Transparent huge pages, set to `always`, took another test from 76 to 63. None of this comes near the goal.
-Fewer keys on a path would: a directory's rights could be kept in its entry. That changes the format, and was not tried.
+The second chance was kept, with twice the rows. Waiting for a second miss would have undone rehearsals, and more rows are
+more work for the garbage collector. Transparent huge pages, set to `always`, took another test from 76 to 63. None of
+this comes near the goal. Fewer keys on a path would: a directory's rights could be kept in its entry. That changes the
+format, and was not tried.

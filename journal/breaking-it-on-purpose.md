@@ -1,9 +1,10 @@
 # Breaking it on purpose
 
 ## The problem
-A check that has never failed may be unable to. So 25 guards were removed, one at a time, by building
-with `go test -overlay`. Each build of the protocol or the rules ran the simulation's stories (3 s) and
-seeds 1 to 400. The others ran their own package's tests, or `twinfs check`.
+A check that has never failed may be unable to. So 25 guards were removed, one at a time, by building with
+`go test -overlay`. Each build of the protocol or the rules ran the simulation's scripted tests, or
+*stories* (3 s), and its random ones with seeds 1 to 400. The others ran their own package's tests, or
+`twinfs check`.
 
 | what was broken | first seed | also caught by |
 |---|---|---|
@@ -46,9 +47,10 @@ against the time again.
 
 ## What the trials found in the real code
 - **A late registration could have a file's last copy deleted** (seed 27495, the only one of about 70,000).
-  It came from a store process that had gone, and wrote off copies that its successor had taken. The sweep
-  then deleted them, even the last. Remembering old boots would not help, since the late one may never have
-  been seen. Now the store's listing overrules the record of what was lost.
+  The registration came from a store process that had since died, and wrote off copies that its successor
+  had taken. The sweep then deleted them, even the last. Remembering a store's old processes would not help,
+  since the late one may never have been seen. Now the store's listing overrules the record of what was
+  lost.
 - **A follower with a slow clock gave out dead grants.** Set back two hours on a machine of its own, it
   caused 65 `EACCES` in eight seconds. Grants now expire by a clock that never steps, which each primary
   passes on.

@@ -13,9 +13,9 @@ call for. `strace -T` shows it, since a call that commits takes 11 ms at the lea
 save that already had something in it. Now the process that made a file may begin one with such a change. By the same
 rule an empty file in an archive should cost two commits where it cost four (not measured).
 
-**The trap.** `close` does not wait for the kernel's release, so a handle outlives its program's use of it. Had we asked
-only whether the handle was there, a `chmod` just after `close` could have returned before it was safe. So
-the first flush ends the right.
+**The trap.** `close` does not wait for the kernel's release, so a handle outlives its program's use of it. Had we
+asked only whether the handle was there, a `chmod` just after `close` could have returned before it was safe. So
+after the first flush, changes of attributes no longer ride.
 
 **What is left.**
 

@@ -16,12 +16,12 @@ round trip, and census sizes up to 64 KiB (12.6 KB on average). Runs differ by a
 | processor time a file: primary, three followers, stores | 196, 199, 547 µs | 567, 502, 352 µs |
 | burst of 4 KiB files, 512 writers | 10,694 files/s | 11,889 to 12,728 |
 
-**The first guess was a fixed ration** of 16 MiB/s for the smallest saves (commit f4bf08f). But stores first
-takes 23.8 ms on an idle grid, so a p99 of 27 ms needs nearly every save to ride. The valve now lets all
-ride up to 48 MiB/s. Beyond that it keeps a quarter of the rate for the smallest, as the disk cannot take
-more. It also narrows when settling lags, when the link is full, or when even the quickest commits show a
-queue. It shuts when a site that saves must reach has no store with room, so `ENOSPC` comes as before, and
-the catalog refuses more than 256 MiB unsettled.
+**The first guess was a fixed ration** of 16 MiB/s for the smallest saves (commit f4bf08f). But stores
+first takes 23.8 ms on an idle grid, so a p99 of 27 ms needs nearly every save to ride. The *valve*, which
+sets the size limit, now lets all ride up to 48 MiB/s. Beyond that it keeps a quarter of the rate for the
+smallest, as the disk cannot take more. It also narrows when settling lags, when the link is full, or when
+even the quickest commits show a queue. The valve shuts when a site that saves must reach has no store
+with room, so `ENOSPC` comes as before, and the catalog refuses more than 256 MiB unsettled.
 
 | offered, 4 mounts, 64 directories | p50 | p99 | path |
 |---|---|---|---|

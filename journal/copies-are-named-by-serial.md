@@ -1,8 +1,8 @@
 # A store names its copies by serial
 
 The same blob can reach a store twice: a client retries after a pause, repair races with it, or a modified client does it
-on purpose. The catalog records a copy as (store, serial), and sweeps away serials that it does not know. What should the
-second upload do? The options were reasoned, not measured.
+on purpose. A store gives each copy a number, its *serial*. The catalog records a copy as (store, serial), and sweeps
+away serials that it does not know. What should the second upload do? The options were reasoned, not measured.
 
 - **Give the old serial again.** It may be below the sweep's floor, or a deletion for it may be on its way. The client
   would then be refused for ever, or commit a copy that is about to vanish.

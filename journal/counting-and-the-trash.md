@@ -13,8 +13,9 @@ file with a smaller one works over the limit. Limits share the usage's key, so c
 **One key for each of user, group and project.** One key for the triple would save a read or two, but a limit would
 then need a sum over many keys.
 
-**A mark for "no more files".** Early creates are answered from a look-up, so `open` would have succeeded and `close`
-failed. A look-up must not wait for a hot key, so it reads a mark that changes only when the limit is reached or left.
+**A mark for "no more files".** [Early creates](creating-early.md) are answered from a look-up, so over the quota
+`open` would have succeeded and `close` failed. A look-up must not wait for a hot key, so it reads a mark that changes
+only when the limit is reached or left.
 
 **Deleted files count only when known to be open.** Counting them until they are reclaimed is simpler, but someone who
 deleted files to make room would be refused for another half minute. Never counting them lets anyone hide data in a
@@ -22,9 +23,10 @@ file that has no name.
 
 ## Projects
 
-Each inode carries its project's number, as in XFS; climbing at each save would cost a read for every level. A new
-project is a queue of directories that the primary works through, 128 entries a step, and a rename keeps the queue's
-invariant by itself. 100,501 files took 3.4 s, with the primary killed on the way. `du` then took 0.03 s.
+Each inode carries its project's number, as in XFS; climbing to the project's top directory at each save would cost a
+read for every level. To number a new project's files, the primary works through a queue of directories, 128 entries a
+step, and a rename keeps the queue's invariant by itself. 100,501 files took 3.4 s, with the primary killed on the
+way. `du` then took 0.03 s.
 
 We expected `mv` to copy a directory's data on `EXDEV`, and wrote a test that relied on it. GNU `mv` tries `rename` again
 for each file inside, so letting single files cross makes the move cheap.

@@ -22,15 +22,15 @@ Single runs of 2 to 4 s on 32 cores, 9 ms round trip, files of 4 KiB (census siz
 | four mounts sharing one directory | 2,315 | 4,323 |
 | primary's processor time a file, in that last case | 1,043 µs | 597 µs |
 
-The primary's answer still crosses the link for half of the clients, under the directory's lock, and it
-makes two transactions of one. Sharing a directory costs the mount's way nothing, as there is nothing to
-recall.
+The primary's answer still crosses the link for half of the clients, under the directory's lock, and that way
+takes two transactions where the mount's takes one. Sharing a directory costs the mount's way nothing, as there
+is nothing to recall.
 
 ## What it costs
 
 - Other machines see a file that is held open about 20 ms after `open` returns.
-- Whatever this mount asks that could tell (a look-up, listing, rename, lock, or a change to the
-  directory) first waits for the creation. `fstat` does not, since nearly every program calls it.
+- Any request of this mount's that could show the file to be missing (a look-up, listing, rename, lock, or a
+  change to the directory) first waits for the creation. `fstat` does not, since nearly every program calls it.
 - The loser of a race for a name sees its `st_ino` change. SQLite takes that for a moved file (from its
   source; not tried), so `O_RDWR` without `O_TRUNC` still commits first.
 - `O_TRUNC` must not always empty a file that won the race. We first applied it whenever the name
@@ -40,12 +40,12 @@ recall.
 
 ## Delegating a directory's names
 
-With that, one directory stopped near 1,300 files a second: the look-up was still a question to a server
-under the directory's lock. So a directory is now delegated to the mount that made it, for as long as nobody else
-has given a name there. That mount knows every name that it has given, and under the lease of
-[leases-on-paths.md](leases-on-paths.md) answers for all others by itself. The first name from anyone else clears a
-flag in the directory's inode, which recalls the lease, once and for good. So mounts that share a directory lose
-nothing, and gain nothing.
+With creates answered at the mount, one directory stopped near 1,300 files a second: the look-up was still a
+question to a server under the directory's lock. So a directory is now delegated to the mount that made it, for
+as long as nobody else has made a name there. That mount knows every name that it has made, and under the lease
+of [leases-on-paths.md](leases-on-paths.md) says by itself that any other name is absent. The first name from
+anyone else clears a flag in the directory's inode, which recalls the lease, once and for good. So mounts that
+share a directory lose nothing, and gain nothing.
 
 One directory then took 2,400 to 3,200 files a second, from either site, in three runs.
 

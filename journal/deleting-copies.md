@@ -6,10 +6,11 @@ was reasoned, then tested against a model; none of it is a matter of speed.
 
 - **Receipts that expire** would make saved data depend on clocks, and would fail a slow writer's first gigabyte.
 - **Deleting when the session ends** leaks for as long as a mount runs.
-- **Chosen: a floor for each store.** A store numbers its copies. The sweep lists those that are a grace period old,
-  and one transaction raises the floor over them and decides each that the index lacks. It is taken back if a blob
-  lacks such a copy, spared if its writer is alive and holds the file, and otherwise dead. Below the floor only spared
-  uploads can be committed, and nothing above it is deleted.
+- **Chosen: a floor for each store.** A store numbers its copies, and its *floor* is the number up to which their fate
+  has been decided. The primary's *sweep* lists the copies that are a grace period old. One transaction raises the
+  floor over them, and decides the fate of each that the catalog does not know. Such a copy is taken back into use if
+  a blob lacks one, spared if its writer is alive and holds the file, and otherwise dead. Below the floor only spared
+  uploads can be committed, and nothing above the floor is deleted.
 
 Taking copies back is what makes it safe to give a store up: if it returns with the last copy of a blob, the file can
 be read again.

@@ -17,9 +17,9 @@ The two have not been combined: the units have not run on separate machines.
 | first | five new addresses | 117,755 | 0 | 1,206 of 1,206 |
 | second | four new addresses and one old | 151,354 | 0 | 1,206 of 1,206 |
 
-Half of those files were saved while the site was gone. The first record spans the rebuilding and the second loss; the
-second ended before the rebuilding. Under systemd, the grid came back by itself after a reboot and after the emulator was
-killed, and a restore, an added store and a restart of each server in turn worked.
+Half of those files were saved while the site was gone. The first pass's record of calls spans the rebuilding and the
+second loss; the second ended before the rebuilding. Under systemd, the grid came back by itself after a reboot and
+after the emulator was killed, and a restore, an added store and a restart of each server in turn worked.
 
 ## What was wrong
 

@@ -19,5 +19,5 @@ sound. Now they are kept as runs of serials, and a store that is not examined to
 A million files first cost the follower about 85 s of processor time, mostly in point look-ups. Answering those from one
 open iterator for each table brought it to about 33 s (single runs on a loaded machine).
 
-The stores cannot be fixed in time. A copy that the view has and its store lacks may have been deleted since, rightly.
-So each such copy is looked up again in the newest state before it is reported.
+The stores cannot be seen as of one record. A copy that the view has and its store lacks may have been deleted since,
+rightly. So each such copy is looked up again in the newest state before it is reported.

@@ -5,11 +5,11 @@ a follower must wait for the link if an answer reads a key that a pending record
 so a look-up in a busy directory must not read anything that a create there writes.
 
 **A directory is two keys.** The inode has the mode and ACL. Its *activity* has the time
-of the last change to an entry and the counts of entries and subdirectories. Look-ups read
-that with Peek. The count makes rmdir's check one Get, where a scan might cross a million
-tombstones.
+of the last change to an entry and the counts of entries and subdirectories. Look-ups
+read the activity with `Peek`, which does not wait for pending records. The count makes
+rmdir's check one Get, where a scan might cross a million tombstones.
 
-Both keys have times, and `utimes` may set them to anything. I first meant to let the
+Both keys have times, and `utimes` may set them to anything. We first meant to let the
 later ctime win, but then a clock that is stepped back hides changes. So the inode has a
 revision, the activity records the revision that it saw, and no clock is compared.
 
@@ -26,8 +26,9 @@ Less regular names, and levels not yet compacted, will cost more.
 On keys in memory and a busy machine, a create with a save took 17 to 24 µs, with 17 Gets
 and 8 Puts, and a look-up 3.7 µs. Both include resolving a user's credential.
 
-**Every nameless inode is an orphan,** directories and FIFOs too. Deleting those at once
-would save a transaction, but a process can hold them without the mount's hearing of it.
+**Every nameless inode is kept for a while, as an *orphan*,** directories and FIFOs too.
+Deleting those at once would save a transaction, but a process can hold them without the
+mount's hearing of it.
 
 **Room to grow.** Optional fields are flagged, so a project for quotas costs only the
 inodes that have one. An orphan keeps its last parent and name, which a trash would need.

@@ -1,6 +1,7 @@
 # How `twinfs up` keeps its processes and ports
 
-All reasoned, not measured.
+The lab runs a whole grid on one machine, and kills and restarts its nodes. Its faults must look like real ones, and
+it must leave nothing behind. All these choices were reasoned, not measured.
 
 **Ports.** A killed node's port is free until the node returns. Asking the kernel for a free port gives one from the
 range that outgoing connections use, and a second grid could pick it too. So ports come from 10000 to 32000, and each

@@ -14,9 +14,10 @@ deeper than the benchmark's three steps. Most of each request is threads waking 
 | Short leases that nobody recalls; the rename's reply waits them out | Reasoned. Another client can save under the new name during that wait, and a holder would then open the old file after that close. |
 | **Leases that are recalled before the record is acknowledged** | Chosen. |
 
-Nothing is committed without every in-sync server, so a server keeps its own leases by not acknowledging.
-The replication core knows nothing of them: it is handed a journal whose records count as synced a little
-later. Leases are only on steps to directories, which seldom change, so a save never waits for a recall.
+Nothing is committed without every in-sync server, so a server can honour the leases that it gave by not
+acknowledging a record. The replication core knows nothing of them: it is handed a journal whose records
+count as synced a little later. Leases are only on steps to directories, which seldom change, so a save
+never waits for a recall.
 
 Separately, a thread whose last file was opened for reading has its next one opened by the look-up.
 
@@ -24,9 +25,10 @@ Together they left two requests, and 1.5 to 1.8 ms (three runs each, alternating
 
 ## What it costs
 A mount that hangs while it holds a lease stalls all commits for up to 250 ms, if someone changes that very
-directory. It then gets no leases for 30 s, as does any that takes over 20 ms to answer a recall. The kernel
-still asks the mount about every step, since it would otherwise skip the check of the next user's rights.
+directory. That mount then gets no leases for 30 s, as does any that takes over 20 ms to answer a recall.
+The kernel still asks the mount about every step, since it would otherwise skip the check of the next user's
+rights.
 
 **Later.** The same leases let a mount answer for absent names in a directory that it made
-([creating-early.md](creating-early.md)). So one kind of save does wait for a recall: the first that gives a name there
-from another client.
+([creating-early.md](creating-early.md)). So one kind of save does wait for a recall: the first that makes a
+name there from another client.

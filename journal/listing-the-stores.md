@@ -28,7 +28,7 @@ connections. Three things were wrong with that, all found by reading:
   and the present rule 1,520 to 1,770. A build from before all these changes, and many others, saved 1,920 to 2,210.
 - Settling chose its two stores independently, and so in time connected every pair. It now keeps to the windows.
 
-They were expected to make throughput linear in the stores, and did not: see [the figures](../docs/scale.md).
+These changes were expected to make throughput linear in the stores, and did not: see [the figures](../docs/scale.md).
 Reads, and repair's fetches, still connect to whichever store has the copy, and hang up after a minute's rest.
 
 ## A site that has just died

@@ -11,10 +11,10 @@ Three ways were considered. Only the last was built, so the first two are reason
    the outage, and a rule for when to drop it.
 3. **The first passes each chunk on as it comes** (`meta/ferry`). It asks for the changes since the older of the two.
 
-The third keeps nothing, and the protocol does not know of it. The rider gets an export that it could have fetched itself,
-with the same checksums and the same checks. If anything goes wrong it does fetch for itself, from the start. Each waits
-2 s for the other, unless the roster says that the other is in sync. So servers that boot further apart than that still
-fetch separately, as do one with an empty disk and one without. A link that heals brings both at once.
+The third keeps nothing, and the protocol does not know of it. The second server gets an export that it could have
+fetched itself, with the same checksums and the same checks. If anything goes wrong it does fetch for itself, from the
+start. Each waits 2 s for the other, unless the roster says that the other is in sync. So servers that boot further apart
+than that still fetch separately, as do one with an empty disk and one without. A link that heals brings both at once.
 
 Chunks are now compressed with S2, on a goroutine of their own. Unlike [contents](pacing-the-link.md), keys in order
 always compress: the 9.8 GB became 5.1 GB on the wire, the journal that followed included. So the link carries about a
@@ -28,8 +28,8 @@ The [live journal](journal-crosses-twice.md) still crosses twice. There a relay 
 ## Making the outage
 
 Saving 40 million files takes over an hour, so `twinfs lab load --away` makes them with the real rules, a project on each
-processor, and appends them to one site's journal. The ledger's own keeper turns that into the index. It took 18 minutes
-on 8 cores. The projects' debts share one counter, which is why the catalog has `SkipPlaces` and `AddTotals`.
+processor, and appends them to one site's journal. The ledger then turns that journal into the index, as usual. It took
+18 minutes on 8 cores. The projects' debts share one counter, which is why the catalog has `SkipPlaces` and `AddTotals`.
 
 The files are all new, at 245 bytes each. An overwrite was 350 in the short outage. A real outage's index would also hold
 deletes for keys that came and went, such as contents that rode in the journal.

@@ -4,7 +4,7 @@
 takes 2 GB/s. On one machine each byte goes to that disk twice, once for each site. A third copy, the mount's spool, is in the page
 cache, and is normally deleted before it is written back.
 
-Profiles showed no single cause, but five limits of about the same height. Commit d55e50c has them all.
+Profiles showed no single cause, but five bottlenecks at about the same rate. Commit d55e50c has them all.
 
 | limit | change |
 |---|---|
@@ -25,8 +25,8 @@ Each taken out again in turn: single runs of 2 GiB, on a quiet 32-core AMD machi
 | no pacing | 724 | 1,372 |
 | no pacing, and no delay on the link | 717 | 1,368 |
 
-The last of the four had `GOMAXPROCS=4`. The 366 was the machine's first: its first gibibyte went at 250 MB/s and its second at 650.
-The slow reads were mostly the first after a pause. We take both for untouched memory, but did not prove it, so the read column
+The last of the first row's four runs had `GOMAXPROCS=4`. The 366 was the machine's first: its first gibibyte went at 250 MB/s and its second
+at 650. The slow reads were mostly the first after a pause. We take both for untouched memory, but did not prove it, so the read column
 settles little. On a shared Intel machine the same program wrote 870 to 950 and read about 1,500.
 
 The benchmark's own row gains less, as its program makes and checks every byte between calls. Its reads hardly gained.

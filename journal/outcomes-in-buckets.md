@@ -1,8 +1,8 @@
 # Remembering outcomes without deleting them
 
-**Problem.** A retried change must happen once, so each change stores its outcome
-until the client's floor passes it. At 20,000 saves a second that is as many
-short-lived records, and transactions run one at a time.
+**Problem.** A retried change must happen once, so each change stores its outcome until
+the client's *floor*, the oldest change that it still waits for, passes it. At 20,000
+saves a second that is as many short-lived records, and transactions run one at a time.
 
 **Options** (reasoned, not measured):
 
@@ -17,8 +17,8 @@ short-lived records, and transactions run one at a time.
 **Choice.** Buckets. With one change in flight, the bucket is 21 bytes of a 244-byte
 record for a create with a save, and the floor 13 (`BenchmarkCreateAndSave`).
 
-**Wrong first guess.** I meant to keep the floor inside each bucket, which is enough for
-exactly-once and saves a key. But a straggler that the client had given up on could
+**Wrong first guess.** We meant to keep the floor inside each bucket, which is enough
+for exactly-once and saves a key. But a straggler that the client had given up on could
 then still run after later changes. So the floor has a key of its own.
 
 **A trap.** A retry's reply is rebuilt from the present state, and nothing makes a retry

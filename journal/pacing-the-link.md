@@ -1,14 +1,14 @@
 # One budget for each site, against each store by itself
 
-A storm filled the link's queue. A bystander's small save took 45 ms, five round trips, and on a link that drops packets its
-p99 reached 2.3 s. A user with 2 streams beside one with 64 got 4% of the link. Priority inside a process cannot help,
-since the queue is in the network and is fed by many processes.
+A *storm* of large uploads filled the link's queue. A small save by another user, the *bystander*, took 45 ms, five
+round trips, and on a link that drops packets its p99 reached 2.3 s. A user with 2 streams beside one with 64 got 4% of
+the link. Priority inside a process cannot help, since the queue is in the network and is fed by many processes.
 
 ## Options
 
-Both that were built find the rate from the one-way delay, and order their senders in the same way. They differ in
-how many do so. The storm was 64 writers against 2, with files of 8 MiB, for 15 s on `twinfs up --mbit 1000`. These are
-single runs, side by side on a shared machine.
+Both that were built find the rate from the one-way delay, and order their senders in the same way. They differ in who
+does so: every store, or one coordinator for the site. The storm was 64 writers against 2, with files of 8 MiB, for
+15 s on `twinfs up --mbit 1000`. These are single runs, side by side on a shared machine.
 
 | | file data, Mbit/s | bystander p50 / p99, ms | share of the user with 2 streams |
 |---|---|---|---|
@@ -32,7 +32,8 @@ needs none. Permits are a millisecond of the link each, up to 1 MiB, so 100 Gbit
 - **The first search for the rate overshot.** In simulation the queue reached 11 to 13 ms, more than a shallow buffer
   holds. The growth of the last two lags is now taken back when a queue appears, and growth is slower: under 9 ms.
 - **Our own queue passed for distance.** Senders pause every 5 s so that the least delay can be seen. A pause of twice
-  the queue corrected a wrong base by only 1 ms each time in simulation, so it is now three times.
+  the queue corrected a wrong least delay by only 1 ms each time in simulation, so the pause is now three times the
+  queue.
 - **Busy processors passed for a queue.** At a load average of 128 on 32 cores, even the least delayed probes were late,
   and an uncapped link carried 560 Mbit/s against 1,880 unpaced. The target now widens with the jitter on the way back,
   which a queue on the way out does not cause. Side by side, that gave 1,500. Its limit was raised once more after that.

@@ -1,7 +1,7 @@
 # The packs are the store's log
 
-A receipt promises that a copy's bytes and its index entry are both durable, and a store must give tens of thousands a
-second. The alternatives were reasoned; only the last was built.
+A *pack* is a store's file of many small copies. A receipt promises that a copy's bytes and its index entry are both
+durable, and a store must give tens of thousands a second. The alternatives were reasoned; only the last was built.
 
 - **A file for each copy** costs a sync of the file and one of its folder, and an inode and a page for each tiny file.
 - **Small copies as Pebble values** cost one sync, but are written to its log and then again by compactions.
@@ -18,11 +18,11 @@ can therefore make each freed byte cost up to twelve rewritten. That is the pric
 
 ## A full disk
 
-On a real 64 MiB file system, the first version failed. Reclaiming began to move a pack that was larger than the room left,
-used up the reserve and the ballast, freed nothing, and then deletions failed too. Now a pack is at most a quarter of the
-reserve, and is moved only if all of it fits. With another program filling that disk to the last byte, deletions then
-succeeded and the space came back. If the ballast is taken as well, Pebble may end the process, and the store does not start
-until a little space is freed.
+On a real 64 MiB file system, the first version failed. Reclaiming began to move a pack that was larger than the room
+left, used up the space kept in reserve and the *ballast* (a file kept only to be deleted in an emergency), freed nothing,
+and then deletions failed too. Now a pack is at most a quarter of the reserve, and is moved only if all of it fits. With
+another program filling that disk to the last byte, deletions then succeeded and the space came back. If the ballast is
+taken as well, Pebble may end the process, and the store does not start until a little space is freed.
 
 ## Measured
 

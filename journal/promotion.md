@@ -9,11 +9,11 @@ have them all.
    from follower to primary, which would run only after rare faults and so be little tested.
 2. **Elect the server that already has the newest journal.** Chosen.
 
-A server that has been level with a primary since it started is *vouched*, and needs no comparison.
-So the usual failover waits for nobody. One that has restarted compares journals by gossip before it
-stands, and again after it is elected, when the answers come from followers that are fenced. If another
-is newer it steps aside. The voters also pass round the newest commit that they have heard of, and a
-journal that ends before it is refused.
+A server that has been level with a primary since it started is *vouched*, and needs no comparison. So
+the usual failover waits for nobody. One that has restarted compares journals with the others before it
+asks to be elected, and again after it is elected, when the answers come from followers that no longer
+accept the old primary. If another is newer it steps aside. The voters also pass round the newest commit
+that they have heard of, and a journal that ends before it is refused.
 
 ## What reading it again found
 **A site back from a backup could forget that it had seen a newer journal.** After a power cut everywhere,
@@ -25,8 +25,8 @@ everywhere, and it was a record ahead, the grid stays read-only until it returns
 
 ## What the simulation found
 - **A silent follower's read lease never ended.** The primary renewed it with every beat, from the
-  follower's last ask. Safe, but saves paused for 3.1 s instead of 1.7 s. Now there is one lease for
-  each ask.
+  follower's last request for one. Safe, but saves paused for 3.1 s instead of 1.7 s. Now there is one
+  lease for each request.
 - **A lost message left a follower out for ever.** After fetching the state it said so once. Three
   seeds in the first 700 lost that message.
 - **A save could be confirmed with one site's copies in a two-site grid,** in two ways. A joiner may

@@ -12,11 +12,13 @@ queue, so a file changed a hundred times is copied once.
 tombstones of all that was finished. So entries are keyed by a counter, and a cursor only moves forward. What had to be
 skipped is remembered as one span, and gets further passes that take turns with new work.
 
-**Whether a base is whole.** Each file counts its blobs that are short, and one key counts the stores that are down or
-have just lost copies. While both are zero a save believes the counts. Otherwise it looks at the file's blobs.
+**Whether a file that is being changed has all its copies.** Each file counts its blobs that are short, and one key
+counts the stores that are down or have just lost copies. While both are zero a save believes the counts. Otherwise it
+looks at the file's blobs.
 
-**Bytes that are at both sites stay there.** Settling an inline blob, or merging blobs, while a site is away would leave
-the result at one site. The other would then drop what it had by catching up. Both wait for it to return.
+**Bytes that are at both sites stay there.** Settling an inline blob, or merging blobs, while a site is away would
+leave the result at one site. The other would then drop what it had by catching up. So settling and merging wait for it
+to return.
 
 **Measured.** 100,000 files of 4 KiB were saved while Southmere was down, on `twinfs up` at 9 ms. After it rejoined,
 the count fell from 91,296 to 0 in 4.4 s: about 20,000 files a second. That is one run, on a 32-core machine whose load

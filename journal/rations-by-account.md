@@ -41,7 +41,7 @@ charged too. Administrators and nodes skip all of this.
   earlier change. Nothing was removed, but the remembered success was recorded.
 - The witness could set the clock by which grants expire.
 - A centre could escape its penalty for a slow recall by opening a new stream.
-- Commits waited for the lock under which a KeepAlive's holds are filed.
+- Commits waited for the lock under which the open files that a keep-alive lists are noted.
 
 We found no request that makes the rules panic, and no change too large to replicate. Either
 would stop the whole grid, so each now fails just that request.

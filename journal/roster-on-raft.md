@@ -14,15 +14,15 @@ All were reasoned through on paper; only the last was built.
    follower is sent a commit index beyond its log, on which the library panics by design.
 2. **A single Paxos register.** The best fit: no leader and no log. But it is consensus written by
    hand, and it needs the same guards against old disks.
-3. **Raft that is never ticked.** A server stands only when it has a change to propose, and each
-   proposal starts with an election. Chosen.
+3. **Raft that is never ticked,** so that its timers never fire. A server stands for election only
+   when it has a change to propose, and each proposal starts with an election. Chosen.
 
-With 3 there is no standing leader, so the witness never leads, and cutting its path to one site
-changes nothing. The lease does not pass through Raft: the primary asks all five voters directly,
-ten times a second. A change costs four round trips (pre-vote, vote, the term's empty entry, the
-roster), 38 ms in the simulation, which nobody notices beside a 1.6 s lease. The election first has
-a second use: a site that can speak but not hear cannot get "drop the other site" into the witness's
-log, where it would stop the other site from being promoted.
+With option 3 there is no standing leader, so the witness never leads, and cutting its path to one
+site changes nothing. The lease does not pass through Raft: the primary asks all five voters
+directly, ten times a second. A change costs four round trips (pre-vote, vote, the term's empty
+entry, the roster), 38 ms in the simulation, which nobody notices beside a 1.6 s lease. Holding an
+election first has a second use: a site that can speak but not hear cannot get "drop the other site"
+into the witness's log, where it would stop the other site from being promoted.
 
 ## The guards
 - **After any start a voter is recovering.** It hears from three other voters whose disks are not

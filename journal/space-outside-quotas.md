@@ -1,8 +1,8 @@
 # Space outside quotas
 
 Quotas count what is committed and current. Two kinds of space are kept for a live session and counted nowhere: its
-uncommitted uploads, and the old generations of files that it holds. A hold keeps every generation from its own on, so
-an open file and a loop of overwrites are enough. All below is reasoned, not measured.
+uncommitted uploads, and the old generations of files that it *holds* open. A hold keeps every generation from its own on, so
+an open file and a loop of overwrites are enough to fill the stores. All below is reasoned, not measured.
 
 - *Limit uploads at the stores.* A store never learns which uploads were committed.
 - *Have the sweep spare only so much for each quota.* This bounds uploads, but a program that rewrites an open file many times
@@ -11,4 +11,4 @@ an open file and a loop of overwrites are enough. All below is reasoned, not mea
 - *Charge both to the file's quotas.* This is the right answer. But dead copies have no size or owner in the catalog, the sum
   is spread over every store's queue, and any reader could then use up a writer's quota. Not built.
 
-What was closed: a hold now needs the file's ticket, so nobody can keep a file that they could not look up.
+One way in was closed: a hold now needs the file's ticket, so nobody can keep a file that they could not look up.

@@ -3,7 +3,7 @@
 ## The problem
 A follower learns that a record is committed half a round trip after the client does. If the primary's
 site dies in between, or every machine loses power, the last confirmed files are in the follower's
-journal but not known to be committed. With no majority, nobody can settle that.
+journal but not known to be committed. With no majority, nobody can decide whether they are.
 
 ## Options (reasoned, not measured)
 1. **Show only what is known to be committed.** Files whose `close` succeeded would be missing from the
@@ -11,6 +11,7 @@ journal but not known to be committed. With no majority, nobody can settle that.
 2. **Show the whole journal, flagged as possibly stale.** A reader may see a save whose writer got no
    answer or `EIO`, and which a later primary cuts. Chosen.
 
-Reads of closed files must keep working from whichever site is up, and 1 breaks that for the newest
-files, which are the ones that people look for first. Under 2, a change that was refused with `EROFS` is
-in no journal, so it is never seen. Answers that are not flagged never rest on such records.
+Reads of closed files must keep working from whichever site is up, and option 1 breaks that for the
+newest files, which are the ones that people look for first. Under option 2, a change that was refused
+with `EROFS` is in no journal, so it is never seen. Answers that are not flagged never rest on such
+records.

@@ -6,10 +6,11 @@ to find causes. [The benchmarks](../docs/benchmarks.md#the-link) have the repeat
 
 ## The storm's first two seconds
 
-The slow saves all came as the storm began. Each of 64 writers was filling its lead of 32 MiB as fast as it could, which
-took every processor. The late probes then passed for a queue, so the link was slow to fill as well. Now a mount's
-writers share four leads, with at least 4 MiB each, and the queue's target is 2 ms and not 3. Together, at 2 Gbit/s on 16 cores, p99
-went from 150 to 26 ms, and file data from 86 to 94% of the link.
+The slow saves all came as the storm began. Each of 64 writers was filling its *lead*, the 32 MiB by which it may run ahead
+of its upload, as fast as it could, which took every processor. The pacer's probes were then late, which it took for a
+queue on the link, so the link was slow to fill as well. Now a mount's writers share four leads, with at least 4 MiB each,
+and the queue's target is 2 ms and not 3. Together, at 2 Gbit/s on 16 cores, p99 went from 150 to 26 ms, and file data from
+86 to 94% of the link.
 
 A writer whose upload no store has yet admitted keeps the whole lead. It may get its turn only once the file is closed.
 
@@ -20,11 +21,12 @@ the p99 was 41 and 44 ms, against 61, 68 and 72. We take it that BBR's few packe
 acknowledgement; no packets were captured. A connection whose handshake took under 1 ms now leaves BBR. Those across a
 real link keep what the operator chose.
 
-## A guess that was never tested
+## An estimate of the rate that was never tested
 
-Any burst waits for a moment, and each wait raised the guess at the link's rate. Saves at 250 Mbit/s left it at 730 on a
-link of 500, and a storm's last file left it at 4,200 on one of 2,000. Repair then took all of it at once, and overflowed
-a 10 ms buffer. Now the guess grows only while half of it is used, and repair begins at a rate that has been carried.
+Any burst waits for a moment, and each wait raised the coordinator's estimate of the link's rate. Saves at 250 Mbit/s left
+it at 730 on a link of 500, and a storm's last file left it at 4,200 on one of 2,000. Repair then took all of it at once,
+and overflowed a 10 ms buffer. Now the estimate grows only while half of it is used, and repair begins at a rate that has
+been carried.
 
 Repair also aims for a shorter queue. At 0.75 ms the link was 82% used, since the live saves' own bursts make that much.
 At 1.25 ms it was 96%.

@@ -15,8 +15,9 @@ All reasoned, not measured.
 | A gateway with a centre's credential, which acts for all | A master key on the machine that is most exposed. |
 | **A metadata server signs a short certificate with its own key** | Chosen. It is trusted with everything already. There are four, and a cut-off one can do it too. |
 
-The pass carries its signer's certificate, so the handshake still has one certificate and stores did not change. It is
-renewed when a connection is made near its end. Servers already hang up at expiry, so that needs no timer.
+That short certificate is the *pass*. It carries its signer's certificate, so the handshake still has one certificate
+and stores did not change. It is renewed when a connection is made near its end. Servers already hang up at expiry, so
+that needs no timer.
 
 For a client certificate we would rather have the gateway pass on proof of the handshake, but Go's TLS does not expose
 the signature. It passes on the certificate, which limits a thief to the users who have come that way.

@@ -17,15 +17,16 @@ the stores while the program writes. The price is that bytes overwritten before 
 save are uploaded too. Uploading from a sparse copy of the file at `close` would
 avoid that, but nothing could be sent until then.
 
-**Bounds.** A draft with 32,768 edits or 64 layers is saved without being asked.
-The alternative was to split one huge save into several at `close`, but then one
-blob would be committed more than once. Either way others can see a generation
-between two closes, as they can on NFS. Sequential writers never reach the bound.
+**Bounds.** The edits that await one save are a *draft*. One with 32,768 edits or 64
+layers is saved without being asked. The alternative was to split one huge save into
+several at `close`, but then one blob would be committed more than once. Either way
+others can see a generation between two closes, as they can on NFS. Sequential
+writers never reach the bound.
 
-**A refresh during a save.** An open's reply may or may not include the save that
-is in flight. If it does, stacking the draft on it shows each append twice. So a
-view does not move while a primary may have its draft; the open waits for that one
-reply. If the generation has not changed, it does not wait.
+**A refresh during a save.** An open's reply may or may not include the save that is
+in flight. If it does, stacking the draft on it shows each append twice. So the file
+stays on its old generation while a primary may have its draft; the open waits for
+that one reply. If the generation has not changed, it does not wait.
 
 **Failure.** When a save fails, the draft written behind it is dropped too. Keeping
 it would let the second half of a file commit without the first.

@@ -26,7 +26,8 @@ a fast producer would see the same on any link.
 
 ## The newest generation, for a reader that has begun another
 
-A `stat` by anybody on the mount, or a grant that a store refused, moved the shared view, and a reader got parts of
-two generations. Now a read that starts where the handle's last one ended never moves it, and an open for reading
-fetches the layout that it will need. `fstat` moves it only before the first read or at the end, which is what
-`tail -f` needs. The page cache is left as it was: there the kernel cuts reads to the last size that anyone saw.
+A `stat` by anybody on the mount, or a grant that a store refused, moved all the file's descriptors to the newest
+generation, and a reader got parts of two generations. Now a read that starts where the handle's last one ended never
+moves them, and an open for reading fetches the layout that it will need. `fstat` moves them only before the first read
+or at the end, which is what `tail -f` needs. The page cache is left as it was: there the kernel cuts reads to the last
+size that anyone saw.

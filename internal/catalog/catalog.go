@@ -38,7 +38,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -90,7 +90,7 @@ func (c *Contents) Append(b []byte) []byte {
 
 // DecodeContents is the inverse of Append.
 func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
-	d := decoder{compact.Fields(b)}
+	d := decoder{codec.Fields(b)}
 	c.Size = d.Uint()
 	holes, stamp := d.Uint(), d.Uint()
 	c.Stored, c.Generation, c.Replaced = c.Size-holes, stamp>>1, stamp&1 != 0
@@ -131,7 +131,7 @@ func (k *books) broken(key []byte) {
 
 // decode runs read over a stored value, and reports whether it was well formed.
 func (k *books) decode(key, value []byte, read func(*decoder)) bool {
-	d := decoder{compact.Fields(value)}
+	d := decoder{codec.Fields(value)}
 	if d.Uint() == format {
 		if read(&d); !d.Failed() && !d.More() {
 			return true

@@ -3,7 +3,7 @@ package catalog
 import (
 	"encoding/binary"
 
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 )
 
 // format opens every value. The rest is mostly unsigned varints. Checksums are
@@ -31,8 +31,8 @@ func packBits(flags ...bool) (bits uint64) {
 	return bits
 }
 
-// A decoder is a compact.Reader with the catalog's own kinds of field.
-type decoder struct{ compact.Reader }
+// A decoder is a codec.Reader with the catalog's own kinds of field.
+type decoder struct{ codec.Reader }
 
 func (d *decoder) uints(into ...*uint64) {
 	for _, p := range into {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -35,7 +35,7 @@ func checkName(name []byte) error {
 func isDots(name []byte) bool { return string(name) == "." || string(name) == ".." }
 
 func decodeEntry(value []byte) (ino uint64, kind uint32, err error) {
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	ino, kind = r.Ino(), r.Uint32()<<12
 	return ino, kind, r.Close("directory entry")
 }
@@ -184,7 +184,7 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	if err := c.noteAuthor(dir); err != nil {
 		return err
 	}
-	c.tx.Put(entryKey(dir.ino, name), compact.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
+	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
 	n.joinable = false
 	if n.links++; n.links == 1 {
 		n.parent, n.name = dir.ino, name

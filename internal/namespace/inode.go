@@ -3,7 +3,7 @@ package namespace
 import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/acl"
 	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -94,7 +94,7 @@ func (n *inode) encode() []byte {
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) |
 		flag(hasOneAuthor, n.oneAuthor) | flag(isJoinable, n.joinable)
-	w := compact.NewWriter(64 + len(n.name) + len(n.target))
+	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
 	w = w.Int(n.ctime).Int(n.mtime - n.ctime).Int(n.atime - n.ctime)
@@ -125,7 +125,7 @@ func (n *inode) encode() []byte {
 }
 
 func decodeInode(ino uint64, value []byte) (*inode, error) {
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	flags := r.Uint()
 	if flags >= endOfFlags {
 		r.Fail()
@@ -222,7 +222,7 @@ func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error)
 	if !ok {
 		return activity{}, nil
 	}
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	a := activity{r.Uint(), r.Uint(), r.Int(), r.Uint(), true, nil}
 	for r.More() {
 		a.reserved = append(a.reserved, reservation{r.Bytes(), r.Uint(), r.Int()})
@@ -231,7 +231,7 @@ func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error)
 }
 
 func (a activity) store(tx kv.Txn, dir uint64) {
-	w := compact.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
+	w := codec.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
 	for _, r := range a.reserved {
 		w = w.Bytes(r.name).Uint(r.session).Int(r.made)
 	}

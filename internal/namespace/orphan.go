@@ -5,7 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -16,7 +16,7 @@ func (n *inode) isOrphan() bool { return n.links == 0 && !n.trashed() }
 func (n *inode) setOrphan(tx kv.Txn, inUse bool) {
 	var value []byte
 	if n.inUse = inUse; inUse {
-		value = compact.NewWriter(1)
+		value = codec.NewWriter(1)
 	}
 	tx.Put(key(orphanTable, n.ino, nil), value)
 }
@@ -105,7 +105,7 @@ func loadRetired(r kv.Reader, key []byte) (bits [retiredPerKey / 8]byte, err err
 	if !ok {
 		return bits, nil
 	}
-	fields := compact.NewReader(value)
+	fields := codec.NewReader(value)
 	copy(bits[:], fields.Bytes())
 	return bits, fields.Close("set of inode numbers")
 }
@@ -126,6 +126,6 @@ func retire(tx kv.Txn, ino uint64) error {
 		return err
 	}
 	bits[index] |= bit
-	tx.Put(k, compact.NewWriter(2+len(bits)).Bytes(bits[:]))
+	tx.Put(k, codec.NewWriter(2+len(bits)).Bytes(bits[:]))
 	return nil
 }

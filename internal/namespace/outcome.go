@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -48,7 +48,7 @@ type outcome struct {
 
 func decodeOutcomes(value []byte) ([]outcome, error) {
 	var outcomes []outcome
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	for r.More() {
 		o := outcome{id: r.Uint(), failure: r.Uint32(), show: shown(r.Uint32())}
 		if o.show&showAttr != 0 {
@@ -60,7 +60,7 @@ func decodeOutcomes(value []byte) ([]outcome, error) {
 }
 
 func encodeOutcomes(outcomes []outcome) []byte {
-	w := compact.NewWriter(1 + 16*len(outcomes))
+	w := codec.NewWriter(1 + 16*len(outcomes))
 	for _, o := range outcomes {
 		w = w.Uint(o.id).Uint32(o.failure).Uint32(uint32(o.show))
 		if o.show&showAttr != 0 {

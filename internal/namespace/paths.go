@@ -2,7 +2,7 @@ package namespace
 
 import (
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -17,7 +17,7 @@ func ChangedDirectories(changes kv.Changes, visit func(ino uint64)) error {
 		case accounts.Owns(key):
 			visit(0)
 		case len(key) == keyHead && key[0] == inodeTable && value != nil:
-			r := compact.NewReader(value)
+			r := codec.NewReader(value)
 			r.Uint() // the flags
 			if (&inode{mode: r.Uint32()}).isDir() {
 				visit(idOf(key))

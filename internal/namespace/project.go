@@ -7,7 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -35,7 +35,7 @@ func (a Adoption) key() []byte {
 // join puts an inode in a project. The caller stores it.
 func (n *inode) join(tx kv.Txn, project uint64) {
 	if n.project = project; n.isDir() {
-		tx.Put(Adoption{project, n.ino}.key(), compact.NewWriter(2).Bytes(nil))
+		tx.Put(Adoption{project, n.ino}.key(), codec.NewWriter(2).Bytes(nil))
 	}
 }
 
@@ -56,7 +56,7 @@ func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
 	if !ok {
 		return true, nil
 	}
-	fields := compact.NewReader(value)
+	fields := codec.NewReader(value)
 	after := fields.Bytes()
 	if err := fields.Close("adoption"); err != nil {
 		return false, err
@@ -78,7 +78,7 @@ func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
 		if tx.Lenient = true; done {
 			tx.Delete(a.key())
 		} else {
-			tx.Put(a.key(), compact.NewWriter(3+len(after)).Bytes(after))
+			tx.Put(a.key(), codec.NewWriter(3+len(after)).Bytes(after))
 		}
 		return adoptEntries(tx, dir, entries)
 	})

@@ -6,7 +6,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/locks"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -36,13 +36,13 @@ func loadSession(r kv.Reader, id uint64) (s session, found bool, err error) {
 	if !ok {
 		return s, false, nil
 	}
-	fields := compact.NewReader(value)
+	fields := codec.NewReader(value)
 	s = session{fields.Uint() != 0, fields.Bytes()}
 	return s, true, fields.Close("session")
 }
 
 func (s session) store(tx kv.Txn, id uint64) {
-	tx.Put(key(sessionTable, id, nil), compact.NewWriter(4+len(s.holder)).Uint(flag(1, s.ended)).Bytes(s.holder))
+	tx.Put(key(sessionTable, id, nil), codec.NewWriter(4+len(s.holder)).Uint(flag(1, s.ended)).Bytes(s.holder))
 }
 
 // loadNumber returns zero for a missing key.
@@ -51,7 +51,7 @@ func loadNumber(r kv.Reader, key []byte) (uint64, error) {
 	if !ok {
 		return 0, nil
 	}
-	fields := compact.NewReader(value)
+	fields := codec.NewReader(value)
 	number := fields.Uint()
 	return number, fields.Close("counter")
 }
@@ -60,7 +60,7 @@ func storeNumber(tx kv.Txn, key []byte, number uint64) {
 	if number == 0 {
 		tx.Delete(key)
 	} else {
-		tx.Put(key, compact.NewWriter(6).Uint(number))
+		tx.Put(key, codec.NewWriter(6).Uint(number))
 	}
 }
 

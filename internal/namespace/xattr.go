@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/acl"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -30,7 +30,7 @@ func (x xattrs) find(name []byte) (int, bool) {
 
 func decodeXattrs(value []byte) (xattrs, error) {
 	var x xattrs
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	for r.More() {
 		x = append(x, xattr{r.Bytes(), r.Bytes()})
 	}
@@ -58,7 +58,7 @@ func (c *call) storeXattrs(n *inode, x xattrs) error {
 	if names > maxXattrList || names+values > MaxXattrBytes {
 		return wire.Errorf(wire.NoSpace, "a file may have %d KiB of extended attributes", MaxXattrBytes>>10)
 	}
-	w := compact.NewWriter(1 + names + values + 4*len(x))
+	w := codec.NewWriter(1 + names + values + 4*len(x))
 	for _, a := range x {
 		w = w.Bytes(a.name).Bytes(a.value)
 	}

@@ -22,7 +22,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -153,7 +153,7 @@ type record interface {
 }
 
 func decode(value []byte, into record) error {
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	if into.UnmarshalVT(r.Rest()) != nil {
 		r.Fail()
 	}
@@ -173,7 +173,7 @@ func put(tx kv.Txn, key []byte, rec record) error {
 	if err != nil {
 		return err
 	}
-	tx.Put(key, append(compact.NewWriter(1+len(b)), b...))
+	tx.Put(key, append(codec.NewWriter(1+len(b)), b...))
 	return nil
 }
 
@@ -182,12 +182,12 @@ func getNumber(r kv.Reader, key []byte) (id uint32, found bool, err error) {
 	if !ok {
 		return 0, false, nil
 	}
-	fields := compact.NewReader(value)
+	fields := codec.NewReader(value)
 	id = fields.Uint32()
 	return id, true, fields.Close("account number")
 }
 
-func putNumber(tx kv.Txn, key []byte, id uint32) { tx.Put(key, compact.NewWriter(6).Uint32(id)) }
+func putNumber(tx kv.Txn, key []byte, id uint32) { tx.Put(key, codec.NewWriter(6).Uint32(id)) }
 
 func userNamed(r kv.Reader, name string) (*wire.User, error) {
 	user := new(wire.User)

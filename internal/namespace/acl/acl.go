@@ -9,7 +9,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -117,7 +117,7 @@ func (l List) Xattr() []byte {
 }
 
 // Append adds the stored form of a list that is not nil.
-func (l List) Append(w compact.Writer) compact.Writer {
+func (l List) Append(w codec.Writer) codec.Writer {
 	w = w.Uint(uint64(len(l)))
 	for _, e := range l {
 		w = w.Uint(uint64(e.Tag)<<3 | uint64(e.Perm))
@@ -129,7 +129,7 @@ func (l List) Append(w compact.Writer) compact.Writer {
 }
 
 // Read is the inverse of Append.
-func Read(r *compact.Reader) List {
+func Read(r *codec.Reader) List {
 	count := r.Uint()
 	if count > MaxEntries {
 		r.Fail()

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 )
 
 var example = List{
@@ -56,7 +56,7 @@ func FuzzParse(f *testing.F) {
 		if list == nil {
 			return
 		}
-		r := compact.NewReader(list.Append(compact.NewWriter(0)))
+		r := codec.NewReader(list.Append(codec.NewWriter(0)))
 		if stored := Read(&r); r.Close("ACL") != nil || !slices.Equal(stored, list) {
 			t.Errorf("%v was stored and came back as %v", list, stored)
 		}

@@ -17,7 +17,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -101,7 +101,7 @@ func (t table) with(l lock) table {
 }
 
 func (t table) encode() []byte {
-	w := compact.NewWriter(1 + 24*len(t))
+	w := codec.NewWriter(1 + 24*len(t))
 	for _, l := range t {
 		head := uint64(l.kind) << 1
 		if l.flock {
@@ -114,7 +114,7 @@ func (t table) encode() []byte {
 
 func decode(value []byte) (table, error) {
 	var t table
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	for r.More() {
 		head := r.Uint32()
 		t = append(t, lock{wire.Lock_Kind(head >> 1), head&1 != 0, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint32()})
@@ -181,7 +181,7 @@ func replace(tx kv.Txn, ino, session uint64, before, after table) error {
 	}
 	count := int64(len(after) - len(before))
 	if value, ok := tx.Get(countKey(session)); ok {
-		r := compact.NewReader(value)
+		r := codec.NewReader(value)
 		count += r.Int()
 		if err := r.Close("count of locks"); err != nil {
 			return err
@@ -190,7 +190,7 @@ func replace(tx kv.Txn, ino, session uint64, before, after table) error {
 	if len(after) > MaxPerFile || count > MaxPerSession {
 		return wire.Errorf(wire.OverLimit, "a file may have %d locks, and a client %d", MaxPerFile, MaxPerSession)
 	}
-	putIf(tx, count > 0, countKey(session), compact.NewWriter(4).Int(count))
+	putIf(tx, count > 0, countKey(session), codec.NewWriter(4).Int(count))
 	putIf(tx, len(after) > 0, fileKey(ino), after.encode())
 	holds := slices.ContainsFunc(after, func(l lock) bool { return l.session == session })
 	putIf(tx, holds, indexKey(session, ino), nil)

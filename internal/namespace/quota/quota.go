@@ -20,7 +20,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -92,12 +92,12 @@ func (a *Account) encode() []byte {
 	if a.Trash {
 		trash = 1
 	}
-	return compact.NewWriter(32).Int(a.Bytes).Int(a.Files).Int(a.DeletedBytes).Int(a.DeletedFiles).
+	return codec.NewWriter(32).Int(a.Bytes).Int(a.Files).Int(a.DeletedBytes).Int(a.DeletedFiles).
 		Int(a.MaxBytes).Int(a.MaxFiles).Uint(trash).Int(a.Retention)
 }
 
 func decode(value []byte) (Account, error) {
-	r := compact.NewReader(value)
+	r := codec.NewReader(value)
 	a := Account{Usage{r.Int(), r.Int(), r.Int(), r.Int()}, r.Int(), r.Int(), r.Uint() != 0, r.Int()}
 	return a, r.Close("quota")
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/twinfs/twinfs/internal/kv/compact"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -24,7 +24,7 @@ func decodeValue(b []byte, fields ...*uint64) error {
 	if len(b) == 0 || b[0] != valueVersion {
 		return errBadValue
 	}
-	r := compact.Fields(b[1:])
+	r := codec.Fields(b[1:])
 	for _, field := range fields {
 		*field = r.Uint()
 	}

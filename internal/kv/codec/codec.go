@@ -1,8 +1,8 @@
-// Package compact reads and writes the fields of stored values.
+// Package codec reads and writes the fields of stored values.
 //
 // A value is a version byte followed by varints and counted strings. It has no
 // checksum of its own: the journal and Pebble each keep one around it.
-package compact
+package codec
 
 import (
 	"encoding/binary"

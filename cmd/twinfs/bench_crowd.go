@@ -22,7 +22,7 @@ func benchCrowdCommand(a *app) *cobra.Command {
 		Long: `Connect thousands of idle clients and stores to a grid, to see what they cost its servers.
 
 It needs the grid's authority.pem, and its users and stores stay in the grid's tables.
-A client takes four descriptors and a store six, so run several for a large crowd.`,
+A client takes four descriptors and a store seven, so run several for a large crowd.`,
 		Example: "  twinfs bench crowd --clients 2500 --stores 250 --name a --for 5m",
 		Args:    argCount(0, 0),
 	}

@@ -22,6 +22,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -73,12 +74,14 @@ type Client struct {
 	lastTurn  atomic.Int64
 	window    atomic.Int64 // where this client's share of a large site's stores starts
 
-	ctx   context.Context
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	ctx    context.Context
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
+	roused wait.Bell // ends a doze
 
 	mu       sync.Mutex
 	peers    map[peerKey]*peer
+	dozing   bool        // the clock has stopped, as no peer needs it
 	required [2]lifetime // each ends when saves stop needing that site
 }
 
@@ -114,6 +117,7 @@ func New(o Options) *Client {
 		opts:      o,
 		directory: newDirectory(o.Stores),
 		reports:   newReports(),
+		roused:    wait.NewBell(),
 		peers:     map[peerKey]*peer{},
 	}
 	c.window.Store(rand.Int64N(anyWindow))

@@ -24,6 +24,7 @@ const (
 	checkTicks  = 20  // between pings in any case, since a store's disk can hang alone
 	silentTicks = 15  // of silence, before it is given up
 	shunTicks   = 20  // for which a store that refused a copy is the last choice
+	dozeTicks   = 100 // between looks at peers that are all at rest
 	idleTicks   = 600 // without use, before its connections are closed
 )
 
@@ -83,7 +84,10 @@ func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
 		}
 		c.peers[key] = p
 	}
-	p.load.Add(1)
+	if p.load.Add(1); c.dozing {
+		c.dozing = false
+		c.roused.Ring()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = 0
@@ -200,7 +204,7 @@ func (c *Client) shun(store *wire.StoreInfo) {
 func (c *Client) watch() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for {
+	for dozed := 0; ; {
 		select {
 		case <-ticker.C:
 		case <-c.ctx.Done():
@@ -223,26 +227,47 @@ func (c *Client) watch() {
 				c.required[site] = lifetime{}
 			}
 		}
+		doze := c.opts.Sites == nil // which can only be polled
 		for key, p := range c.peers {
-			if p.tick() {
+			idle, settled := p.tick(dozed)
+			if doze = doze && settled; idle >= idleTicks {
 				unused = append(unused, p)
 				delete(c.peers, key)
 			}
 		}
+		c.dozing = doze
 		c.mu.Unlock()
 		for _, p := range unused {
 			p.close()
 		}
+		if dozed = 0; doze {
+			ticker.Stop()
+			dozed = c.doze()
+			ticker.Reset(tick)
+		}
 	}
 }
 
-func (p *peer) tick() (unused bool) {
+// doze waits for a peer to be used, and returns how many ticks that skipped.
+func (c *Client) doze() int {
+	began := time.Now()
+	select {
+	case <-c.roused:
+	case <-time.After(dozeTicks * tick):
+	case <-c.ctx.Done():
+	}
+	return int(time.Since(began) / tick)
+}
+
+// tick returns for how many ticks the peer has been unused, and whether further ones
+// would only add to that.
+func (p *peer) tick(dozed int) (idle int, settled bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	busy := p.load.Load() > 0
 	p.shunned = max(p.shunned-1, 0)
-	p.sincePing++
-	if p.idle++; busy {
+	p.sincePing += 1 + dozed
+	if p.idle += 1 + dozed; busy {
 		p.idle = 0
 	}
 	if p.silent++; p.heard.Swap(false) || !busy {
@@ -257,7 +282,7 @@ func (p *peer) tick() (unused bool) {
 	if p.silent >= spareTicks {
 		p.startPingLocked(p.spare, &p.pinging[1])
 	}
-	return p.idle >= idleTicks
+	return p.idle, !busy && !p.failing && p.shunned == 0
 }
 
 func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
@@ -298,6 +323,7 @@ func (p *peer) failLocked(cause error) {
 	if !p.failing {
 		p.client.opts.Log.Debug("a store is out of reach", "store", p.name, "error", cause)
 		p.client.directory.want()
+		p.client.roused.Ring()
 	}
 	p.failing = true
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/store"
 	"github.com/twinfs/twinfs/internal/transport"
@@ -141,5 +143,7 @@ func (c *Crowd) store(ctx context.Context, i int) error {
 	}
 	router := route.New(route.Options{Dialer: dialer})
 	defer router.Close()
-	return store.Serve(ctx, l, store.Options{Dialer: dialer, Meta: router, FS: vfs.NewMem(), Dir: "store", Capacity: 1})
+	pacer, stopPacing := pace.Start(dialer, slog.New(slog.DiscardHandler))
+	defer stopPacing()
+	return store.Serve(ctx, l, store.Options{Dialer: dialer, Meta: router, Pacer: pacer, FS: vfs.NewMem(), Dir: "store", Capacity: 1})
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/kv/compactor"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -94,8 +95,8 @@ func TestSpareFilesGoWhenTheJournalsLimitFalls(t *testing.T) {
 
 func TestCompactionsThatAreDueWaitUntilPebbleIsOpen(t *testing.T) {
 	options := &pebble.Options{FS: vfs.NewMem(), L0CompactionThreshold: 2}
-	open := func() (*pebble.DB, *compactor) {
-		c := newCompactor()
+	open := func() (*pebble.DB, *compactor.Scheduler) {
+		c := compactor.New()
 		options.Experimental.CompactionScheduler = c
 		db, err := pebble.Open("db", options)
 		must(t, err)
@@ -112,7 +113,7 @@ func TestCompactionsThatAreDueWaitUntilPebbleIsOpen(t *testing.T) {
 	if m := db.Metrics().Compact; m.Count+m.NumInProgress != 0 {
 		t.Fatalf("it compacted before it was let: %+v", m)
 	}
-	c.start()
+	c.Start()
 	eventually(t, "level 0 is compacted", func() bool { return db.Metrics().Levels[0].TablesCount < 2 })
 }
 

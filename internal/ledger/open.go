@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/durable"
+	"github.com/twinfs/twinfs/internal/kv/compactor"
 	"github.com/twinfs/twinfs/internal/ledger/journal"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -105,12 +106,12 @@ func (l *Ledger) load() (err error) {
 	}
 	// Pebble's lock keeps a second process away from the rest too.
 	l.tuning = l.pebbleOptions()
-	compactions := newCompactor()
+	compactions := compactor.New()
 	l.tuning.Experimental.CompactionScheduler = compactions
 	if l.db, err = pebble.Open(l.path(stateDir), l.tuning); err != nil {
 		return err
 	}
-	compactions.start()
+	compactions.Start()
 	if err := l.loadWhole(); err != nil {
 		return err
 	}

@@ -51,6 +51,7 @@ type sender struct {
 	claims  map[uint64]*claim // those in the queue
 	permits []*wire.Permit
 	ready   wait.Bell
+	dozing  bool // its replier has no timer running
 }
 
 // NewCoordinator returns a coordinator for the dialer's site. It must be run.
@@ -174,6 +175,10 @@ func (c *Coordinator) note(s *sender, asks []*wire.Ask) error {
 		c.woken.Ring()
 	}
 	c.lastAsk = now
+	if s.dozing {
+		s.dozing = false
+		s.ready.Ring()
+	}
 	for _, ask := range asks {
 		held := s.claims[ask.Flow]
 		switch {
@@ -209,17 +214,26 @@ func (c *Coordinator) dismiss(s *sender) {
 func (c *Coordinator) reply(ctx context.Context, s *sender, stream wire.Pacing_PaceServer) {
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
-	for first := true; ; first = false {
+	for first, ticked, dozing := true, false, false; ; first = false {
 		c.mu.Lock()
 		batch, waiting := &wire.Permits{Permits: s.permits, Quantum: uint64(c.quantumLocked())}, len(s.claims) > 0
-		s.permits = nil
+		// Of a thousand stores, most want nothing.
+		woken := dozing
+		dozing = ticked && !waiting
+		s.permits, s.dozing, ticked = nil, dozing, false
 		c.mu.Unlock()
+		if dozing {
+			ticker.Stop()
+		} else if woken {
+			ticker.Reset(wait.Coarse(beat))
+		}
 		if (first || waiting || len(batch.Permits) > 0) && stream.Send(batch) != nil {
 			return
 		}
 		select {
 		case <-s.ready:
 		case <-ticker.C:
+			ticked = true
 			ticker.Reset(wait.Coarse(beat))
 		case <-ctx.Done():
 			return

@@ -29,6 +29,7 @@ type Pacer struct {
 	dialer  *transport.Dialer
 	log     *slog.Logger
 	changed wait.Bell // there are asks to send
+	opened  wait.Bell // there is a new account
 	quantum atomic.Int64
 
 	mu       sync.Mutex
@@ -61,7 +62,7 @@ func Start(d *transport.Dialer, log *slog.Logger) (p *Pacer, stop func()) {
 	if !d.Grid.Tuning.Pace {
 		return nil, func() {}
 	}
-	p = &Pacer{dialer: d, log: log, changed: wait.NewBell(), accounts: map[Flow]*account{}, byID: map[uint64]*account{}}
+	p = &Pacer{dialer: d, log: log, changed: wait.NewBell(), opened: wait.NewBell(), accounts: map[Flow]*account{}, byID: map[uint64]*account{}}
 	p.quantum.Store(minQuantum)
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
@@ -112,6 +113,7 @@ func (p *Pacer) join(f Flow, bytes int64) (a *account, w *waiter) {
 		p.lastID++
 		a = &account{Flow: f, id: p.lastID}
 		p.accounts[f], p.byID[a.id] = a, a
+		p.opened.Ring()
 	}
 	if a.idle = 0; len(a.waiters) == 0 && a.affords(bytes) {
 		a.credit, a.used = a.credit-bytes, a.used+bytes

@@ -93,6 +93,12 @@ func (p *Pacer) watch(ctx context.Context, heard *atomic.Int64) {
 		if now, waiting := heard.Load(), p.age(); now != last || now > 0 && !waiting {
 			last, silent = now, 0
 		}
+		if last > 0 && p.atRest() {
+			select {
+			case <-p.opened:
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 

@@ -38,6 +38,10 @@ const (
 	busyTick = 15 * time.Millisecond
 	idleTick = 100 * time.Millisecond
 	idle     = 0.05 // of one processor
+	// With ample processors a node can carry a sudden load for a while. So under a light
+	// one it seldom looks, since waking up for that would be much of its work.
+	ample = 4
+	light = 0.5
 )
 
 // Most returns how many goroutines may ever run at once. Size pools by it.
@@ -73,8 +77,13 @@ func follow(ctx context.Context, g *governor) {
 		at, used = at.Add(elapsed), used+more
 		load := more.Seconds() / elapsed.Seconds()
 		runtime.GOMAXPROCS(g.next(load, elapsed))
-		if tick = busyTick; load < idle {
+		switch {
+		case g.now >= ample && load < light:
+			tick = wait.Lull(wait.LullEvery)
+		case load < idle:
 			tick = idleTick
+		default:
+			tick = busyTick
 		}
 	}
 }

@@ -37,6 +37,7 @@ import (
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -141,7 +142,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
-	s.unreported.names = map[depot.Name]bool{}
+	s.unreported.names, s.unreported.news = map[depot.Name]bool{}, wait.NewBell()
 	var err error
 	if s.depot, err = depot.Open(o.FS, o.Dir, depot.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/store/depot"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -29,6 +30,7 @@ type unreported struct {
 	mu      sync.Mutex
 	names   map[depot.Name]bool
 	changed bool
+	news    wait.Bell
 }
 
 func (u *unreported) add(name depot.Name) {
@@ -36,6 +38,7 @@ func (u *unreported) add(name depot.Name) {
 	defer u.mu.Unlock()
 	if !u.names[name] && len(u.names) < damageQueue {
 		u.names[name], u.changed = true, true
+		u.news.Ring()
 	}
 }
 
@@ -44,6 +47,7 @@ func (u *unreported) remove(name depot.Name) {
 	defer u.mu.Unlock()
 	delete(u.names, name)
 	u.changed = true
+	u.news.Ring()
 }
 
 // take returns the names, if they have changed since the last call.
@@ -90,7 +94,11 @@ func (s *server) keepUnreported(ctx context.Context) {
 		}
 	}
 	for running := true; running; {
-		running = sleepAbout(ctx, retryEvery)
+		select {
+		case <-s.unreported.news:
+		case <-ctx.Done():
+		}
+		running = sleepAbout(ctx, retryEvery) // most reports are through by then
 		if names, changed := s.unreported.take(); changed {
 			if err := s.replaceFile(path, encodeNames(names)); err != nil {
 				s.Log.Warn("unreported damage could not be recorded", "error", err)

@@ -186,7 +186,7 @@ func (s *server) reportOther(ctx context.Context, report *wire.ReportCopy) {
 }
 
 func (s *server) tend(ctx context.Context) {
-	for sleepAbout(ctx, tendEvery) {
+	for wait.Sleep(ctx, wait.Lull(tendEvery)) {
 		s.loadCapacity()
 		if err := s.depot.Tend(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Warn("dead space could not be reclaimed", "error", err)

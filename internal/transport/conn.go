@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/wait"
 )
 
 const (
@@ -29,11 +28,11 @@ const (
 // conn is an authenticated connection.
 type conn struct {
 	*tls.Conn
-	socket   *socket
-	expiry   *time.Timer
-	open     context.Context
-	shut     context.CancelFunc
-	watchers sync.WaitGroup
+	socket  *socket
+	expiry  *time.Timer
+	open    context.Context
+	shut    context.CancelFunc
+	probing sync.Mutex // held for as long as a probe is out
 }
 
 func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
@@ -58,8 +57,11 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) Close() error {
 	c.expiry.Stop()
 	c.shut()
+	watching.remove(c)
+	screening.remove(c)
 	err := c.socket.Close()
-	c.watchers.Wait()
+	c.probing.Lock()
+	defer c.probing.Unlock()
 	return err
 }
 
@@ -68,55 +70,58 @@ func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
 	if !peer.Role.Server() {
 		return
 	}
-	c.watchers.Go(func() {
-		for cred.Screen(peer) == nil {
-			if !wait.Sleep(c.open, wait.Coarse(screenEvery)) {
-				return
-			}
+	screening.add(c, func() {
+		if cred.Screen(peer) != nil {
+			c.socket.Close()
 		}
-		c.socket.Close()
 	})
 }
 
-// watch probes the peer when it is quiet, and closes the socket if it stays so.
+// A watch probes the peer when it is quiet, and closes the socket if it stays so.
 // gRPC's own keepalive cannot ping more often than every ten seconds.
 //
 // Silence is counted in ticks and not by the clock: time in which this process
 // was paused or starved is not held against the peer.
+type watch struct {
+	*conn
+	probe func(context.Context)
+	idle  func() bool
+
+	reads, writes        uint64 // at the last tick
+	silent, rested, rest int
+}
+
 func (c *conn) watch(probe func(context.Context), idle func() bool) {
-	c.watchers.Go(func() {
-		ticker := time.NewTicker(watchTick)
-		defer ticker.Stop()
-		var lastReads, lastWrites uint64
-		rested, rest := 0, restTicks/2+rand.N(restTicks)
-		for silent := 0; silent < giveUpTicks; {
-			select {
-			case <-c.open.Done():
-				return
-			case <-ticker.C:
-				ticker.Reset(wait.Coarse(watchTick))
-			}
-			reads, writes := c.socket.reads.Load(), c.socket.writes.Load()
-			// On a full link a probe waits behind our own data. But a write that
-			// was blocked and has moved on shows that the peer is taking it.
-			drained := lastWrites%2 == 1 && writes != lastWrites
-			switch {
-			case reads != lastReads || drained:
-				silent, rested = 0, 0
-			case silent == 0 && rested < rest && idle != nil && idle():
-				rested++
-			default:
-				silent++
-			}
-			lastReads, lastWrites = reads, writes
-			if silent >= probeTicks {
-				ctx, cancel := context.WithTimeout(c.open, watchTick)
-				probe(ctx)
-				cancel()
-			}
-		}
-		c.socket.Close()
-	})
+	w := &watch{conn: c, probe: probe, idle: idle, rest: restTicks/2 + rand.N(restTicks)}
+	watching.add(c, w.tick)
+}
+
+func (w *watch) tick() {
+	reads, writes := w.socket.reads.Load(), w.socket.writes.Load()
+	// On a full link a probe waits behind our own data. But a write that
+	// was blocked and has moved on shows that the peer is taking it.
+	drained := w.writes%2 == 1 && writes != w.writes
+	switch {
+	case reads != w.reads || drained:
+		w.silent, w.rested = 0, 0
+	case w.silent == 0 && w.rested < w.rest && w.idle != nil && w.idle():
+		w.rested++
+	default:
+		w.silent++
+	}
+	w.reads, w.writes = reads, writes
+	switch {
+	case w.silent >= giveUpTicks:
+		w.socket.Close()
+	case w.silent >= probeTicks && w.probing.TryLock():
+		// A second probe would only wait behind the first, and burden a busy peer.
+		go func() {
+			defer w.probing.Unlock()
+			ctx, cancel := context.WithTimeout(w.open, giveUpTicks*watchTick/2)
+			defer cancel()
+			w.probe(ctx)
+		}()
+	}
 }
 
 // Ping checks that the server at the end of a channel answers.

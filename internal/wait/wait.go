@@ -4,6 +4,7 @@ package wait
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 )
 
@@ -47,4 +48,18 @@ func Floor(t time.Time) time.Time { return t.Add(-time.Duration(t.Nanosecond()) 
 func Coarse(d time.Duration) time.Duration {
 	now := time.Now()
 	return Floor(now.Add(d + Grain/2)).Sub(now)
+}
+
+// LullEvery is how far apart the moments are that Lull chooses.
+const LullEvery = 500 * time.Millisecond
+
+// lullPhase is this process's own, so that many on one machine do not wake together.
+var lullPhase = rand.N(LullEvery/Grain) * Grain
+
+// Lull returns d, give or take half of LullEvery, such that a wait from now ends at a
+// moment which all this process's lulls share. An idle process then wakes twice a
+// second, however many chores it has. It is for waits of LullEvery or more.
+func Lull(d time.Duration) time.Duration {
+	d += LullEvery / 2
+	return d - (time.Duration(time.Now().Add(d).Nanosecond())+lullPhase)%LullEvery
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/twinfs/twinfs/internal/kv/compactor"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -51,7 +52,11 @@ func (d *Depot) openIndex() (err error) {
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	d.index, err = pebble.Open(d.fs.PathJoin(d.dir, "index"), o)
+	compactions := compactor.New()
+	o.Experimental.CompactionScheduler = compactions
+	if d.index, err = pebble.Open(d.fs.PathJoin(d.dir, "index"), o); err == nil {
+		compactions.Start()
+	}
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,11 +29,6 @@ const (
 	replyBatchBytes = 1 << 20
 	// reassurance is how often a client that is kept waiting hears from the server.
 	reassurance = 200 * time.Millisecond
-
-	// Clients that are not at work hear of a new standing in turn. Told all at once,
-	// they and their questions would hold up the very failover that is the news.
-	tellPerCaller = 200 * time.Microsecond
-	tellWithin    = 2 * time.Second
 )
 
 // A call is a request that has yet to be answered.
@@ -125,8 +119,8 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	}
 	defer s.shares.leave(c.share)
 	defer c.depart()
-	s.callers.Add(1)
-	defer s.callers.Add(-1)
+	s.audience.join(c)
+	defer s.audience.leave(c)
 	c.holdPathLeases()
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
@@ -239,7 +233,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.mu.Unlock()
 
 		batch := &wire.Replies{Recall: c.recall.Swap(0)}
-		if now := s.standing.Load(); tell || now.changed != told.changed || s.inlineLimit() != toldLimit {
+		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
 		}
@@ -252,8 +246,6 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 
 		select {
 		case <-c.wake:
-		case <-told.changed:
-			s.awaitTurn(c)
 		case <-c.quiet.C:
 			if c.waiting.Load() > 0 {
 				c.queue(nil, 0)
@@ -262,21 +254,6 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		case <-c.ctx.Done():
 			return context.Cause(c.ctx)
 		}
-	}
-}
-
-// awaitTurn returns when a caller is to hear of a new standing, or has asked something.
-func (s *server) awaitTurn(c *caller) {
-	if c.waiting.Load() > 0 || s.holder.Now() < time.Duration(c.worksUntil.Load()) {
-		return
-	}
-	select {
-	case <-time.After(rand.N(min(time.Duration(s.callers.Load())*tellPerCaller, tellWithin))):
-	case <-c.wake:
-	case <-c.quiet.C:
-		c.queue(nil, 0)
-		c.quiet.Reset(reassurance)
-	case <-c.ctx.Done():
 	}
 }
 

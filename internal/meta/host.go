@@ -15,8 +15,8 @@ import (
 // standing is a replica.Standing, published for goroutines that take no lock.
 type standing struct {
 	replica.Standing
-	// changed is closed when anything but the end of the lease changes.
-	changed chan struct{}
+	// edition rises when anything but the end of the lease changes.
+	edition uint64
 }
 
 type outgoing struct {
@@ -67,7 +67,7 @@ func (s *server) publish(now time.Duration) {
 
 	old, next := s.standing.Load(), s.replica.Standing(now)
 	if old == nil {
-		s.standing.Store(&standing{next, make(chan struct{})})
+		s.standing.Store(&standing{next, 0})
 		return
 	}
 	renewed := old.Standing
@@ -75,10 +75,10 @@ func (s *server) publish(now time.Duration) {
 	switch {
 	case old.Standing == next:
 	case renewed == next:
-		s.standing.Store(&standing{next, old.changed})
+		s.standing.Store(&standing{next, old.edition})
 	default:
-		s.standing.Store(&standing{next, make(chan struct{})})
-		close(old.changed)
+		s.standing.Store(&standing{next, old.edition + 1})
+		s.audience.news.Ring()
 	}
 }
 

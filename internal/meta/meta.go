@@ -74,7 +74,7 @@ type server struct {
 	stores    [2]storeNews
 
 	editions storelist.Editions
-	callers  atomic.Int64 // streams that are open
+	audience *audience
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
@@ -124,7 +124,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), pathLeases: pathlease.New(holder.Now())}
-	s.ferry = ferry.New()
+	s.ferry, s.audience = ferry.New(), newAudience()
 	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
 	// The server outlives stop for as long as it takes to hand over.
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
@@ -155,6 +155,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	wire.RegisterPassesServer(holder.Server, pass.NewDesk(grid, holder.Dialer.Cred, s.admitToPass, s.log))
 	s.registerTools()
 	s.startReaders()
+	s.tasks.Go(func() { s.audience.run(s.ctx, holder.Now) })
 	s.tasks.Go(func() { s.retireOn(stop) })
 	unwatch := monitor.Watch(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))

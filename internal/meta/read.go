@@ -65,7 +65,7 @@ func (s *server) answerRead(c call) {
 // The time is read first, so a pause between the two can only refuse.
 func (s *server) stillCurrent(before *standing) bool {
 	now, after := s.holder.Now(), s.standing.Load()
-	return after.changed == before.changed && after.Current(now)
+	return after.edition == before.edition && after.Current(now)
 }
 
 func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {

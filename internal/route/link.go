@@ -105,33 +105,53 @@ func (l *link) probe(now time.Time) {
 // maintain keeps a stream to the server open until ctx ends.
 func (r *Router) maintain(ctx context.Context, l *link) {
 	defer l.server.close()
-	backoff := minBackoff
+	backoff, patience := minBackoff, idleDoubt
 	for {
 		began := time.Now()
-		r.converse(ctx, l)
+		served := r.converse(ctx, l)
 		if time.Since(began) > maxBackoff {
 			backoff = minBackoff
+		}
+		if served {
+			patience = idleDoubt
+		}
+		if r.content() {
+			l.server.close() // gRPC would go on dialling by itself
+			if !r.linger(ctx, rand.N(patience)) {
+				return
+			}
+			patience = idleBackoff
 		}
 		// The jitter spreads out the thousands of clients that lost the server together.
 		if !wait.Sleep(ctx, backoff/2+rand.N(backoff)) {
 			return
 		}
-		// Otherwise they would all be at its door within a moment of its return.
-		for until := time.Now().Add(rand.N(idleBackoff)); backoff == maxBackoff && time.Now().Before(until) && r.content(); {
-			l.server.close() // gRPC would go on dialling by itself
-			if !wait.Sleep(ctx, maxBackoff/2) {
-				return
-			}
-		}
 		backoff = min(2*backoff, maxBackoff)
 	}
 }
 
-// content reports whether the client is idle, and has a primary should that change.
+// linger waits for as long as the client is content, up to a limit, so that a crowd is
+// not all at a server's door at once. It reports false if ctx ended.
+func (r *Router) linger(ctx context.Context, limit time.Duration) bool {
+	for until := time.Now().Add(limit); time.Now().Before(until) && r.content(); {
+		if !wait.Sleep(ctx, min(maxBackoff/2, time.Until(until))) {
+			return false
+		}
+	}
+	return true
+}
+
+// content reports whether the client is idle, and has a primary should that change,
+// or may still expect to hear of one.
 func (r *Router) content() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.worked) > workLasts && r.writable.since.IsZero()
+	now := time.Now()
+	return r.idle(now) && (r.writable.since.IsZero() || now.Sub(r.writable.noticed) < idleFailover)
+}
+
+func (r *Router) idle(now time.Time) bool {
+	return now.Sub(r.worked) > workLasts && len(r.changes.pending) == 0
 }
 
 // work notes that a call has begun.
@@ -149,8 +169,9 @@ func (l *link) declare(now time.Time) {
 	}
 }
 
-// converse runs one stream until it breaks or the Router hangs up.
-func (r *Router) converse(ctx context.Context, l *link) {
+// converse runs one stream until it breaks or the Router hangs up. It reports whether
+// the server said anything on it.
+func (r *Router) converse(ctx context.Context, l *link) (served bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	out := &outbox{ready: wait.NewBell(), cancel: cancel}
@@ -165,6 +186,7 @@ func (r *Router) converse(ctx context.Context, l *link) {
 	for err == nil {
 		var batch *wire.Replies
 		if batch, err = s.Recv(); err == nil {
+			served = true
 			r.receive(l, out, batch)
 		}
 	}
@@ -179,6 +201,7 @@ func (r *Router) converse(ctx context.Context, l *link) {
 		r.hangUp(l, err)
 		r.reconsider(time.Now())
 	}
+	return served
 }
 
 // transmit sends whatever has gathered in the outbox. It never waits for more:
@@ -292,12 +315,30 @@ func (r *Router) takeBack(c *Call) {
 	}
 }
 
-// probeAll finds out which servers remain, since faults seldom come alone.
+// probeAll finds out which servers remain, since faults seldom come alone. An idle
+// client takes its time: all have seen the same fault, and the servers are dealing with it.
 func (r *Router) probeAll(now time.Time) {
-	for _, l := range r.links {
-		l.probe(now)
+	defer r.rouse()
+	if !r.idle(now) {
+		for _, l := range r.links {
+			l.probe(now)
+		}
+	} else if r.doubted = now; r.doubtDue.IsZero() {
+		r.doubtDue = now.Add(idleDoubt + rand.N(idleDoubt))
 	}
-	r.rouse()
+}
+
+// settleDoubt pings the servers that have not spoken since probeAll put that off.
+func (r *Router) settleDoubt(now time.Time) {
+	if r.doubtDue.IsZero() || now.Before(r.doubtDue) && r.idle(now) {
+		return
+	}
+	r.doubtDue = time.Time{}
+	for _, l := range r.links {
+		if l.heard.Before(r.doubted) {
+			l.probe(now)
+		}
+	}
 }
 
 // rejection returns the servers' refusal of the credential, if no server is

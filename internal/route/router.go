@@ -51,6 +51,10 @@ const (
 	// hears news later, and is in no hurry to reach a server that it can do without.
 	workLasts   = wire.AtWorkFor / 2
 	idleBackoff = 10 * time.Second
+	idleDoubt   = 2 * time.Second // at most until it first redials, and at least until it pings the rest
+	// idleFailover is how long it waits to be told of a new primary. It then has time
+	// to redial before it would refuse a change.
+	idleFailover = readOnlyAfter - hindsight - redialledAfter
 
 	queryLimit  = time.Minute // for a server that answers pings but not the query
 	changeLimit = 10 * time.Minute
@@ -78,6 +82,7 @@ type Router struct {
 	window      chan struct{} // a token for each change in flight
 	wake        wait.Bell     // tells the watcher that calls are waiting
 	session     atomic.Pointer[Session]
+	reported    atomic.Pointer[report] // nil unless the last KeepAlive was answered
 	sites       atomic.Uint32
 	inlineLimit atomic.Uint32
 	stop        context.CancelFunc
@@ -88,6 +93,8 @@ type Router struct {
 	mu       sync.Mutex
 	closed   bool
 	worked   time.Time // when its last call began, KeepAlives aside
+	doubted  time.Time // when it last had reason to ping every server, but was idle
+	doubtDue time.Time // when it will; zero if it has
 	dozing   bool      // the watcher is on its idle timer
 	current  outage    // of servers whose answers are current
 	readable outage    // of servers that answer at all

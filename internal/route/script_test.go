@@ -30,6 +30,8 @@ type grid struct {
 	outcomes  map[uint64]bool
 	applied   []string
 	holds     []*wire.Hold
+
+	pings, keepAlives int
 }
 
 type scriptedServer struct {
@@ -191,6 +193,7 @@ func (st *scriptedStream) Send(batch *wire.Requests) error {
 			s.declared = time.Now()
 		}
 		if len(batch.Requests) == 0 {
+			s.grid.pings++
 			st.replies <- &wire.Replies{Standing: s.standing}
 		}
 		for _, req := range batch.Requests {
@@ -219,6 +222,7 @@ func (st *scriptedStream) answer(req *wire.Request, reply *wire.Reply) error {
 			return wire.Gone
 		}
 	case wire.ForPrimary:
+		g.keepAlives++
 		g.holds = req.GetKeepAlive().GetHolds()
 	case wire.Change:
 		if st.refused || s.refuseNext || !s.standing.Writable {

@@ -1,8 +1,10 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -124,17 +126,20 @@ func (r *Router) held() []*wire.Hold {
 	if list == nil {
 		return nil
 	}
-	return list()
+	return slices.SortedFunc(slices.Values(list()), func(a, b *wire.Hold) int { return cmp.Compare(a.Ino, b.Ino) })
+}
+
+// A report is what a KeepAlive told a primary.
+type report struct {
+	at      time.Time
+	session *Session
+	holds   []*wire.Hold // in order of inode
 }
 
 func (r *Router) keepAlive(ctx context.Context, idleRenewal time.Duration) {
-	var renewed time.Time
-	holding := false // as the primary last heard
 	// A little under the period, so that an idle primary needs no ping as well.
 	for wait.Sleep(ctx, wait.Coarse(keepAliveEvery-3*tick-rand.N(4*tick))) {
-		// A session that holds nothing has little to say, and nothing to lose by expiring.
-		holds := len(r.held()) > 0
-		if !holds && (r.liveSession() == nil || !holding && time.Since(renewed) < idleRenewal) {
+		if !r.renewalDue(idleRenewal) {
 			continue
 		}
 		s, err := r.Session(ctx)
@@ -143,21 +148,38 @@ func (r *Router) keepAlive(ctx context.Context, idleRenewal time.Duration) {
 		}
 		if err != nil {
 			r.log.Debug("no keep-alive this round", "error", err)
-			continue
 		}
-		renewed, holding = time.Now(), holds || len(r.held()) > 0
 	}
 }
 
-// Renew sends a KeepAlive, which refreshes the session's grant or finds that it
-// has ended. The Router does so by itself, every two seconds while files are held.
-func (r *Router) Renew(ctx context.Context, s *Session) error {
-	keep := &wire.KeepAlive{Holds: r.held()}
-	reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
-	if err == nil {
-		s.grant.Store(reply.Grant)
+// renewalDue reports whether the primary lacks news of the client's holds, or is due
+// a sign that its session lives.
+func (r *Router) renewalDue(idleRenewal time.Duration) bool {
+	s, holds, last := r.liveSession(), r.held(), r.reported.Load()
+	switch {
+	case s == nil:
+		return len(holds) > 0
+	case last == nil || last.session != s || !slices.EqualFunc(holds, last.holds, (*wire.Hold).EqualVT):
+		return true
+	case len(holds) == 0:
+		return time.Since(last.at) >= idleRenewal // it has nothing to lose by expiring
 	}
-	return err
+	return time.Since(last.at) >= idleRenewal/2
+}
+
+// Renew sends a KeepAlive, which refreshes the session's grant or finds that it
+// has ended. The Router does so by itself, within two seconds of a change in what is held.
+func (r *Router) Renew(ctx context.Context, s *Session) error {
+	said := &report{at: time.Now(), session: s, holds: r.held()}
+	keep := &wire.KeepAlive{Holds: said.holds}
+	reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
+	if err != nil {
+		r.reported.Store(nil) // it may have arrived
+		return err
+	}
+	s.grant.Store(reply.Grant)
+	r.reported.Store(said)
+	return nil
 }
 
 // closeSession frees the session's locks now. If that fails, expiry does it.

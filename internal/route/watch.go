@@ -17,6 +17,7 @@ type outage struct {
 	announced bool          // a server says that it has stopped only a lease after the fault
 	last      *link         // the server that offered it most recently
 	since     time.Time     // zero while one does
+	noticed   time.Time     // when since was set
 }
 
 // note records which server offers the service now, if any.
@@ -25,11 +26,11 @@ func (o *outage) note(l *link, now time.Time) {
 	case l != nil:
 		o.last, o.since = l, time.Time{}
 	case o.since.IsZero() && o.announced && o.last.live():
-		o.since = now.Add(-o.hindsight)
+		o.since, o.noticed = now.Add(-o.hindsight), now
 	case o.since.IsZero():
 		// An idle client, or one that was itself suspended, may have heard from the
 		// server long before the fault. It still gives the failover most of the limit.
-		o.since = later(o.last.heard, now.Add(-o.hindsight))
+		o.since, o.noticed = later(o.last.heard, now.Add(-o.hindsight)), now
 	}
 }
 
@@ -109,6 +110,7 @@ func (r *Router) watch(ctx context.Context) {
 // listen pings the servers that should have spoken, and suspects those that
 // have not answered.
 func (r *Router) listen(now time.Time) {
+	r.settleDoubt(now)
 	for _, l := range r.links {
 		if now.Sub(r.worked) < workLasts {
 			l.declare(now)
@@ -143,6 +145,9 @@ func (r *Router) pause(now time.Time) time.Duration {
 		return tick
 	}
 	pause := idlePing
+	if !r.doubtDue.IsZero() {
+		pause = min(pause, r.doubtDue.Sub(now))
+	}
 	for _, l := range r.links {
 		switch {
 		case len(l.calls) > 0:

@@ -88,10 +88,15 @@ func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
 	}, opts...)...)}
 }
 
-// Crowded is the option for a server that every client stays connected to. It
-// checks on quiet ones less often than resting connections check on it.
-func Crowded() grpc.ServerOption {
-	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * restTicks * watchTick, Timeout: 15 * time.Second})
+// Crowded returns the options for a server that every client stays connected to.
+func Crowded() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		// It checks on quiet clients less often than resting connections check on it.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * restTicks * watchTick, Timeout: 15 * time.Second}),
+		// gRPC takes a whole buffer for the least reply, and then yields before it sends.
+		// So a server that falls behind holds one for every client at once.
+		grpc.WriteBufferSize(recordBytes),
+	}
 }
 
 // Listen opens a node's port.

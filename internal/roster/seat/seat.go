@@ -64,7 +64,7 @@ func Take(grid *config.Grid, name, role string, log *slog.Logger) (*Holder, erro
 	if h.listener, err = transport.Listen(node); err != nil {
 		return nil, errors.Join(err, h.claim.Close())
 	}
-	h.Server = transport.NewServer(dialer.Cred, grpc.WaitForHandlers(true), transport.Crowded())
+	h.Server = transport.NewServer(dialer.Cred, append(transport.Crowded(), grpc.WaitForHandlers(true))...)
 	return h, nil
 }
 

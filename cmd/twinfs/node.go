@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -151,8 +152,12 @@ each old one until that has been replaced. Draining goes on if this is interrupt
 	}
 	untilEmpty := cmd.Flags().Bool("wait", true, "wait until it is empty")
 	return a.registryCommand(cmd, func(r *registry, args []string) error {
-		if _, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_DRAIN}); err != nil || !*untilEmpty {
+		drained, err := r.changeStore(&wire.ChangeStore{Name: args[0], Action: wire.ChangeStore_DRAIN})
+		if err != nil {
 			return err
+		}
+		if r.warnOfTooFewStores(cmd.ErrOrStderr(), drained.Info); !*untilEmpty {
+			return nil
 		}
 		for said := ""; ; {
 			report, err := r.changeStore(&wire.ChangeStore{Name: args[0]})
@@ -174,6 +179,21 @@ each old one until that has been replaced. Draining goes on if this is interrupt
 			}
 		}
 	})
+}
+
+// warnOfTooFewStores only warns, since a failing disk may have to be drained whatever the cost.
+func (r *registry) warnOfTooFewStores(to io.Writer, drained *wire.StoreInfo) {
+	reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_ListStores{ListStores: &wire.ListStores{}}})
+	left := 0
+	for _, s := range reply.GetStores() {
+		if s.Site == drained.Site && s.Id != drained.Id && s.State == wire.StoreInfo_UP && !s.Full {
+			left++
+		}
+	}
+	if err == nil && left < 2 {
+		fmt.Fprintf(to, "warning: stores in service at %s: %d. Saves need one there, and two while it is the only site; `twinfs node undrain %s` undoes this\n",
+			r.grid.Sites[drained.Site], left, drained.Name)
+	}
 }
 
 func copiesLeft(report *wire.StoreReport) string {

@@ -102,6 +102,7 @@ Without --lose, it only says what would be lost.`,
 		if err != nil {
 			return err
 		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Credentials that were revoked while %s was alone work again; revoke them again.\n", plan.Lose)
 		return announceLease(cmd, report)
 	})
 }

@@ -115,6 +115,9 @@ func (c *call) setProject(ref *wire.Ref, top bool) error {
 	case top && dir.isTop():
 		return nil
 	case top:
+		if err := c.inheritTrash(dir); err != nil {
+			return err
+		}
 		dir.join(c.tx, dir.ino)
 	case !dir.isTop():
 		return wire.Errorf(wire.Invalid, "the directory is not a project")

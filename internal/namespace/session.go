@@ -2,11 +2,13 @@ package namespace
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/kv/codec"
+	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/namespace/locks"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -22,7 +24,10 @@ const (
 	lastSession = 1<<31 - 1
 	sessionSkip = 1 << 22
 	maxSkips    = 16
-	sweepBatch  = 1024 // keys that one EndSession deletes
+	maxAge      = 2 * 366 * 24 * time.Hour
+	// sessionsPerSecond is more than a restored grid opens, on average, before it is restored again.
+	sessionsPerSecond = 16
+	sweepBatch        = 1024 // keys that one EndSession deletes
 )
 
 // A session is one client's run. It numbers inodes and changes, and owns locks.
@@ -116,12 +121,15 @@ func (c *call) closeSession() error {
 	}
 }
 
-// SkipSessions jumps past the sessions, and so the inodes, that a history which
-// was given up may have numbered.
-func SkipSessions(tx kv.Txn) {
+// SkipNumbers jumps past the sessions, inodes, users and groups that a history which
+// was given up may have numbered. The jump grows with the age of the state, so that two
+// restores of one backup land apart.
+func SkipNumbers(tx kv.Txn, age time.Duration) {
+	seconds := uint32(min(max(age, 0), maxAge) / time.Second)
 	if last, err := loadNumber(tx, []byte{counterTable}); err == nil {
-		storeNumber(tx, []byte{counterTable}, last+sessionSkip)
+		storeNumber(tx, []byte{counterTable}, last+sessionSkip+sessionsPerSecond*uint64(seconds))
 	}
+	accounts.SkipNumbers(tx, seconds)
 }
 
 // Forsake prepares a history to go on after forced promotions that it knows nothing of,
@@ -133,7 +141,7 @@ func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
 	}
 	// Each earlier promotion made a jump of its own, perhaps from this very number.
 	for range min(promotions, maxSkips) {
-		SkipSessions(tx)
+		SkipNumbers(tx, 0)
 	}
 	if catalog.KeepStrays(tx, lostSite); promotions > 1 {
 		catalog.KeepStrays(tx, 1-lostSite)

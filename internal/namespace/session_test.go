@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
@@ -95,7 +96,7 @@ func TestInodeNumbersAreNeverReused(t *testing.T) {
 	c.reclaimAll()
 	c.refused(wire.Invalid, reuse)
 
-	c.update(func(tx kv.Txn) error { SkipSessions(tx); return nil })
+	c.update(func(tx kv.Txn) error { SkipNumbers(tx, 0); return nil })
 	equal(t, "the next session", c.connect(auth.RoleAdmin, "admin").session, c.session+sessionSkip+1)
 }
 
@@ -119,4 +120,28 @@ func TestAnEndedSessionLosesItsLocksAndCannotSave(t *testing.T) {
 	holder.ok(&wire.CloseSession{})
 	other.ok(take)
 	Sessions(g.keys, func(id uint64) bool { equal(t, "the session left", id, other.session); return true })
+}
+
+func TestAUserOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
+	add := func(g *grid, name string) *wire.User {
+		return g.root.ok(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: name}}}).Account.Users[0]
+	}
+	lost, kept := newGrid(t), newGrid(t)
+	bob := add(lost, "bob")
+	kept.update(func(tx kv.Txn) error { Forsake(tx, 1, 0); return nil })
+	if carl := add(kept, "carl"); carl.Uid == bob.Uid || carl.Gid == bob.Gid {
+		t.Errorf("%v has the numbers of %v", carl, bob)
+	}
+}
+
+func TestTwoRestoresOfOneBackupNumberApart(t *testing.T) {
+	first, second := newGrid(t), newGrid(t)
+	first.update(func(tx kv.Txn) error { SkipNumbers(tx, time.Hour); return nil })
+	second.update(func(tx kv.Txn) error { SkipNumbers(tx, time.Hour+time.Minute); return nil })
+	later := second.connect(auth.RoleAdmin, "admin").session
+	for range 500 {
+		if first.connect(auth.RoleAdmin, "admin").session >= later {
+			t.Fatal("both gave out session", later)
+		}
+	}
 }

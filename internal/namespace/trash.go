@@ -139,6 +139,7 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 	}
 	c.reply.Trash = new(wire.TrashPage)
 	places := c.newAtlas(dir.ino)
+	above, err := c.ancestors(dir) // what was deleted here stays with the project of that time
 	// A cursor is a key without its table, so no other table can be read with one.
 	from := append([]byte{trashTable}, op.From...)
 	for from != nil && err == nil && c.reply.Trash.Next == nil {
@@ -151,9 +152,32 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 		switch from = key(trashTable, project+1, nil); {
 		case places.spent():
 			c.reply.Trash.Next = first[1:]
-		case project == dir.project || places.find(project).inside:
+		case project == dir.project || above[project] || places.find(project).inside:
 			err = c.listTrash(places, project, first)
 		}
+	}
+	return err
+}
+
+func (c *call) ancestors(dir *inode) (inos map[uint64]bool, err error) {
+	inos = map[uint64]bool{}
+	for err == nil && dir.ino != wire.RootIno && dir.links > 0 && len(inos) < maxClimbed && !inos[dir.parent] {
+		inos[dir.parent] = true
+		dir, err = loadInode(c.r, dir.parent)
+	}
+	return inos, err
+}
+
+// inheritTrash gives a new project the trash of the one around it, so that setting a
+// limit on a directory does not quietly take its safety net away.
+func (c *call) inheritTrash(dir *inode) error {
+	outer, err := c.topAbove(dir.parent)
+	if err != nil || outer == 0 {
+		return err
+	}
+	around, err := quota.Load(c.r.Get, quota.Project(outer))
+	if err == nil && around.Trash {
+		c.tx.Adjust(quota.Project(dir.ino), func(a *quota.Account) { a.Trash, a.Retention = true, around.Retention })
 	}
 	return err
 }

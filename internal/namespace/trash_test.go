@@ -113,3 +113,18 @@ func TestALongTrashComesInPages(t *testing.T) {
 	equal(t, "the files in one trash", len(strings.Fields(c.trash("q"))), MaxPage+10)
 	equal(t, "the files in both", len(strings.Fields(c.trash(""))), 2*(MaxPage+10))
 }
+
+func TestADirectoryThatBecomesAProjectKeepsItsTrash(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	inner := c.create("p/inner", typeDir|0o755).Attr.Ref()
+	c.write("p/inner/before", "1")
+	c.write("p/inner/after", "2")
+	c.ok(c.removeOf("p/inner/before", false))
+	c.ok(&wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: inner, MaxFiles: new(int64(10))})
+	g.adoptAll()
+	c.ok(c.removeOf("p/inner/after", false))
+	equal(t, "the trash", c.trash("p/inner"), "/p/inner/before /p/inner/after")
+}

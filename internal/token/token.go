@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 
@@ -86,6 +87,10 @@ func refusal(why error) error {
 	return wire.Errorf(wire.Unauthorized, "the token is refused: %.300s", why.Error())
 }
 
+// issueLeeway is how far an issuer's clock may be ahead. A revocation spares the tokens
+// that claim to be newer than it is.
+const issueLeeway = time.Minute
+
 func identify(issuer config.Issuer, t *oidc.IDToken) (id auth.Identity, err error) {
 	if !slices.ContainsFunc(t.Audience, func(a string) bool { return slices.Contains(issuer.Audiences, a) }) {
 		return id, errors.New("its audience is not " + strings.Join(issuer.Audiences, " or "))
@@ -96,6 +101,9 @@ func identify(issuer config.Issuer, t *oidc.IDToken) (id auth.Identity, err erro
 	}
 	if version, ok := claims["wlcg.ver"].(string); ok && !strings.HasPrefix(version, "1.") {
 		return id, errors.New("it follows a later version of the WLCG profile")
+	}
+	if time.Until(t.IssuedAt) > issueLeeway {
+		return id, errors.New("it was issued in the future; check the issuer's clock, and this machine's")
 	}
 	var claimed string
 	if issuer.UserClaim != "" {

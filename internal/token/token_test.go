@@ -35,6 +35,7 @@ func TestBadTokensAreRefused(t *testing.T) {
 	for name, c := range map[string]struct{ token, why string }{
 		"expired":          {issuer.Token(claims{"exp": time.Now().Unix() - 1}), "expired"},
 		"endless":          {issuer.Token(claims{"exp": nil}), "expired"},
+		"from the future":  {issuer.Token(claims{"iat": time.Now().Unix() + 1800}), "future"},
 		"not yet good":     {issuer.Token(claims{"nbf": time.Now().Unix() + 1800}), "nbf"},
 		"wrong audience":   {issuer.Token(claims{"aud": "elsewhere"}), "audience"},
 		"any audience":     {issuer.Token(claims{"aud": "https://wlcg.cern.ch/jwt/v1/any"}), "audience"},

@@ -14,6 +14,8 @@ import (
 // administrator's mount passes through unchanged.
 const firstNumber = 1_000_000
 
+const numberSkip = 1_000_000
+
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]*$`)
 
 func checkName(name string) error {
@@ -75,6 +77,16 @@ func Added(r kv.Reader, change *wire.AccountChange) *wire.AccountReply {
 		reply.Groups = []*wire.Group{group}
 	}
 	return reply
+}
+
+// SkipNumbers jumps past the users and groups that a history which was given up may
+// have numbered. Their files may yet be salvaged, and must not become a stranger's. It
+// jumps by the given count more than usual.
+func SkipNumbers(tx kv.Txn, more uint32) {
+	next, _, err := getNumber(tx, nameKey(counterTable, ""))
+	if next = max(next, firstNumber); err == nil && next < math.MaxUint32-2*numberSkip-more {
+		putNumber(tx, nameKey(counterTable, ""), next+numberSkip+more)
+	}
 }
 
 // claim gives a name a number: the wanted one, or if that is zero, a new one.

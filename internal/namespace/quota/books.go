@@ -73,7 +73,14 @@ func (b *Books) add(c Charge, sign int64) {
 }
 
 // Adjust changes a subject's settings when the transaction ends.
-func (b *Books) Adjust(s Subject, adjust func(*Account)) { b.entry(s).adjust = adjust }
+func (b *Books) Adjust(s Subject, adjust func(*Account)) {
+	e := b.entry(s)
+	if earlier := e.adjust; earlier != nil {
+		e.adjust = func(a *Account) { earlier(a); adjust(a) }
+	} else {
+		e.adjust = adjust
+	}
+}
 
 func (e *entry) balance(r kv.Reader, lenient bool) (err error) {
 	if e.change == (Usage{}) && e.adjust == nil {

@@ -60,7 +60,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in 
 	if err != nil {
 		return nil, err
 	}
-	if err := markRestored(draft, epoch, seq, log); err != nil {
+	if err := markRestored(draft, epoch, seq, time.Since(time.Unix(0, r.label.Time)), log); err != nil {
 		return nil, err
 	}
 	// Without the ledger this roster elects nobody, so a crash here only means trying again.
@@ -98,15 +98,15 @@ func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err 
 }
 
 // markRestored adds the record that guards what came after the backup: its copies
-// on the stores, and the numbers of its sessions and inodes.
-func markRestored(dir string, epoch, seq uint64, log *slog.Logger) error {
+// on the stores, and the numbers of its sessions, inodes and users.
+func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Logger) error {
 	l, err := ledger.Open(vfs.Default, dir, ledger.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
 		return err
 	}
 	view := l.View(ledger.Latest)
 	tx := kv.NewDraft(view)
-	namespace.SkipSessions(tx)
+	namespace.SkipNumbers(tx, age)
 	catalog.KeepStrays(tx, 0)
 	catalog.KeepStrays(tx, 1)
 	if err = view.Close(); err == nil {

@@ -73,6 +73,15 @@ func PrefetchCopies(r kv.Reader, receipts []*wire.Receipt) {
 	}
 }
 
+// PrefetchUpload reads the keys that a save of the upload will find absent. The
+// upload need not have been checked.
+func PrefetchUpload(r kv.Reader, u *wire.Upload) {
+	receipts := u.GetReceipts()
+	for _, receipt := range receipts[:min(len(receipts), 2)] {
+		r.Get(indexKey(receipt.GetCopy().GetStore(), receipt.GetCopy().GetSerial()))
+	}
+}
+
 // AddCopies records the copies that repair has made, and gives up those that
 // they make needless. A receipt that is of no use is passed over, and the sweep
 // will find its copy. It returns how many files are no longer short of a copy.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
@@ -76,6 +77,8 @@ func (o *office) rehearse(c call) {
 	defer view.Close()
 	if !namespace.Prefetch(view, c.Request) {
 		o.runChange(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
+	} else if uploads := c.GetCreate().GetSave().GetUploads(); len(uploads) > 0 {
+		catalog.PrefetchUpload(view, uploads[0]) // a new file seldom has more
 	}
 }
 

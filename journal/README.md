@@ -68,6 +68,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [connections](connections.md): noticing silence, and what made gRPC faster.
 - [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
 - [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.
+- [the-least-busy-store](the-least-busy-store.md): a client asks three stores before a large upload, since chance alone cost a quarter of the throughput.
 - [one-core-machines](one-core-machines.md): a goroutine waiting in the kernel held up all the others.
 - [loading-many-files](loading-many-files.md): filling a grid with a hundred million files, for benchmarks.
 

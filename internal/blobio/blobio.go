@@ -66,13 +66,14 @@ type Options struct {
 
 // A Client is safe for concurrent use.
 type Client struct {
-	opts      Options
-	site      int
-	directory *directory
-	reports   *reports
-	siteLeft  atomic.Pointer[time.Time] // nil while saves need both sites
-	lastTurn  atomic.Int64
-	window    atomic.Int64 // where this client's share of a large site's stores starts
+	opts       Options
+	site       int
+	directory  *directory
+	reports    *reports
+	siteLeft   atomic.Pointer[time.Time] // nil while saves need both sites
+	lastTurn   atomic.Int64
+	window     atomic.Int64 // where this client's share of a large site's stores starts
+	lastUpload atomic.Int64 // its bytes
 
 	ctx    context.Context
 	stop   context.CancelFunc

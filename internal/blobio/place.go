@@ -56,6 +56,7 @@ func (c *Client) ownWindow() int {
 
 // uploaded notes that an upload has ended.
 func (c *Client) uploaded(bytes int64) {
+	c.lastUpload.Store(bytes)
 	if bytes >= jumpAfter {
 		c.window.Store(rand.Int64N(anyWindow))
 	}

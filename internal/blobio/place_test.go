@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -85,6 +86,39 @@ func TestAClientWritesToFewOfALargeSitesStores(t *testing.T) {
 	}
 	if chosen, _ := placer(t, stores...)(placement{window: 497}); len(chosen) != windowStores {
 		t.Errorf("chose %v", chosen)
+	}
+}
+
+func TestALargeUploadGoesToTheLeastBusyStoreThatAnswers(t *testing.T) {
+	const silent = math.MaxUint32
+	for _, c := range []struct {
+		uploads []uint32
+		want    uint32
+		wait    time.Duration
+	}{
+		{[]uint32{5, 2, 3}, 1, 0},
+		{[]uint32{2, 2, 2}, 0, 0},
+		{[]uint32{0, silent, 0}, 0, 0},
+		{[]uint32{silent, 9, silent}, 1, askFor},
+		{[]uint32{silent, silent}, 0, askFor},
+		{[]uint32{silent}, 0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var stores []*wire.StoreInfo
+			for id := range c.uploads {
+				stores = append(stores, &wire.StoreInfo{Id: uint32(id)})
+			}
+			began := time.Now()
+			got := leastBusy(t.Context(), stores, func(ctx context.Context, s *wire.StoreInfo) uint32 {
+				if c.uploads[s.Id] == silent {
+					<-ctx.Done()
+				}
+				return c.uploads[s.Id]
+			})
+			if got.Id != c.want || time.Since(began) != c.wait {
+				t.Errorf("among %v, chose %d after %v", c.uploads, got.Id, time.Since(began))
+			}
+		})
 	}
 }
 

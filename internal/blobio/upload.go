@@ -194,6 +194,9 @@ func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if missing[0] == c.site && u.seemsLarge() {
+		first = leastBusy(ctx, u.rivals(l, first), c.uploadsAt)
+	}
 	ctx, cancel := c.whileRequired(ctx, missing[0])
 	defer cancel()
 	if len(u.donors) > 0 {

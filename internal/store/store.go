@@ -175,7 +175,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 // Ping implements wire.StoreServer.
 func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error) {
-	return &wire.StorePing{}, transport.Error(s.checkDisk())
+	return &wire.StorePing{Uploads: uint32(s.crowd.open.Load())}, transport.Error(s.checkDisk())
 }
 
 func (s *server) checkDisk() error {

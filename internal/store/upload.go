@@ -30,6 +30,8 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 			return err
 		}
 		header := first.Header
+		s.crowd.open.Add(1)
+		defer s.crowd.open.Add(-1)
 		release, err := s.admit(ctx, header)
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -275,4 +276,24 @@ func TestUploadsBeyondTheQuotaWaitTheirTurn(t *testing.T) {
 	for _, wait := range waits {
 		r.expectBytes(blobio.BlobOf(wait()), data)
 	}
+}
+
+func TestAStoreSaysHowManyUploadsItHas(t *testing.T) {
+	r := newRig(t, 0, 1)
+	far := r.nodes[1].info
+	conn, err := r.user.Dial(config.Node{Name: far.Name, Role: config.RoleStore, Site: r.grid.Sites[1], Address: far.Address})
+	r.check(err)
+	defer conn.Close()
+	has := func(want uint32) func() bool {
+		return func() bool {
+			reply, err := wire.NewStoreClient(conn).Ping(t.Context(), &wire.StorePing{})
+			return err == nil && reply.Uploads == want
+		}
+	}
+	source := newSpool(random(large), large/2)
+	wait := r.saving(source)
+	r.eventually("a forwarded upload is counted", has(1))
+	source.finish()
+	wait()
+	r.eventually("it is no longer counted", has(0))
 }

@@ -21,6 +21,7 @@ const (
 // A crowd counts the uploads that moved in this second, or in the one before, or
 // those that are held up by their second hop if they are more.
 type crowd struct {
+	open   atomic.Int64 // moving or not, and with or without a turn
 	heldUp atomic.Int64
 
 	mu              sync.Mutex

@@ -23,6 +23,7 @@ const (
 
 type StorePing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uploads       uint32                 `protobuf:"varint,1,opt,name=uploads,proto3" json:"uploads,omitempty"` // in the reply: the large ones that the store has in hand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -55,6 +56,13 @@ func (x *StorePing) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StorePing.ProtoReflect.Descriptor instead.
 func (*StorePing) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *StorePing) GetUploads() uint32 {
+	if x != nil {
+		return x.Uploads
+	}
+	return 0
 }
 
 // CopyName names one copy on the store that is asked.
@@ -1296,8 +1304,9 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\v\n" +
-	"\tStorePing\"[\n" +
+	"\vstore.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"%\n" +
+	"\tStorePing\x12\x18\n" +
+	"\auploads\x18\x01 \x01(\rR\auploads\"[\n" +
 	"\bCopyName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +

@@ -25,6 +25,7 @@ func (m *StorePing) CloneVT() *StorePing {
 		return (*StorePing)(nil)
 	}
 	r := new(StorePing)
+	r.Uploads = m.Uploads
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -481,6 +482,9 @@ func (this *StorePing) EqualVT(that *StorePing) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Uploads != that.Uploads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1164,6 +1168,11 @@ func (m *StorePing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Uploads != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uploads))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2363,6 +2372,9 @@ func (m *StorePing) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Uploads != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Uploads))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2841,6 +2853,25 @@ func (m *StorePing) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: StorePing: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uploads", wireType)
+			}
+			m.Uploads = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Uploads |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

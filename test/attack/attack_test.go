@@ -98,7 +98,11 @@ type speaker struct {
 }
 
 func (g *target) connect(t *testing.T, credential string) *speaker {
-	stream, err := wire.NewMetaClient(g.dial(t, credential, g.node(t, primary))).Calls(patiently(t))
+	return speakOn(t, g.dial(t, credential, g.node(t, primary)))
+}
+
+func speakOn(t *testing.T, channel *grpc.ClientConn) *speaker {
+	stream, err := wire.NewMetaClient(channel).Calls(patiently(t))
 	succeed(t, err)
 	s := &speaker{t: t, stream: stream}
 	opened := s.must(&wire.OpenSession{})
@@ -150,9 +154,9 @@ func (s *speaker) must(op operation) *wire.Reply {
 
 var root = &wire.Ref{Ino: wire.RootIno}
 
-func (s *speaker) lookup(name string) *wire.Attr {
+func (s *speaker) lookup(path string) *wire.Attr {
 	s.t.Helper()
-	return s.must(&wire.Lookup{Dir: root, Names: [][]byte{[]byte(name)}}).Attr
+	return s.must(&wire.Lookup{Dir: root, Names: bytes.Split([]byte(path), []byte("/"))}).Attr
 }
 
 func succeed(t *testing.T, err error) {

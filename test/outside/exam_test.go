@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,11 +23,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }
+
+var seats = make(chan struct{}, max(1, runtime.NumCPU()/8))
+
+// shareTheMachine lets a test run beside others, with eight processors for each.
+func shareTheMachine(t *testing.T) {
+	t.Parallel()
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
+}
 
 const (
 	north, south, witness = gridtest.North, gridtest.South, gridtest.Witness
@@ -82,6 +93,9 @@ type exam struct {
 	t     *testing.T
 	doors []*door
 
+	further []story                   // those that widen adds
+	admins  map[string]*client.Client // by site, for what a door cannot do
+
 	stopping atomic.Bool
 	load     sync.WaitGroup
 	changes  atomic.Int64 // confirmed
@@ -90,12 +104,13 @@ type exam struct {
 	mu         sync.Mutex
 	spells     []*spell
 	facts      map[string][]version // what each name that was left alone may hold
+	trashed    map[string]version   // what was left in the trash
 	counts     map[string]int
 	violations int
 }
 
-func newExam(t *testing.T) *exam {
-	e := &exam{Grid: gridtest.Start(t, "--mounts=2"), t: t, facts: map[string][]version{}, counts: map[string]int{}}
+func newExam(t *testing.T, flags ...string) *exam {
+	e := &exam{Grid: gridtest.Start(t, append(flags, "--mounts=2")...), t: t, facts: map[string][]version{}, counts: map[string]int{}}
 	e.WaitHealthy()
 	gateways := e.status().Gateways
 	for _, site := range []string{north, south} {

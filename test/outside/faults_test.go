@@ -16,6 +16,7 @@ import (
 var (
 	stretch  = flag.Int64("changes", 2000, "how many changes to wait for between the steps of a fault")
 	eachSite = flag.Bool("each-site", false, "strike each site with each fault, and not the two in turn")
+	wide     = flag.Bool("wide", false, "add mappings, the page cache, quotas and the trash to each fault's load")
 )
 
 var everywhere = []string{north, south}
@@ -46,11 +47,15 @@ func TestThePromisesHoldForEveryKindOfClient(t *testing.T) {
 			}
 			t.Run(fault.name+"/"+site, func(t *testing.T) {
 				e := newExam(t)
+				if *wide {
+					e.widen()
+				}
 				e.start()
 				e.work()
 				fault.inflict(e, site)
 				e.stop()
 				e.awaitSafety()
+				e.restoreTrash()
 				e.Kill(peer(site), witness)
 				e.readBack(site)
 			})

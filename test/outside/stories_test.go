@@ -22,7 +22,9 @@ import (
 type story func(e *exam, maker *door, dir string)
 
 // start tells stories at every door until stop.
-func (e *exam) start() { e.tell(burst, handOver, rewrite, moveDirectory, race, closeOff) }
+func (e *exam) start() {
+	e.tell(append([]story{burst, handOver, rewrite, moveDirectory, race, closeOff}, e.further...)...)
+}
 
 func (e *exam) tell(stories ...story) {
 	e.stopping.Store(false)

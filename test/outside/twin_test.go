@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/test/gridtest"
+	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 // An act is a few system calls in a directory. It does the same each time that it is run.
@@ -26,11 +27,11 @@ type act struct {
 
 var fewNames = []string{"/a", "/b", "/c", "/d/a", "/d/b"}
 
-func anyAct() act {
+func (e *exam) anyAct() act {
 	one, two, n := pick(fewNames), pick(fewNames), rand.Int64N(200<<10)>>rand.N(12)
 	mode, when := uint32(0o600|rand.N(0o200)), unix.NsecToTimespec(rand.Int64N(1e18))
 	flags := pick([]uint{0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE})
-	opened := anyOpen(one)
+	opened := anyOpen(one, e.further != nil)
 	return pick([]act{opened, opened, opened, opened, opened, opened,
 		{"chmod " + one, func(d string) error { return unix.Chmod(d+one, mode) }},
 		{"chown " + one, func(d string) error { return unix.Lchown(d+one, int(n%3), int(n%5)) }},
@@ -46,7 +47,7 @@ func anyAct() act {
 }
 
 // anyOpen opens a file, does some things with it, and closes it.
-func anyOpen(name string) act {
+func anyOpen(name string, mappings bool) act {
 	flags := pick([]int{unix.O_RDWR, unix.O_WRONLY}) | pick([]int{0, unix.O_CREAT, unix.O_CREAT, unix.O_CREAT | unix.O_EXCL}) |
 		pick([]int{0, 0, unix.O_TRUNC, unix.O_APPEND, unix.O_SYNC})
 	title := fmt.Sprintf("open %s %#o", name, flags)
@@ -68,6 +69,10 @@ func anyOpen(name string) act {
 			},
 			func(_ int, path string) error { return unix.Rename(path, filepath.Dir(path)+"/b") },
 		}
+		if sync := rand.N(2) == 0; mappings {
+			mapped := func(fd int, _ string) error { return moveWithin(fd, int(at), data, sync) }
+			all = append(all, mapped, mapped, mapped, mapped)
+		}
 		i := rand.N(len(all)+4) % len(all)
 		steps, title = append(steps, all[i]), fmt.Sprintf("%s, step %d (at %d, %d bytes, mode %o)", title, i, at, len(data), mode)
 	}
@@ -81,6 +86,24 @@ func anyOpen(name string) act {
 		}
 		return errors.Join(err, unix.Close(fd))
 	}}
+}
+
+// moveWithin writes through a mapping, and then copies part of the file to its start the same way.
+func moveWithin(fd, at int, data []byte, sync bool) error {
+	var s unix.Stat_t
+	if err := unix.Fstat(fd, &s); err != nil || s.Size == 0 {
+		return err
+	}
+	mapping, err := unix.Mmap(fd, 0, int(s.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	to := mapping[at%len(mapping):]
+	err = errors.Join(transfer(to[:min(len(to), len(data))], data), transfer(mapping[:len(mapping)/3], mapping[len(mapping)/2:]))
+	if sync {
+		err = errors.Join(err, unix.Msync(mapping, unix.MS_SYNC))
+	}
+	return errors.Join(err, unix.Munmap(mapping))
 }
 
 // describe gives all that should be the same on any file system.
@@ -102,8 +125,13 @@ func describe(dir string) string {
 	return text.String()
 }
 
-func (e *exam) mounts() []string {
-	return []string{e.Mount(north), e.Mount(north + "-2"), e.Mount(south), e.Mount(south + "-2")}
+func (e *exam) mounts() (roots []string) {
+	for _, d := range e.doors {
+		if mount, ok := d.Way.(*way.Mount); ok {
+			roots = append(roots, mount.Root)
+		}
+	}
+	return roots
 }
 
 // pausesOnly inflicts faults that programs may notice only as a pause.
@@ -123,11 +151,21 @@ func (e *exam) pausesOnly() {
 
 // The other checks save, rename and remove. Here every kind of change goes through one
 // mount after another, and to a local disk, and the two must stay alike.
-func TestEveryKindOfChangeIsAsOnALocalDisk(t *testing.T) {
+func TestEveryKindOfChangeIsAsOnALocalDisk(t *testing.T) { compareWithALocalDisk(t, false) }
+
+func TestMappingsAndThePageCacheAreAsOnALocalDisk(t *testing.T) {
+	shareTheMachine(t)
+	compareWithALocalDisk(t, true)
+}
+
+func compareWithALocalDisk(t *testing.T, wide bool) {
 	if gridtest.Long(t); os.Geteuid() != 0 {
 		t.Skip("only root can change owners")
 	}
 	e, local := newExam(t), t.TempDir()
+	if wide {
+		e.widen()
+	}
 	var dirs []string
 	for i := range 32 {
 		dir := fmt.Sprint("/", i)
@@ -153,7 +191,7 @@ func TestEveryKindOfChangeIsAsOnALocalDisk(t *testing.T) {
 
 func (e *exam) mirror(local, dir string) {
 	for !e.stopping.Load() {
-		a, through, from := anyAct(), pick(e.mounts()), pick(e.mounts())
+		a, through, from := e.anyAct(), pick(e.mounts()), pick(e.mounts())
 		e.count("acts")
 		if got, want := a.do(through+dir), a.do(local+dir); fmt.Sprint(got) != fmt.Sprint(want) {
 			e.violation("%s in %s gave %v, not %v", a.name, through+dir, got, want)
@@ -197,7 +235,7 @@ func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
 func (e *exam) jostle(dir string, symlinks bool) {
 	ordinary := []syscall.Errno{unix.ENOENT, unix.EEXIST, unix.ELOOP, unix.ENODATA, unix.EPERM}
 	for ; !e.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
-		a := anyAct()
+		a := e.anyAct()
 		if rand.N(4) == 0 || !symlinks && strings.HasPrefix(a.name, "symlink") {
 			a = act{"read", func(d string) error { _, err := os.ReadFile(d + pick(fewNames)); return err }}
 		}

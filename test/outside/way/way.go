@@ -188,6 +188,8 @@ func errnoOf(response *http.Response) syscall.Errno {
 	switch response.Header.Get("Twinfs-Error") {
 	case "read-only":
 		return syscall.EROFS
+	case "over-quota":
+		return syscall.EDQUOT
 	case "unreachable", "unknown-outcome":
 		return syscall.EIO
 	}

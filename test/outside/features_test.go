@@ -132,9 +132,9 @@ func transfer(to, from []byte) error {
 		return err
 	}
 	defer unix.Close(fd)
-	_, writeErr := unix.Write(fd, from)
-	if n, err := unix.Pread(fd, to, 0); n != len(to) {
-		return errors.Join(syscall.EFAULT, writeErr, err)
+	unix.Write(fd, from)
+	if n, _ := unix.Pread(fd, to, 0); n != len(to) {
+		return syscall.EFAULT
 	}
 	return nil
 }

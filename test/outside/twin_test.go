@@ -211,6 +211,9 @@ func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
 	gridtest.Long(t)
 	const dirs = 12
 	e := newExam(t)
+	if *wide {
+		e.widen()
+	}
 	for i := range dirs {
 		dir := fmt.Sprint("/", i)
 		if err := os.MkdirAll(e.Mount(north)+dir+"/d", 0o755); err != nil {
@@ -234,6 +237,9 @@ func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
 
 func (e *exam) jostle(dir string, symlinks bool) {
 	ordinary := []syscall.Errno{unix.ENOENT, unix.EEXIST, unix.ELOOP, unix.ENODATA, unix.EPERM}
+	if *wide {
+		ordinary = append(ordinary, unix.EFAULT, unix.EACCES) // a mapping of what has shrunk, or is open only for writing
+	}
 	for ; !e.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
 		a := e.anyAct()
 		if rand.N(4) == 0 || !symlinks && strings.HasPrefix(a.name, "symlink") {

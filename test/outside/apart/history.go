@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -58,14 +60,16 @@ type window struct {
 type line struct {
 	Version int      `json:"version,omitempty"`
 	Call    *call    `json:"call,omitempty"`
+	Begun   *call    `json:"begun,omitempty"` // a save, which its recorder may not live to finish
 	Episode *episode `json:"episode,omitempty"`
 	Window  *window  `json:"window,omitempty"`
 }
 
 type history struct {
-	calls    []*call
-	episodes []*episode
-	windows  []*window
+	calls      []*call
+	unfinished []*call // saves
+	episodes   []*episode
+	windows    []*window
 }
 
 func readHistory(paths []string) (*history, error) {
@@ -84,15 +88,21 @@ func (h *history) read(path string) error {
 		return err
 	}
 	defer f.Close()
+	unfinished := map[string]*call{} // by path, which has one writer
 	for lines := json.NewDecoder(f); ; {
 		var l line
 		switch err := lines.Decode(&l); {
 		case err == io.EOF:
+			h.unfinished = slices.AppendSeq(h.unfinished, maps.Values(unfinished))
 			return nil
 		case err != nil:
 			return err
+		case l.Begun != nil:
+			unfinished[l.Begun.Path] = l.Begun
 		case l.Call != nil:
-			h.calls = append(h.calls, l.Call)
+			if h.calls = append(h.calls, l.Call); l.Call.Op == "save" {
+				delete(unfinished, l.Call.Path)
+			}
 		case l.Episode != nil:
 			h.episodes = append(h.episodes, l.Episode)
 		case l.Window != nil:

@@ -94,11 +94,15 @@ func (j *court) call(c *call) {
 // unflagged read raises a floor, under which no later answer may fall.
 func (j *court) file(calls []*call) {
 	var floors []*call
-	var last uint64 // a higher save was in flight when its recorder was killed
 	saves := map[uint64]*call{}
+	for _, c := range j.unfinished {
+		if c.Path == calls[0].Path {
+			saves[c.Value] = c
+		}
+	}
 	for _, c := range calls {
 		if c.Op == "save" {
-			saves[c.Value], last = c, max(last, c.Value)
+			saves[c.Value] = c
 		}
 		if (c.Op == "save" || c.Op == "read" && !c.Stale) && c.Errno == "" && (floors == nil || c.Value > floors[len(floors)-1].Value) {
 			floors = append(floors, c)
@@ -115,7 +119,7 @@ func (j *court) file(calls []*call) {
 			j.breach("a lost save", c, floors[n-1])
 		case n > 0 && c.Value < floors[n-1].Value:
 			j.breach("an old answer with no flag", c, floors[n-1])
-		case c.Value == 0 || c.Value > last:
+		case c.Value == 0:
 		case save == nil || c.End+j.skew < save.Start:
 			j.breach("a read of what nobody had saved", c)
 		case save.Errno == "EROFS":

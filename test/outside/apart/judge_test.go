@@ -10,7 +10,8 @@ func TestTheJudgeCatchesEachBreach(t *testing.T) {
 	at := func(start int64, c call) *call { c.Start, c.End = start, start+1; return &c }
 	cut := []*episode{{Start: 20, End: 40, SingleSite: true, Refusals: true, Spared: "n"}}
 	for want, calls := range map[string][]*call{
-		"":                  {at(22, call{Op: "save", Value: 3, Site: "n"}), at(30, call{Op: "read", Value: 2, Stale: true})},
+		"":                  {at(22, call{Op: "save", Value: 3, Site: "n"}), at(30, call{Op: "read", Value: 2, Stale: true}), at(50, call{Op: "read", Value: 5})},
+		"of what nobody":    {at(50, call{Op: "read", Value: 6})},
 		"old answer":        {at(15, call{Op: "read", Value: 1})},
 		"with no flag":      {at(22, call{Op: "save", Value: 3, Errno: "EIO"}), at(25, call{Op: "read", Value: 3}), at(30, call{Op: "read", Value: 2})},
 		"lost save":         {at(30, call{Op: "read", Value: 1, Stale: true})},
@@ -24,7 +25,7 @@ func TestTheJudgeCatchesEachBreach(t *testing.T) {
 		"site out of reach": {at(25, call{Op: "mark", Sites: []string{"n", "s"}})},
 	} {
 		calls = append(calls, at(1, call{Op: "save", Value: 1}), at(10, call{Op: "save", Value: 2}))
-		err := judge(&history{calls, cut, []*window{{Start: 21, End: 35, Split: true}}}, 0, io.Discard)
+		err := judge(&history{calls, []*call{{Value: 5, Start: 45}}, cut, []*window{{Start: 21, End: 35, Split: true}}}, 0, io.Discard)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("for %q, the judge said %v", want, err)
 		}

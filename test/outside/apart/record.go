@@ -99,6 +99,7 @@ func contents(path string, value uint64) []byte {
 func (m *machine) save(kind, path string, value uint64) *call {
 	return m.do(kind, "save", path, func(c *call) error {
 		c.Value = value
+		m.write(line{Begun: c})
 		return m.ways[kind].Save(path, contents(path, value), false)
 	})
 }

@@ -97,7 +97,7 @@ func (l *Ledger) install(s *staging, p position, history epochs) error {
 	}
 	l.index, l.marked = indexSpan{}, p.seq
 
-	next := l.newBase(p, newRows(l.options.CacheBytes))
+	next := l.newBase(p)
 	l.mu.Lock()
 	previous := l.setBase(next)
 	l.overlay, l.epochs, l.tail = nil, history, tail{before: p.seq}

@@ -16,7 +16,8 @@
 // Append, Commit, Cut, Retain, SetWhole and Import are for one caller at a time.
 // Anyone may call the rest.
 //
-// Lock order: keepMu, writeMu, mu. Only the first two are held during I/O.
+// Lock order: keepMu, writeMu, mu. Only the first two are held during I/O. No other lock
+// is taken under a bucket of rows.
 package ledger
 
 import (
@@ -62,6 +63,7 @@ type Ledger struct {
 	journal *journal.Journal
 	db      *pebble.DB
 	tuning  *pebble.Options
+	rows    rows
 
 	wakeWriter, wakeApplier, wakeKeeper wait.Bell
 	workers                             sync.WaitGroup

@@ -34,7 +34,7 @@ var errStateDamaged = wire.Errorf(wire.Damaged, "the namespace on disk")
 // Options say how to run a ledger. The callbacks come from its own goroutines,
 // with none of its locks held, and must not call Close.
 type Options struct {
-	CacheBytes   int64 // Pebble's memory; 512 MiB by default
+	CacheBytes   int64 // for rows, and Pebble's blocks and memtables; 512 MiB by default
 	JournalBytes int64 // the journal's disk; 1 GiB by default
 	Log          *slog.Logger
 	OnSynced     func()      // Synced has risen
@@ -58,6 +58,8 @@ func (o Options) withDefaults() Options {
 
 // memtableBytes also bounds what a restart has to replay.
 func (o Options) memtableBytes() int64 { return min(max(o.CacheBytes/8, 256<<10), 64<<20) }
+
+func (o Options) rowBytes() int64 { return o.CacheBytes / 4 }
 
 func (o Options) gatherBytes() int { return int(min(o.memtableBytes(), maxBacklogBytes/2)) }
 
@@ -86,7 +88,7 @@ func OpenReadOnly(fs vfs.FS, dir string) (*Ledger, error) {
 
 func open(fs vfs.FS, dir string, o Options) (*Ledger, error) {
 	l := &Ledger{
-		fs: fs, dir: dir, options: o, stopped: make(chan struct{}),
+		fs: fs, dir: dir, options: o, rows: newRows(o.rowBytes()), stopped: make(chan struct{}),
 		wakeWriter: wait.NewBell(), wakeApplier: wait.NewBell(), wakeKeeper: wait.NewBell(),
 	}
 	if err := l.load(); err != nil {
@@ -142,7 +144,7 @@ func (l *Ledger) load() (err error) {
 
 // replay brings back the records after the position that Pebble had flushed.
 func (l *Ledger) replay(p position) error {
-	l.base, l.tail, l.retained = l.newBase(p, newRows(l.options.CacheBytes)), tail{before: p.seq}, p.retained
+	l.base, l.tail, l.retained = l.newBase(p), tail{before: p.seq}, p.retained
 	l.committed, l.durable, l.synced = p.seq, p.seq, p.seq
 	e := l.journal.Extent()
 	switch {

@@ -17,7 +17,7 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 		ReadOnly:           l.options.readOnly,
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
-		CacheSize:          l.options.CacheBytes, // memtables are counted against it
+		CacheSize:          l.options.CacheBytes - l.options.rowBytes(), // memtables are counted against it
 		MemTableSize:       uint64(memtable),
 		// One that fills, one that flushes, and one for when that is slow.
 		MemTableStopWritesThreshold: 3,

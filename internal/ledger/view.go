@@ -13,15 +13,14 @@ import (
 // applied batch and the next.
 type base struct {
 	snapshot *pebble.Snapshot
-	rows     rows // shared with the bases before it, back to the last import
 	position
 	holders atomic.Int64
 }
 
 // newBase must be called while nothing else writes the state's keys.
-func (l *Ledger) newBase(p position, r rows) *base {
+func (l *Ledger) newBase(p position) *base {
 	l.users.Add(1)
-	b := &base{snapshot: l.db.NewSnapshot(), rows: r, position: p}
+	b := &base{snapshot: l.db.NewSnapshot(), position: p}
 	b.holders.Store(1)
 	return b
 }
@@ -109,18 +108,20 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	if v.cursors != nil {
 		return v.seek(key)
 	}
-	slot := v.base.rows.slot(key)
-	if found := slot.find(key, v.base.seq); found != nil {
-		return found.value, found.value != nil
+	rows := v.ledger.rows
+	if value, known := rows.find(key, v.base.position); known {
+		return value, value != nil
 	}
 	value, closer, err := v.base.snapshot.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return slot.offer(key, nil, v.base.seq), false
+		rows.offer(key, nil, v.base.position)
+		return nil, false
 	} else if err != nil {
 		v.fail(err)
 		return nil, false
 	}
-	value = slot.offer(key, notNil(value), v.base.seq)
+	value = append([]byte{}, value...)
+	rows.offer(key, value, v.base.position)
 	v.fail(closer.Close())
 	return value, true
 }

@@ -143,7 +143,7 @@ func (l *Ledger) applyBatch() (more bool, err error) {
 // apply puts the records that follow the base in Pebble, with their position.
 func (l *Ledger) apply(records []*wire.Record) error {
 	l.mu.Lock()
-	old, rows := l.base.position, l.base.rows
+	old := l.base.position
 	p := position{era: old.era, seq: records[len(records)-1].Seq, retained: l.retained}
 	begun := l.epochs.through(p.seq)
 	l.mu.Unlock()
@@ -159,7 +159,7 @@ func (l *Ledger) apply(records []*wire.Record) error {
 	batch := l.db.NewBatchWithSize(net.Size() + net.Size()/8)
 	defer batch.Close()
 	net.Each(func(key, value []byte) {
-		rows.apply(key, value, p.seq)
+		l.rows.apply(key, value, p)
 		if value == nil {
 			_ = batch.Delete(key, nil)
 		} else {
@@ -174,7 +174,7 @@ func (l *Ledger) apply(records []*wire.Record) error {
 		return err
 	}
 
-	next := l.newBase(p, rows)
+	next := l.newBase(p)
 	l.mu.Lock()
 	previous := l.setBase(next)
 	l.overlay = l.overlay.without(p.seq)

@@ -195,6 +195,7 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 			}
 			if role == config.RoleMeta {
 				leastRoom.Store(metaRoom)
+				preferHugePages(grid.Tuning.Cache())
 			}
 			defer procs.Fit(leastProcs[role])()
 			err = run(cmd.Context(), grid, name, log)

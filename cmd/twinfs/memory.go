@@ -6,7 +6,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Go lets as much garbage build up between two collections as there is live heap.
@@ -41,4 +45,20 @@ func garbagePercent(live uint64) int {
 	live = max(live, 4<<20) // the runtime's own floor, which it scales likewise
 	// A quarter at least, so that the cost for each byte allocated stays bounded.
 	return max(25, int(100*min(max(live, cmp.Or(leastRoom.Load(), usualRoom)), mostRoom)/live))
+}
+
+// preferHugePages asks for huge pages under the heap that a server with a large cache
+// will grow into. Its look-ups mostly wait for memory, and in good part for page tables.
+// Go has no setting for this, but the advice outlasts the array that it is given for, and
+// the heap reuses those addresses.
+func preferHugePages(cacheBytes int64) {
+	if cacheBytes < mostRoom {
+		return
+	}
+	size := int(cacheBytes + mostRoom + metaRoom)
+	var array strings.Builder // unlike make, it never clears its memory, so none is spent
+	array.Grow(size)
+	array.WriteByte(0)
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(array.String()), size), unix.MADV_HUGEPAGE) // a kernel may lack them
+	debug.FreeOSMemory()
 }

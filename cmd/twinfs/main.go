@@ -39,9 +39,6 @@ const defaultLabDir = "twinfs-grid"
 // systemConfig is where a deployed machine keeps its grid's configuration.
 const systemConfig = "/etc/twinfs/" + config.FileName
 
-// leastProcs leaves each kind of server room for goroutines that wait for its disk.
-var leastProcs = map[string]int{config.RoleMeta: 8, config.RoleStore: 4, config.RoleWitness: 2}
-
 type registration struct {
 	group string
 	build func(*app) *cobra.Command
@@ -193,11 +190,7 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 				defer observe(grid.Credential(name), node.Metrics, log)()
 				defer audit.Start(node.Data, log)()
 			}
-			if role == config.RoleMeta {
-				leastRoom.Store(metaRoom)
-				preferHugePages(grid.Tuning.Cache())
-			}
-			defer procs.Fit(leastProcs[role])()
+			defer suitRuntime(grid, name, role)()
 			err = run(cmd.Context(), grid, name, log)
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil

@@ -18,6 +18,8 @@ import (
 const (
 	// Most nodes hold little and allocate much, and would collect dozens of times a second.
 	usualRoom = 96 << 20
+	// For one of many stores on a machine.
+	huddledRoom = 24 << 20
 	// All contents that ride in the journal pass through a metadata server's heap, and
 	// each of its collections holds up saves.
 	metaRoom = 320 << 20
@@ -30,15 +32,19 @@ const (
 var leastRoom atomic.Uint64
 
 // paceCollector sets the collector's target now, and again after each collection.
-// An operator's GOGC is left alone.
 func paceCollector() {
+	aimCollector()
+	runtime.AddCleanup(new([32]byte), func(struct{}) { paceCollector() }, struct{}{})
+}
+
+// aimCollector leaves an operator's GOGC alone.
+func aimCollector() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetGCPercent(garbagePercent(live[0].Value.Uint64()))
-	runtime.AddCleanup(new([32]byte), func(struct{}) { paceCollector() }, struct{}{})
 }
 
 func garbagePercent(live uint64) int {

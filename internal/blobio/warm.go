@@ -1,11 +1,14 @@
 package blobio
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
+
+const warmGap = time.Second
 
 // keepWarm holds connections open to the other site's stores that this one forwards
 // to. A new one costs three round trips of the link, which the first saves of a burst
@@ -34,6 +37,10 @@ func (c *Client) keepWarm() {
 			if p, err := c.acquire(store); err == nil {
 				_, _ = p.lane(false) // whoever comes to use it learns of any failure
 				p.release()
+			}
+			// Otherwise a large grid would shake all its hands in the same moment.
+			if len(l.bySite[1-c.site]) > windowStores && c.pause(c.ctx, warmGap/2+rand.N(warmGap)) != nil {
+				return
 			}
 		}
 	}

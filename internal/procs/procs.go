@@ -55,20 +55,26 @@ var Most = sync.OnceValue(func() int {
 func chosenByOperator() bool { return os.Getenv("GOMAXPROCS") != "" }
 
 // Fit follows the load until stop is called. An operator's GOMAXPROCS is left alone.
-func Fit(least int) (stop func()) {
+func Fit(least int) (stop func()) { return fit(least, least >= ample) }
+
+// Huddle is Fit for one of many nodes on a machine. It starts from one processor, and
+// would rather be slow to take more than wake often.
+func Huddle() (stop func()) { return fit(1, true) }
+
+func fit(least int, unhurried bool) (stop func()) {
 	if chosenByOperator() || least >= Most() {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var follower sync.WaitGroup
-	follower.Go(func() { follow(ctx, &governor{least: least, most: Most(), now: least}) })
+	follower.Go(func() { follow(ctx, &governor{least: least, most: Most(), now: least}, unhurried) })
 	return func() {
 		cancel()
 		follower.Wait()
 	}
 }
 
-func follow(ctx context.Context, g *governor) {
+func follow(ctx context.Context, g *governor, unhurried bool) {
 	defer runtime.GOMAXPROCS(g.most)
 	runtime.GOMAXPROCS(g.now)
 	at, used := time.Now(), processorTime()
@@ -78,7 +84,7 @@ func follow(ctx context.Context, g *governor) {
 		load := more.Seconds() / elapsed.Seconds()
 		runtime.GOMAXPROCS(g.next(load, elapsed))
 		switch {
-		case g.now >= ample && load < light:
+		case unhurried && load < light:
 			tick = wait.Lull(wait.LullEvery)
 		case load < idle:
 			tick = idleTick

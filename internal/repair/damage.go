@@ -49,7 +49,7 @@ func (r *Repairer) suspect(s suspect) {
 }
 
 func (r *Repairer) markDamaged(ctx context.Context, store *catalog.Store, s suspect) error {
-	r.log.Warn("a copy is damaged or missing", "store", store.Name, "ino", s.blob.Ino, "blob", s.blob.ID, "serial", s.serial)
+	r.complain("damage", "a copy is damaged or missing", "store", store.Name, "ino", s.blob.Ino, "blob", s.blob.ID, "serial", s.serial)
 	return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.MarkDamaged(tx, s.blob, s.copy()) })
 }
 

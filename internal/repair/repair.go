@@ -84,6 +84,8 @@ type Repairer struct {
 	progress progress
 	patience atomic.Int64  // with an order to settle, in nanoseconds
 	composed atomic.Uint64 // the number of the last blob that compaction named
+
+	complaints complaints
 }
 
 // New returns a Repairer. It must be run, once.
@@ -165,12 +167,14 @@ func (r *Repairer) note(ctx context.Context, doing string, err error) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
-	level := slog.LevelWarn
+	const message = "repair failed, and will try again"
 	switch wire.KindOf(err) {
 	case wire.Unreachable, wire.NoSpace, wire.ReadOnly, wire.WrongServer, wire.Deposed, wire.NeedsCopy:
-		level = slog.LevelDebug // the status shows the cause, and this would repeat for as long as it lasts
+		// The status shows the cause, and this would repeat for as long as it lasts.
+		r.log.Debug(message, "doing", doing, "error", err)
+	default:
+		r.complain(doing, message, "doing", doing, "error", err)
 	}
-	r.log.Log(ctx, level, "repair failed, and will try again", "doing", doing, "error", err)
 }
 
 func view[T any](ctx context.Context, r *Repairer, read func(kv.Reader) (T, error)) (result T, err error) {

@@ -59,7 +59,7 @@ func (k *keeper) takeSomeStock(ctx context.Context, s *catalog.Store) error {
 		})
 	})
 	if err == nil && len(missing) > 0 {
-		k.log.Warn("a store lacks copies that it was thought to have", "store", s.Name, "copies", len(missing))
+		k.complain("stock", "a store lacks copies that it was thought to have", "store", s.Name, "copies", len(missing))
 		err = k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return markMissing(tx, k.id, missing) })
 	}
 	if err == nil {

@@ -158,7 +158,14 @@ func merge(into, c *wire.AttrChange) {
 
 // mustPrecede reports whether saving after a change would undo part of it.
 func (v *view) mustPrecede(c *wire.AttrChange) bool {
-	return c.Mtime != nil || c.GetMode()&setID != 0 || v.postponed(func(*wire.AttrChange) bool { return true })
+	return c.Mtime != nil || c.GetMode()&setID != 0 || v.mayClearSetID() || v.postponed(func(*wire.AttrChange) bool { return true })
+}
+
+// mayClearSetID reports whether saving the drafts could change the file's mode by itself.
+func (v *view) mayClearSetID() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.base.attr.GetMode()&setID != 0 && (v.saving != nil || v.open != nil)
 }
 
 // postponed reports whether some draft has a change that matches.
@@ -170,11 +177,12 @@ func (v *view) postponed(matches func(*wire.AttrChange) bool) bool {
 	})
 }
 
-// SaveAttrs commits a postponed chmod or chown of the inode, if there is one.
+// SaveAttrs commits whatever unsaved work would change the inode's mode or owners.
 // Call it before asking a server anything that depends on permissions.
 func (e *Engine) SaveAttrs(ctx context.Context, ino uint64) error {
 	v := e.find(ino)
-	if v == nil || !v.postponed(func(c *wire.AttrChange) bool { return c.Mode != nil || c.Uid != nil || c.Gid != nil }) {
+	changesRights := func(c *wire.AttrChange) bool { return c.Mode != nil || c.Uid != nil || c.Gid != nil }
+	if v == nil || !v.postponed(changesRights) && !v.mayClearSetID() {
 		return nil
 	}
 	return v.sync(ctx)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -170,7 +171,9 @@ func (c *call) asCaller(n *node, request func(*wire.Caller) error) error {
 }
 
 func groupsMatter(a *wire.Attr, uid uint32) bool {
-	return a.Uid != uid && (a.HasXattrs || a.Mode>>3&7 != a.Mode&7)
+	// Whether a write clears a file's set-group-ID bit depends on the writer's groups.
+	setGID := a.Mode&(unix.S_IFMT|unix.S_ISGID) == unix.S_IFREG|unix.S_ISGID
+	return setGID || a.Uid != uid && (a.HasXattrs || a.Mode>>3&7 != a.Mode&7)
 }
 
 // ask sends a request whose permission depends on one node.

@@ -25,6 +25,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [contents-in-the-journal](contents-in-the-journal.md): small files' contents go in the journal, which saves a round trip, while that is affordable.
 - [applying-in-bulk](applying-in-bulk.md): what made that cheap, and a limit that learns what the disks can take.
 - [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
+- [one-off-stalls](one-off-stalls.md): four things that happened once in a run, and set its p99.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
 - [reserving-a-name](reserving-a-name.md): an open that loses its name to a link cannot lose twice.
 - [leases-on-paths](leases-on-paths.md): mounts may remember the way to a directory, under a lease that is recalled before it changes.

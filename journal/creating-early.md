@@ -49,5 +49,7 @@ share a directory lose nothing, and gain nothing.
 
 One directory then took 2,400 to 3,200 files a second, from either site, in three runs.
 
+**Later.** The flag [moved out of the inode](one-off-stalls.md).
+
 Delegating a directory that another made would need its whole listing, and a way to hand it back and forth. That
 was not built: a job nearly always makes its own output directory.

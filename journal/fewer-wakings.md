@@ -52,3 +52,5 @@ Two of a save's seven calls from the kernel look up directories, and the kernel 
 [lease](leases-on-paths.md) lasts. But its time-out runs from when the caller gets round to the reply, so a late
 caller would outlive the lease. Telling it to forget a name takes the directory's lock, which the recalling change may hold.
 Telling it to forget all names detaches whatever is mounted below them. All three were reasoned.
+
+**Later.** Most of the slow start [was explained](one-off-stalls.md).

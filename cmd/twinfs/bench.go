@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/bench"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/procs"
 )
 
 func init() { register(groupGrid, benchCommand) }
@@ -60,6 +61,7 @@ func benchCommand(a *app) *cobra.Command {
 	keep := flags.Bool("keep", false, "leave the files on the grid")
 	asJSON := flags.Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		procs.WidenDescriptors() // or its own stalls would be timed as the grid's
 		bytes, err := config.ParseSize(*size)
 		if err != nil {
 			return fmt.Errorf("--size: %w", err)

@@ -60,6 +60,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		return err
 	}
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
+	procs.WidenDescriptors()
 	defer procs.Fit(1)()
 	o := f.options
 	if f.detach {
@@ -79,5 +80,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	refresher.Go(func() { o.IDs.Run(ctx, a.log) })
+	// Otherwise the first create would wait for this commit, holding its directory's lock.
+	refresher.Go(func() { _, _ = o.Router.Session(ctx) })
 	return mount.Run(ctx, dir, o)
 }

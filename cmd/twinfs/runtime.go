@@ -25,6 +25,7 @@ func suitRuntime(grid *config.Grid, name, role string) (stop func()) {
 		aimCollector()
 		return procs.Huddle()
 	}
+	procs.WidenDescriptors()
 	return procs.Fit(leastProcs[role])
 }
 

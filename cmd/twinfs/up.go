@@ -40,6 +40,7 @@ emulated link. Run again on the same folder, the grid resumes with its data.`,
 			} else if o.Stores == 0 {
 				return errors.New("each site needs a store; give --stores 1 or more")
 			}
+			procs.WidenDescriptors()
 			defer procs.Fit(2)() // this process is the emulated link
 			o.Out = cmd.OutOrStdout()
 			o.Ready = func(grid *config.Grid, mounts []string) { printReady(o.Out, grid, mounts) }

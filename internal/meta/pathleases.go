@@ -62,7 +62,7 @@ func (s *server) addPathLease(c call, reply *wire.Reply, under *standing, commit
 	case !op.GetLease() || len(op.Names) != 1:
 		return
 	case reply.Vacancy.GetDelegated():
-		to = from
+		to = namespace.Delegation(from)
 	case reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR:
 		return
 	}

@@ -80,7 +80,7 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	case typeFile, typeFIFO, typeSocket:
 	case typeDir:
 		n.mode = n.mode&^(setuid|setgid) | dir.mode&setgid
-		n.defaults, n.oneAuthor = dir.defaults, c.naming
+		n.defaults, n.delegable = dir.defaults, c.naming
 	case typeSymlink:
 		if err := checkTarget(op.Target); err != nil {
 			return nil, err
@@ -125,7 +125,7 @@ func (c *call) vacancy(dir *inode) *wire.Vacancy {
 	}
 	v := &wire.Vacancy{Uid: charge.UID, Gid: charge.GID, HasAcl: dir.defaults.Extended()}
 	// Under a limit on files, each open must ask, so that it is the call that fails.
-	v.Delegated = dir.oneAuthor && dir.links > 0 && c.session == wire.SessionOf(dir.ino) && !charge.Counted(c.r)
+	v.Delegated = dir.links > 0 && c.hasOneAuthor(dir) && !charge.Counted(c.r)
 	if dir.defaults != nil {
 		v.DefaultMode = new(dir.defaults.Mode())
 	}

@@ -181,9 +181,7 @@ func (c *call) entryAttr(value []byte, searchable, whole bool) (*wire.Attr, erro
 
 // attach gives n a free name. The caller stores n.
 func (c *call) attach(n, dir *inode, name []byte) error {
-	if err := c.noteAuthor(dir); err != nil {
-		return err
-	}
+	c.noteAuthor(dir)
 	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
 	n.joinable = false
 	if n.links++; n.links == 1 {

@@ -58,8 +58,8 @@ type inode struct {
 	rdev     uint32           // of a device
 	defaults acl.List         // of a directory
 	revision uint64           // of a directory: see activity
-	// oneAuthor marks a directory in which only the session that made it has given names.
-	oneAuthor bool
+	// delegable marks a directory whose maker knows every name in it, until it is shared.
+	delegable bool
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -73,7 +73,7 @@ const (
 	hasProject
 	isTrashed
 	isInUse
-	hasOneAuthor
+	isDelegable
 	isJoinable
 	endOfFlags
 )
@@ -93,7 +93,7 @@ func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) |
-		flag(hasOneAuthor, n.oneAuthor) | flag(isJoinable, n.joinable)
+		flag(isDelegable, n.delegable) | flag(isJoinable, n.joinable)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -133,7 +133,7 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	n := &inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
-		oneAuthor: flags&hasOneAuthor != 0,
+		delegable: flags&isDelegable != 0,
 		joinable:  flags&isJoinable != 0,
 	}
 	n.mtime = n.ctime + r.Int()

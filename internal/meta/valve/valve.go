@@ -46,6 +46,7 @@ const (
 	// a share of what rode. It recovers by a share each second, faster under a light load.
 	stallDelay    = 20 * time.Millisecond
 	stallTicks    = 16 // between cuts
+	lateTicks     = 6  // before a cut; one is forgotten each second, so a lone hiccup costs nothing
 	stallShare    = 0.6
 	deepestCut    = 16
 	recovery      = 0.04
@@ -72,6 +73,7 @@ type Valve struct {
 	floors                [2]time.Duration // the quickest commits of this memory and the last
 	afforded              float64          // the rate, as far as stalls have left it
 	usualCommit           time.Duration    // an average
+	late                  float64          // ticks, of late, with the average commit late
 	lastCut               int              // a tick
 	ticks, calm, slow     int
 }
@@ -141,12 +143,15 @@ func (v *Valve) learn(elapsed time.Duration) {
 		v.usualCommit += (time.Duration(v.took.Swap(0)/commits) - v.usualCommit) / 4
 	}
 	most := float64(v.tuning.InlineRate)
+	if v.late = max(v.late-elapsed.Seconds(), 0); v.usualCommit >= v.floor()+stallDelay {
+		v.late = min(v.late+1, 2*lateTicks)
+	}
 	switch light := most / lightShare; {
 	case v.offeredRate < light:
 		v.afforded *= 1 + lightRecovery*elapsed.Seconds()
 	case v.usualCommit < v.floor()+stallDelay:
 		v.afforded *= 1 + recovery*elapsed.Seconds()
-	case v.rodeRate > most/deepestCut && v.ticks >= v.lastCut+stallTicks:
+	case v.late >= lateTicks && v.rodeRate > most/deepestCut && v.ticks >= v.lastCut+stallTicks:
 		v.afforded, v.lastCut = stallShare*min(v.rodeRate, v.afforded), v.ticks
 	}
 	v.afforded = min(max(v.afforded, most/deepestCut), most)

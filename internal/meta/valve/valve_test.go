@@ -77,3 +77,12 @@ func TestTheValveShutsWhenNoStoreHasRoom(t *testing.T) {
 		t.Error("it takes bytes that could not be settled")
 	}
 }
+
+func TestALoneHiccupDoesNotCutTheRate(t *testing.T) {
+	v, busy := New(config.DefaultTuning()), load{saves: 25, commit: 10 * time.Millisecond}
+	before := busy.run(v, 40)
+	load{saves: busy.saves, commit: busy.commit, stall: 140 * time.Millisecond}.run(v, 2)
+	if after := busy.run(v, 40); after < before {
+		t.Errorf("%.0f bytes a second ride, down from %.0f", after, before)
+	}
+}

@@ -50,7 +50,16 @@ func (c *Client) TopUp(ctx context.Context, u Upload, have *wire.Upload) (*wire.
 	if err != nil {
 		return nil, err
 	}
-	if sites := c.opts.Sites(); sites != 0 && len(up.missing(l, sites)) == 0 {
+	sites := c.opts.Sites()
+	// A store at a site that has just left would keep the save waiting until it was given up.
+	stays := func(r *wire.Receipt) bool {
+		s := l.byID[r.GetCopy().GetStore()]
+		return s != nil && sites.Has(int(s.Site))
+	}
+	if i := slices.IndexFunc(up.donors, stays); i > 0 {
+		up.donors[0], up.donors[i] = up.donors[i], up.donors[0]
+	}
+	if sites != 0 && len(up.missing(l, sites)) == 0 {
 		if up.receipts = nil; u.Source != nil {
 			up.donors = nil
 		}

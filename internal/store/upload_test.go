@@ -135,6 +135,20 @@ func TestTopUpAfterASiteReturnsNeedsNoSource(t *testing.T) {
 	}
 }
 
+func TestTopUpAfterASiteLeavesDoesNotAskThatSite(t *testing.T) {
+	r := newRig(t, 0, 1, 1)
+	have := r.save(random(large))
+	r.sites.Store(uint32(wire.SiteSet(1)))
+	before := r.crossed.Load()
+	u := r.upload(nil)
+	u.ID = have.Id
+	topped, err := r.client.TopUp(t.Context(), u, have)
+	r.check(err)
+	if crossed := r.crossed.Load() - before; crossed > 0 || len(topped.Receipts) != 3 {
+		t.Errorf("%d bytes came from the site that left, and there are %d copies", crossed, len(topped.Receipts))
+	}
+}
+
 func TestTopUpReplacesReceiptsThatThePrimaryRejected(t *testing.T) {
 	r := newRig(t, 0, 1)
 	data := random(small)

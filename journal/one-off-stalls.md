@@ -14,6 +14,10 @@ steps against one clock. Figures are from a virtual machine of 32 cores, three r
 The second and third were changed together. With them, p99 at 5,000 a second was 29, 29 and 29 ms, against 55, 36 and 34. At
 7,000 the first stall hid any difference.
 
+Moving the mark opened a hole, found by reading and then shown by a test. Waiting for the inode had also covered a follower that
+restarted with the mark in its journal, uncommitted. Its table of leases knew nothing of that record, so it could lease a delegation
+that the commit would not recall. A server now leases nothing until the records that it started with are committed.
+
 ## The load has the same stall
 
 A program with hundreds of threads in `open` outgrows its own table, and the threads that then wait all arrive together and outgrow

@@ -123,7 +123,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 }
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
-	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), pathLeases: pathlease.New(holder.Now())}
+	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue)}
 	s.ferry, s.audience = ferry.New(), newAudience()
 	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
 	// The server outlives stop for as long as it takes to hand over.
@@ -141,6 +141,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 	if err != nil {
 		return err
 	}
+	s.pathLeases = newPathLeases(holder.Now(), s.ledger)
 	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log}
 	r, err := replica.New(c, leasedJournal{s.ledger, s}, (*host)(s), holder.Now())
 	if err != nil {

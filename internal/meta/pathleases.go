@@ -3,6 +3,7 @@ package meta
 import (
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/ledger"
@@ -14,6 +15,15 @@ import (
 
 // A primary that resigns for its disk is dropped unasked, so its leases must be over.
 const _ = uint64(replica.LetGo - pathlease.Term)
+
+// newPathLeases returns the table of a server that starts now. It has not seen what the
+// records in its journal change, so it grants nothing until they are all committed.
+func newPathLeases(now time.Duration, l *ledger.Ledger) *pathlease.Table {
+	table := pathlease.New(now)
+	_, last := l.Last()
+	table.Changes(now, last, pathlease.Everything)
+	return table
+}
 
 // leasedJournal is the ledger as the replica sees it: a record does not count as
 // synced while a client may be relying on a directory that it changes.

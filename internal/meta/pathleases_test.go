@@ -1,0 +1,78 @@
+package meta
+
+import (
+	"log/slog"
+	"math"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/provision/testgrid"
+	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/roster/seat"
+	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A look-up does not wait for the record that ends a delegation. If the server found
+// that record in its journal as it started, the commit would recall nothing, and the
+// directory's maker would go on denying a name that another client has saved.
+func TestARestartedFollowerLeasesNoDelegationThatItsJournalEnds(t *testing.T) {
+	l, err := ledger.Open(vfs.NewMem(), "ledger", ledger.Options{CacheBytes: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	grid := testgrid.New(t)
+	holder, err := seat.Take(grid.Grid, grid.Metas()[0].Name, config.RoleMeta, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer holder.Close()
+	s := &server{ledger: l, holder: holder}
+	s.standing.Store(&standing{Standing: replica.Standing{Role: wire.Standing_FOLLOWER, Until: math.MaxInt64}})
+	admin := auth.Identity{Role: auth.RoleAdmin, Name: "admin"}
+	var seq uint64
+	change := func(req *wire.Request) *wire.Reply {
+		view := l.View(ledger.Latest)
+		defer view.Close()
+		tx := kv.NewDraft(view)
+		namespace.Format(tx, 1)
+		seq++
+		req.Id = seq
+		reply := namespace.Change(tx, s.env(admin, wire.BothSites), req)
+		if err := reply.Failure.Err(); err != nil {
+			t.Fatal(err)
+		}
+		l.Append([]*wire.Record{{Epoch: 1, Seq: seq, Changes: tx.Changes()}})
+		return reply
+	}
+	mkdir := func(parent *wire.Ref) *wire.Ref {
+		session := change(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}}).Session
+		create := &wire.Create{Dir: parent, Name: []byte("dir"), Mode: syscall.S_IFDIR | 0o777, Ino: session<<32 | 1}
+		return change(&wire.Request{Session: session, Op: &wire.Request_Create{Create: create}}).Attr.Ref()
+	}
+	leased := func(dir *wire.Ref) bool {
+		maker := &caller{peer: admin, wake: wait.NewBell(), share: new(share)}
+		maker.holdPathLeases()
+		lookup := &wire.Lookup{Dir: dir, Names: [][]byte{[]byte("free")}, Lease: true}
+		s.answerRead(call{Request: &wire.Request{Session: wire.SessionOf(dir.Ino), Op: &wire.Request_Lookup{Lookup: lookup}}, from: maker})
+		return maker.replies[0].LeaseNanos > 0
+	}
+
+	outer := mkdir(&wire.Ref{Ino: wire.RootIno})
+	l.Commit(seq)
+	inner := mkdir(outer) // by another session
+	if s.pathLeases = newPathLeases(s.holder.Now(), l); leased(outer) {
+		t.Error("it leased a delegation that an uncommitted record ends")
+	}
+	if l.Commit(seq); leased(outer) || !leased(inner) {
+		t.Error("after the commit, only the directory with one author should be delegated")
+	}
+}

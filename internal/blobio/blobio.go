@@ -68,7 +68,7 @@ type Options struct {
 type Client struct {
 	opts       Options
 	site       int
-	directory  *directory
+	storeList  *storeList
 	reports    *reports
 	siteLeft   atomic.Pointer[time.Time] // nil while saves need both sites
 	lastTurn   atomic.Int64
@@ -116,7 +116,7 @@ func New(o Options) *Client {
 	}
 	c := &Client{
 		opts:      o,
-		directory: newDirectory(o.Stores),
+		storeList: newStoreList(o.Stores),
 		reports:   newReports(),
 		roused:    wait.NewBell(),
 		peers:     map[peerKey]*peer{},
@@ -127,7 +127,7 @@ func New(o Options) *Client {
 	open := newLifetime(context.Background())
 	c.ctx, c.stop = open, func() { open.end(errClosed) }
 	c.tasks.Go(c.watch)
-	c.tasks.Go(func() { c.directory.run(c.ctx) })
+	c.tasks.Go(func() { c.storeList.run(c.ctx) })
 	if o.Warm {
 		c.tasks.Go(c.keepWarm)
 	}

@@ -191,7 +191,7 @@ func (c *Client) health(store *wire.StoreInfo) health {
 
 // shun makes a store the last choice for new copies for a while.
 func (c *Client) shun(store *wire.StoreInfo) {
-	c.directory.want()
+	c.storeList.want()
 	if p, err := c.acquire(store); err == nil {
 		defer p.release()
 		p.mu.Lock()
@@ -322,7 +322,7 @@ func (p *peer) giveUpLocked(cause error) {
 func (p *peer) failLocked(cause error) {
 	if !p.failing {
 		p.client.opts.Log.Debug("a store is out of reach", "store", p.name, "error", cause)
-		p.client.directory.want()
+		p.client.storeList.want()
 		p.client.roused.Ring()
 	}
 	p.failing = true

@@ -99,7 +99,7 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 	case full > 0 && failing == 0:
 		return nil, wire.Errorf(wire.NoSpace, "the stores at %s are full", name)
 	}
-	c.directory.want()
+	c.storeList.want()
 	return nil, wire.Errorf(wire.Unreachable, "no store at %s can take a copy", name)
 }
 

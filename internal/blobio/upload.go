@@ -133,7 +133,7 @@ func (u *uploader) exhausted(last error) error {
 		kind = wire.NoSpace
 	}
 	var where string
-	if l, sites := u.client.directory.current.Load(), u.client.opts.Sites(); l != nil && sites != 0 {
+	if l, sites := u.client.storeList.current.Load(), u.client.opts.Sites(); l != nil && sites != 0 {
 		if missing := u.missing(l, sites); len(missing) > 0 {
 			where = " at " + u.client.opts.Dialer.Grid.Sites[missing[0]]
 		}

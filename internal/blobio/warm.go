@@ -17,11 +17,11 @@ func (c *Client) keepWarm() {
 	listed := 0
 	// Stores that start together take a moment to appear in the listing.
 	for pause := 100 * time.Millisecond; ; pause = min(2*pause, idleTicks*tick/2) {
-		c.directory.want()
+		c.storeList.want()
 		if c.pause(c.ctx, pause) != nil {
 			return
 		}
-		l := c.directory.current.Load()
+		l := c.storeList.current.Load()
 		if l == nil {
 			continue
 		}

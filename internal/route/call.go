@@ -12,14 +12,14 @@ type Call struct {
 	router  *Router
 	req     *wire.Request
 	class   wire.Class
-	only    *link // the one server that may answer, if it matters
+	only    *line // the one server that may answer, if it matters
 	session uint64
 	started time.Time
 	done    chan struct{}
 
 	// Guarded by Router.mu, and constant once done is closed.
 	id       uint64
-	at       *link // where an attempt is in flight
+	at       *line // where an attempt is in flight
 	doubt    bool  // an earlier attempt may have taken effect
 	finished bool
 	reply    *wire.Reply

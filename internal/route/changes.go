@@ -95,7 +95,7 @@ func (r *Router) advanceChanges(now time.Time) {
 		}
 		return
 	}
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		if l != primary && l.changes > 0 {
 			r.hangUp(l, nil)
 		}
@@ -164,7 +164,7 @@ func (r *Router) changeAnswered(c *Call, reply *wire.Reply, now time.Time) bool 
 // all later changes on such a stream, which keeps them from overtaking. Waiting
 // for those refusals first keeps them from being left in doubt.
 func (r *Router) retireRefusing(now time.Time) {
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		if !l.refused.IsZero() && (l.changes == 0 || now.Sub(l.refused) >= drainLimit) {
 			r.hangUp(l, nil)
 		}

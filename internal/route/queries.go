@@ -55,8 +55,8 @@ func (r *Router) dispatch(c *Call, now time.Time) bool {
 	return true
 }
 
-// destination returns neither a link nor an error if the query should wait.
-func (r *Router) destination(c *Call, now time.Time) (l *link, stale bool, err error) {
+// destination returns neither a line nor an error if the query should wait.
+func (r *Router) destination(c *Call, now time.Time) (l *line, stale bool, err error) {
 	switch {
 	case r.closed:
 		return nil, false, errClosed
@@ -73,13 +73,13 @@ func (r *Router) destination(c *Call, now time.Time) (l *link, stale bool, err e
 		return l, false, nil
 	case r.current.since.IsZero():
 		r.queries.turn++
-		return r.choose(func(l *link) bool { return l.role() >= wire.Standing_FOLLOWER && !now.Before(l.shunned) }), false, nil
+		return r.choose(func(l *line) bool { return l.role() >= wire.Standing_FOLLOWER && !now.Before(l.shunned) }), false, nil
 	}
 	l, err = r.fallBack(c, now)
 	return l, true, err
 }
 
-func (l *link) reach() (*link, error) {
+func (l *line) reach() (*line, error) {
 	switch {
 	case l.live():
 		return l, nil
@@ -94,10 +94,10 @@ func (l *link) reach() (*link, error) {
 // choose returns a fit server at the client's own site, or else at the other. It takes
 // the one with the fewest calls in flight, so reads keep off a primary that is busy
 // with this client's saves, and off a server that is slow.
-func (r *Router) choose(fit func(*link) bool) *link {
+func (r *Router) choose(fit func(*line) bool) *line {
 	for _, near := range [...]bool{true, false} {
-		best := make([]*link, 0, 4)
-		for _, l := range r.links {
+		best := make([]*line, 0, 4)
+		for _, l := range r.lines {
 			switch {
 			case l.near != near || !fit(l):
 			case len(best) == 0 || len(l.calls) == len(best[0].calls):
@@ -114,7 +114,7 @@ func (r *Router) choose(fit func(*link) bool) *link {
 }
 
 // fallBack places a read while no server is current.
-func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
+func (r *Router) fallBack(c *Call, now time.Time) (*line, error) {
 	if err := r.rejection(); err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
 	}
 	var newest *wire.Position
 	found := false
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		if l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) >= 0 {
 			newest, found = l.standing.Position, true
 		}
@@ -136,7 +136,7 @@ func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
 	case r.refuseStale && c.req.GetListStores() == nil: // an old list of stores misleads nobody
 		return nil, wire.Errorf(wire.StaleRefused, "no lease holder can be reached: %s", r.describeServers())
 	}
-	return r.choose(func(l *link) bool {
+	return r.choose(func(l *line) bool {
 		return l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) == 0 && !now.Before(l.shunned)
 	}), nil
 }
@@ -144,7 +144,7 @@ func (r *Router) fallBack(c *Call, now time.Time) (*link, error) {
 // leftOut reports whether the grid has gone on without every server in reach,
 // so that there is no failover to wait for.
 func (r *Router) leftOut() (some bool) {
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		switch {
 		case l.live() && l.standing.LeftOut:
 			some = some || l.role() == wire.Standing_STALE
@@ -177,7 +177,7 @@ func (r *Router) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
 
 // takeBackQueries moves queries off a silent server. Its changes stay until
 // there is another primary to send them to.
-func (r *Router) takeBackQueries(l *link) {
+func (r *Router) takeBackQueries(l *line) {
 	for _, c := range l.calls {
 		if c.class != wire.Change {
 			r.takeBack(c)
@@ -194,7 +194,7 @@ func (r *Router) expireQueries(now time.Time) {
 	for _, c := range r.queries.unsent {
 		expire(c)
 	}
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		for _, c := range l.calls {
 			expire(c)
 		}

@@ -14,7 +14,7 @@
 //   - A change fails with ReadOnly only if no attempt can have taken effect.
 //   - Every wait is bounded; the bounds are the constants below.
 //
-// One mutex guards a Router, its links and its calls. It is never held across
+// One mutex guards a Router, its lines and its calls. It is never held across
 // I/O or a callback.
 package route
 
@@ -78,7 +78,7 @@ type Options struct {
 type Router struct {
 	refuseStale bool
 	log         *slog.Logger
-	links       []*link
+	lines       []*line
 	window      chan struct{} // a token for each change in flight
 	wake        wait.Bell     // tells the watcher that calls are waiting
 	session     atomic.Pointer[Session]
@@ -107,23 +107,23 @@ type Router struct {
 
 // New returns a Router, which connects in the background.
 func New(o Options) *Router {
-	var links []*link
+	var lines []*line
 	for _, node := range o.Dialer.Grid.Metas() {
-		l := newLink(node.Name, node.Site == o.Dialer.Site, nil)
+		l := newLine(node.Name, node.Site == o.Dialer.Site, nil)
 		l.server = &grpcServer{dialer: o.Dialer.Resting(l.answered.Load), node: node}
-		links = append(links, l)
+		lines = append(lines, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)
-	return start(o, links)
+	return start(o, lines)
 }
 
-func start(o Options, links []*link) *Router {
+func start(o Options, lines []*line) *Router {
 	ctx, stop := context.WithCancel(context.Background())
 	now := time.Now()
 	r := &Router{
 		refuseStale: o.RefuseStale,
 		log:         cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		links:       links,
+		lines:       lines,
 		window:      make(chan struct{}, maxChanges),
 		wake:        wait.NewBell(),
 		stop:        stop,
@@ -134,10 +134,10 @@ func start(o Options, links []*link) *Router {
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},
 	}
 	r.sites.Store(uint32(wire.BothSites))
-	for _, l := range links {
+	for _, l := range lines {
 		l.asked = now
 	}
-	for _, l := range links {
+	for _, l := range lines {
 		r.workers.Go(func() { r.maintain(ctx, l) })
 	}
 	r.workers.Go(func() { r.watch(ctx) })
@@ -151,7 +151,7 @@ func (r *Router) Close() error {
 	r.mu.Lock()
 	r.closed = true
 	r.failChanges(r.changes.last, errClosed)
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		r.hangUp(l, errClosed)
 	}
 	r.advanceQueries(time.Now())
@@ -201,7 +201,7 @@ func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
 
 // Ask sends a request to the named server, whatever its role.
 func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		if l.name == server {
 			c := r.newCall(req)
 			c.class, c.only = wire.ForServer, l

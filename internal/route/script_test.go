@@ -86,13 +86,13 @@ func answerer(t *testing.T, r *Router) string {
 func scripted(t *testing.T, o Options, test func(*testing.T, *grid, *Router)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &grid{outcomes: map[uint64]bool{}, downError: wire.Unreachable}
-		var links []*link
+		var lines []*line
 		for i, name := range []string{"north1", "north2", "south1", "south2"} {
 			g.servers[i] = &scriptedServer{grid: g, name: name, standing: &wire.Standing{Role: wire.Standing_FOLLOWER}}
-			links = append(links, newLink(name, i >= south1, g.servers[i]))
+			lines = append(lines, newLine(name, i >= south1, g.servers[i]))
 		}
 		g.servers[north1].standing = primary(1)
-		r := start(o, links)
+		r := start(o, lines)
 		defer r.Close()
 		synctest.Wait()
 		test(t, g, r)

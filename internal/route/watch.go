@@ -15,13 +15,13 @@ type outage struct {
 	limit     time.Duration // for how long callers wait for a failover
 	hindsight time.Duration // the most of it that can pass unnoticed
 	announced bool          // a server says that it has stopped only a lease after the fault
-	last      *link         // the server that offered it most recently
+	last      *line         // the server that offered it most recently
 	since     time.Time     // zero while one does
 	noticed   time.Time     // when since was set
 }
 
 // note records which server offers the service now, if any.
-func (o *outage) note(l *link, now time.Time) {
+func (o *outage) note(l *line, now time.Time) {
 	switch {
 	case l != nil:
 		o.last, o.since = l, time.Time{}
@@ -55,15 +55,15 @@ func (r *Router) reconsider(now time.Time) {
 		r.inlineLimit.Store(primary.standing.InlineLimit)
 	}
 	r.writable.note(r.writablePrimary(), now)
-	r.current.note(r.choose(func(l *link) bool { return l.role() >= wire.Standing_FOLLOWER }), now)
-	r.readable.note(r.choose(func(l *link) bool { return l.role() >= wire.Standing_STALE }), now)
+	r.current.note(r.choose(func(l *line) bool { return l.role() >= wire.Standing_FOLLOWER }), now)
+	r.readable.note(r.choose(func(l *line) bool { return l.role() >= wire.Standing_STALE }), now)
 	r.advanceChanges(now)
 	r.advanceQueries(now)
 }
 
 // primary returns the answering primary with the highest epoch, or nil.
-func (r *Router) primary() (best *link) {
-	for _, l := range r.links {
+func (r *Router) primary() (best *line) {
+	for _, l := range r.lines {
 		if l.role() == wire.Standing_PRIMARY && (best == nil || l.standing.Epoch > best.standing.Epoch) {
 			best = l
 		}
@@ -71,7 +71,7 @@ func (r *Router) primary() (best *link) {
 	return best
 }
 
-func (r *Router) writablePrimary() *link {
+func (r *Router) writablePrimary() *line {
 	if l := r.primary(); l != nil && l.standing.Writable {
 		return l
 	}
@@ -110,8 +110,8 @@ func (r *Router) watch(ctx context.Context) {
 // listen pings the servers that should have spoken, and suspects those that
 // have not answered.
 func (r *Router) listen(now time.Time) {
-	r.settleDoubt(now)
-	for _, l := range r.links {
+	r.resolveDoubt(now)
+	for _, l := range r.lines {
 		if now.Sub(r.worked) < workLasts {
 			l.declare(now)
 		}
@@ -126,7 +126,7 @@ func (r *Router) listen(now time.Time) {
 			}
 		case len(l.calls) > 0 && now.Sub(later(l.heard, l.busySince)) >= pingAfter:
 			// If this one is gone, the next choice should not cost another second.
-			for _, other := range r.links {
+			for _, other := range r.lines {
 				if now.Sub(other.heard) >= pingAfter {
 					other.probe(now)
 				}
@@ -137,7 +137,7 @@ func (r *Router) listen(now time.Time) {
 	}
 }
 
-func (l *link) idlePingDue() time.Time { return wait.Floor(l.heard.Add(idlePing)) }
+func (l *line) idlePingDue() time.Time { return wait.Floor(l.heard.Add(idlePing)) }
 
 // pause returns how long the watcher may sleep.
 func (r *Router) pause(now time.Time) time.Duration {
@@ -148,7 +148,7 @@ func (r *Router) pause(now time.Time) time.Duration {
 	if !r.doubtDue.IsZero() {
 		pause = min(pause, r.doubtDue.Sub(now))
 	}
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		switch {
 		case len(l.calls) > 0:
 			return tick
@@ -172,8 +172,8 @@ func (r *Router) rouse() {
 
 // describeServers says what each server is doing, for an error message.
 func (r *Router) describeServers() string {
-	states := make([]string, len(r.links))
-	for i, l := range r.links {
+	states := make([]string, len(r.lines))
+	for i, l := range r.lines {
 		var state string
 		switch {
 		case l.err != nil:

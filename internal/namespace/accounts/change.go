@@ -14,6 +14,7 @@ import (
 // administrator's mount passes through unchanged.
 const firstNumber = 1_000_000
 
+// numberSkip is more users and groups than a history that was given up can have added.
 const numberSkip = 1_000_000
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]*$`)

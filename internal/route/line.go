@@ -22,9 +22,9 @@ const (
 	redialledAfter = 3 * maxBackoff
 )
 
-// link is what a Router knows of one metadata server. All but the first four
+// A line is what a Router knows of one metadata server. All but the first four
 // fields are guarded by Router.mu.
-type link struct {
+type line struct {
 	name   string
 	near   bool
 	server server
@@ -56,24 +56,24 @@ type outbox struct {
 	cancel   context.CancelFunc
 }
 
-func newLink(name string, near bool, s server) *link {
-	return &link{name: name, near: near, server: s, calls: map[uint64]*Call{}}
+func newLine(name string, near bool, s server) *line {
+	return &line{name: name, near: near, server: s, calls: map[uint64]*Call{}}
 }
 
 // role is what the server can be relied on for.
-func (l *link) role() wire.Standing_Role {
+func (l *line) role() wire.Standing_Role {
 	if l.suspect {
 		return wire.Standing_NONE
 	}
 	return l.standing.GetRole()
 }
 
-func (l *link) live() bool { return l.standing != nil && !l.suspect }
+func (l *line) live() bool { return l.standing != nil && !l.suspect }
 
 // silent is not the opposite of live: a server that is being dialled is neither.
-func (l *link) silent() bool { return l.suspect || l.err != nil }
+func (l *line) silent() bool { return l.suspect || l.err != nil }
 
-func (l *link) send(c *Call, req *wire.Request, now time.Time) {
+func (l *line) send(c *Call, req *wire.Request, now time.Time) {
 	if len(l.calls) == 0 {
 		l.busySince = now
 	}
@@ -85,7 +85,7 @@ func (l *link) send(c *Call, req *wire.Request, now time.Time) {
 	l.out.ready.Ring()
 }
 
-func (l *link) release(c *Call) {
+func (l *line) release(c *Call) {
 	delete(l.calls, c.id)
 	c.at = nil
 	if c.class == wire.Change {
@@ -94,7 +94,7 @@ func (l *link) release(c *Call) {
 }
 
 // probe pings the server, unless a ping is already out.
-func (l *link) probe(now time.Time) {
+func (l *line) probe(now time.Time) {
 	if l.standing != nil && l.asked.IsZero() {
 		l.asked, l.out.ping = now, true
 		l.answered.Store(false)
@@ -103,7 +103,7 @@ func (l *link) probe(now time.Time) {
 }
 
 // maintain keeps a stream to the server open until ctx ends.
-func (r *Router) maintain(ctx context.Context, l *link) {
+func (r *Router) maintain(ctx context.Context, l *line) {
 	defer l.server.close()
 	backoff, patience := minBackoff, idleDoubt
 	for {
@@ -162,7 +162,7 @@ func (r *Router) work(c *Call) {
 }
 
 // declare tells the server that the client is at work, before it would forget.
-func (l *link) declare(now time.Time) {
+func (l *line) declare(now time.Time) {
 	if l.standing != nil && now.Sub(l.declared) >= wire.AtWorkFor-workLasts {
 		l.declared, l.out.ping, l.out.atWork = now, true, true
 		l.out.ready.Ring()
@@ -171,7 +171,7 @@ func (l *link) declare(now time.Time) {
 
 // converse runs one stream until it breaks or the Router hangs up. It reports whether
 // the server said anything on it.
-func (r *Router) converse(ctx context.Context, l *link) (served bool) {
+func (r *Router) converse(ctx context.Context, l *line) (served bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	out := &outbox{ready: wait.NewBell(), cancel: cancel}
@@ -245,7 +245,7 @@ func batchLen(requests []*wire.Request) int {
 }
 
 // receive takes in a batch from the stream that out belongs to.
-func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
+func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	now := time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -282,9 +282,9 @@ func (r *Router) receive(l *link, out *outbox, batch *wire.Replies) {
 	}
 }
 
-// hangUp ends the link's stream and takes back its calls. With a nil cause the
+// hangUp ends the line's stream and takes back its calls. With a nil cause the
 // server is not at fault, and is waited for while a new stream opens.
-func (r *Router) hangUp(l *link, cause error) {
+func (r *Router) hangUp(l *line, cause error) {
 	if l.out != nil {
 		l.out.cancel()
 	}
@@ -320,7 +320,7 @@ func (r *Router) takeBack(c *Call) {
 func (r *Router) probeAll(now time.Time) {
 	defer r.rouse()
 	if !r.idle(now) {
-		for _, l := range r.links {
+		for _, l := range r.lines {
 			l.probe(now)
 		}
 	} else if r.doubted = now; r.doubtDue.IsZero() {
@@ -328,13 +328,13 @@ func (r *Router) probeAll(now time.Time) {
 	}
 }
 
-// settleDoubt pings the servers that have not spoken since probeAll put that off.
-func (r *Router) settleDoubt(now time.Time) {
+// resolveDoubt pings the servers that have not spoken since probeAll put that off.
+func (r *Router) resolveDoubt(now time.Time) {
 	if r.doubtDue.IsZero() || now.Before(r.doubtDue) && r.idle(now) {
 		return
 	}
 	r.doubtDue = time.Time{}
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		if l.heard.Before(r.doubted) {
 			l.probe(now)
 		}
@@ -344,7 +344,7 @@ func (r *Router) settleDoubt(now time.Time) {
 // rejection returns the servers' refusal of the credential, if no server is
 // left that might accept it.
 func (r *Router) rejection() (err error) {
-	for _, l := range r.links {
+	for _, l := range r.lines {
 		if !l.silent() {
 			return nil
 		}

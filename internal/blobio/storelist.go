@@ -42,9 +42,9 @@ func (l *listing) partners(of *wire.StoreInfo, site int) int {
 	return rank * len(l.bySite[site]) / max(len(own), 1)
 }
 
-// A directory keeps the latest listing. An old one stays in use for as long as no
+// A storeList keeps the latest listing. An old one stays in use for as long as no
 // newer can be had.
-type directory struct {
+type storeList struct {
 	list    func(context.Context) ([]*wire.StoreInfo, error)
 	current atomic.Pointer[listing]
 	wanted  wait.Bell
@@ -58,38 +58,38 @@ type refresh struct {
 	err  error
 }
 
-func newDirectory(list func(context.Context) ([]*wire.StoreInfo, error)) *directory {
-	return &directory{list: list, wanted: wait.NewBell(), next: &refresh{done: make(chan struct{})}}
+func newStoreList(list func(context.Context) ([]*wire.StoreInfo, error)) *storeList {
+	return &storeList{list: list, wanted: wait.NewBell(), next: &refresh{done: make(chan struct{})}}
 }
 
-func (d *directory) run(ctx context.Context) {
+func (sl *storeList) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
-		case <-d.wanted:
+		case <-sl.wanted:
 		case <-ctx.Done():
 			return
 		}
-		d.mu.Lock()
-		r := d.next
-		d.next = &refresh{done: make(chan struct{})}
-		d.mu.Unlock()
-		r.err = d.fetch(ctx)
+		sl.mu.Lock()
+		r := sl.next
+		sl.next = &refresh{done: make(chan struct{})}
+		sl.mu.Unlock()
+		r.err = sl.fetch(ctx)
 		close(r.done)
-		wait.Sleep(ctx, listingGap+time.Duration(d.size())*time.Millisecond)
+		wait.Sleep(ctx, listingGap+time.Duration(sl.size())*time.Millisecond)
 	}
 }
 
-func (d *directory) size() int {
-	if l := d.current.Load(); l != nil {
+func (sl *storeList) size() int {
+	if l := sl.current.Load(); l != nil {
 		return len(l.byID)
 	}
 	return 0
 }
 
-func (d *directory) fetch(ctx context.Context) error {
+func (sl *storeList) fetch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	stores, err := d.list(ctx)
+	stores, err := sl.list(ctx)
 	if err != nil {
 		return wire.Errorf(wire.Unreachable, "the stores cannot be listed: %v", err)
 	}
@@ -107,20 +107,20 @@ func (d *directory) fetch(ctx context.Context) error {
 			l.bySite[s.Site] = append(l.bySite[s.Site], s)
 		}
 	}
-	d.current.Store(l)
+	sl.current.Store(l)
 	return nil
 }
 
 // want asks for a refresh, without waiting for it.
-func (d *directory) want() {
-	d.wanted.Ring()
+func (sl *storeList) want() {
+	sl.wanted.Ring()
 }
 
 // listing returns the cached listing, unless there is none or it lacks all of the
 // given stores. Then it waits for a new one, which may lack them too.
 func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error) {
-	d := c.directory
-	l := d.current.Load()
+	sl := c.storeList
+	l := sl.current.Load()
 	known := 0
 	for _, id := range stores {
 		if l != nil && l.byID[id] != nil {
@@ -129,14 +129,14 @@ func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error
 	}
 	if l != nil && (known > 0 || len(stores) == 0) {
 		if known < len(stores) || time.Now().After(l.staleAt) {
-			d.want()
+			sl.want()
 		}
 		return l, nil
 	}
-	d.mu.Lock()
-	r := d.next
-	d.mu.Unlock()
-	d.want()
+	sl.mu.Lock()
+	r := sl.next
+	sl.mu.Unlock()
+	sl.want()
 	select {
 	case <-r.done:
 	case <-ctx.Done():
@@ -144,7 +144,7 @@ func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error
 	case <-c.ctx.Done():
 		return nil, errClosed
 	}
-	if l := d.current.Load(); l != nil {
+	if l := sl.current.Load(); l != nil {
 		return l, nil
 	}
 	return nil, r.err
@@ -161,7 +161,7 @@ func (c *Client) doubted(l *listing) wire.Sites {
 		return 0
 	}
 	if time.Since(l.fetched) > minListingAge {
-		c.directory.want()
+		c.storeList.want()
 	}
 	return wire.BothSites &^ sites
 }

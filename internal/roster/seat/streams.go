@@ -2,6 +2,7 @@ package seat
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,7 +39,8 @@ func (h *Holder) Send(to roster.Seat, m *wire.PeerMessage) {
 // Run serves, sends, and calls tick every roster.Tick, until ctx ends. It calls
 // deliver from several goroutines.
 func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick func()) error {
-	wire.RegisterPeerServer(h.Server, &inbox{holder: h, deliver: deliver})
+	in := &inbox{holder: h, deliver: deliver, overdue: wait.NewBell()}
+	wire.RegisterPeerServer(h.Server, in)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return h.Server.Serve(h.listener) })
 	group.Go(func() error { return h.keepSeat(ctx) })
@@ -57,8 +59,10 @@ func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick 
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		tick()
+		in.ticked.Store(int64(h.Now()))
 		select {
 		case <-ticker.C:
+		case <-in.overdue:
 		case <-ctx.Done():
 		}
 	}
@@ -126,6 +130,12 @@ type inbox struct {
 	wire.UnimplementedPeerServer
 	holder  *Holder
 	deliver func(*wire.PeerMessage)
+
+	// Go's timers belong to processors. One that the collector has taken runs none, and
+	// only an idle one would run them for it. So on a busy machine a tick can be late by
+	// a whole collection, which may outlast a lease. The peers' gossip then stands in.
+	ticked  atomic.Int64 // by holder.Now
+	overdue wait.Bell
 }
 
 func (in *inbox) Send(stream wire.Peer_SendServer) error {
@@ -143,6 +153,9 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 		}
 		m.From = uint32(from)
 		in.deliver(m)
+		if m.Gossip != nil && in.holder.Now()-time.Duration(in.ticked.Load()) > 2*roster.Tick {
+			in.overdue.Ring()
+		}
 	}
 }
 

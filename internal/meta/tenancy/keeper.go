@@ -63,6 +63,10 @@ func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Keeper {
 func (k *Keeper) Keep(session uint64, holds []*wire.Hold) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if t := k.tenants[session]; t != nil && t.reported && slices.EqualFunc(t.holds, holds, (*wire.Hold).EqualVT) {
+		t.heard = time.Now()
+		return nil
+	}
 	k.forget(session)
 	kept := holds[:min(len(holds), maxHolds)]
 	k.tenants[session] = &tenant{heard: time.Now(), reported: true, holds: kept}

@@ -1,6 +1,6 @@
 # A large upload goes to the least busy store
 
-With 24 stores a site, each on its own machine, throughput was 72% of what 4 a site had promised. The suspects were the
+With 24 stores a site, each on its own machine, throughput was 72% of what linear growth from 4 a site would give. The suspects were the
 machines, their tunnels, the pacing and placement. To tell them apart, a bare program sent 16 MiB at a time over TLS from each
 client to a near store and on to a far one, with a sync at both. All rows are from the same 101 machines, within ten minutes, with a client of
 four writers for each store. They are single runs of 12 s, and the sum of the clients' rates, in MB/s.

@@ -32,6 +32,7 @@ A client takes four descriptors and a store seven, so run several for a large cr
 	flags.IntVar(&c.Users, "users", 40000, "users to make known")
 	flags.IntVar(&c.Stores, "stores", 0, "stores, which are full and so take no copies")
 	flags.StringVar(&c.Name, "name", "crowd", "what the stores' names start with")
+	flags.StringVar(&c.Host, "host", "", "this machine's address, at which servers elsewhere reach the stores")
 	duration := flags.Duration("for", time.Minute, "how long to stay")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if c.Users < 1 {

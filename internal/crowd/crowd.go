@@ -7,6 +7,7 @@
 package crowd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,7 @@ type Crowd struct {
 	// table for good.
 	Stores int
 	Name   string
+	Host   string // where the stores listen; loopback if empty
 
 	connected atomic.Int64
 }
@@ -137,7 +139,7 @@ func (c *Crowd) store(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(c.Host, "127.0.0.1"), "0"))
 	if err != nil {
 		return err
 	}

@@ -215,7 +215,7 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	var channel *grpc.ClientConn
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return d.connect(ctx, to) }),
+		grpc.WithContextDialer(d.connector(to)),
 		grpc.WithTransportCredentials(&handshaker{cred: d.Cred, to: to, probe: probe, idle: d.idle, meter: d.meterTo(to)}),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),

@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wait"
+)
+
+func TestManyDeadStoresAreRedialledNoMoreOftenThanAFew(t *testing.T) {
+	for channels, want := range map[int][2]int64{4: {18, 21}, 100: {150, 250}, 500: {150, 250}} {
+		synctest.Test(t, func(t *testing.T) {
+			const seconds = 60
+			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+			defer cancel()
+			var r redials
+			var attempts atomic.Int64
+			var all sync.WaitGroup
+			for range channels {
+				all.Go(func() {
+					for wait.Sleep(ctx, reconnect.Backoff.MaxDelay) {
+						r.await(ctx)
+						attempts.Add(1)
+					}
+				})
+			}
+			all.Wait()
+			if rate := attempts.Load() / seconds; rate < want[0] || rate > want[1] {
+				t.Errorf("%d channels made %d attempts a second", channels, rate)
+			}
+		})
+	}
+}

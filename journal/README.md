@@ -68,6 +68,8 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [tails-on-a-full-link](tails-on-a-full-link.md): why a few saves were slow while large uploads or repair filled the link.
 - [connections](connections.md): noticing silence, and what made gRPC faster.
 - [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
+- [a-crowd-on-the-same-processors](a-crowd-on-the-same-processors.md): write buffers starved the lease; and a gate that was not kept.
+- [many-stores-on-one-machine](many-stores-on-one-machine.md): idle ticks, spare threads and fresh pages.
 - [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.
 - [the-least-busy-store](the-least-busy-store.md): a client asks three stores before a large upload, since chance alone cost a quarter of the throughput.
 - [one-core-machines](one-core-machines.md): a goroutine waiting in the kernel held up all the others.

@@ -65,3 +65,5 @@ stayed overloaded. Part of that was a mistake made the same hour: each store con
 that mended and the crowd under `nice`, at a higher load, the only failover was the one that was provoked, though most of
 the crowd's stores counted as down. The two changes were not tried apart. Nothing inside a process can make up for its
 getting no processor, so give metadata servers their own machines, or priority.
+
+**Later.** The main cause was inside the process after all: see [a-crowd-on-the-same-processors](a-crowd-on-the-same-processors.md).

@@ -222,7 +222,10 @@ func (g *tokenTarget) babbleInScope(t *testing.T) {
 		channels[node] = g.bear(t, testissuer.Claims{"scope": jobScopes}, node)
 	}
 	var numbered uint64
-	for range *rounds {
+	for round := range *rounds {
+		if round%100 == 99 { // a stream lasts only a minute
+			ada, scout = g.connect(t, "ada"), g.job(t)
+		}
 		path := oneOf("in", "shown", "shown/a", "blind", "blind/small", "blind/secret", "blind/c", "drop", "drop/small", "drop/secret", "out/small")
 		lookup := &wire.Lookup{Dir: root, Names: bytes.Split([]byte(path), []byte("/")), Open: true}
 		if hers, err := ada.do(lookup); err == nil && rand.N(4) == 0 && path[0] != 'b' {
@@ -236,6 +239,7 @@ func (g *tokenTarget) babbleInScope(t *testing.T) {
 		b.toStore(channels[oneOf("northgate-store1", "northgate-store2")])
 	}
 	t.Logf("the job sent %d requests", job.id)
+	ada = g.connect(t, "ada")
 	for path, was := range kept {
 		is, err := ada.do(&wire.GetAttr{File: was.Ref()})
 		if err != nil || is.Attr.Generation != was.Generation || is.Attr.Mode != was.Mode || is.Attr.Nlink < was.Nlink || is.Attr.Mtime != was.Mtime {

@@ -72,6 +72,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [many-stores-on-one-machine](many-stores-on-one-machine.md): idle ticks, spare threads and fresh pages.
 - [listing-the-stores](listing-the-stores.md): clients get only what has changed, and write to a few stores each.
 - [the-least-busy-store](the-least-busy-store.md): a client asks three stores before a large upload, since chance alone cost a quarter of the throughput.
+- [redialling-many-stores](redialling-many-stores.md): channels to stores that refuse take turns, so a thousand cost little more than a few.
 - [one-core-machines](one-core-machines.md): a goroutine waiting in the kernel held up all the others.
 - [loading-many-files](loading-many-files.md): filling a grid with a hundred million files, for benchmarks.
 

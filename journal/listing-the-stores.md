@@ -36,3 +36,7 @@ Reads, and repair's fetches, still connect to whichever store has the copy, and 
 For a few seconds its stores are still listed as up, and a reader there spent 1.5 s on each that it tried. On 101 machines
 that made the longest call 3.3 s, of which the failover was 1.8. With hundreds of stores a reader would never learn them all.
 So once a site leaves the roster, reads try it last, until they have a list made 5 s later.
+
+**Later.** One save still took 3.3 s there. Reading the code showed a way: a save that is in flight needs a second copy at the site that
+is left, and that was fetched from the client's own, dead, site. It now comes from the other. In three runs on 249 machines, no
+save at the loss of a site then took over 2.2 s. A few reads took 2.8.

@@ -33,3 +33,5 @@ Not chosen, by reasoning:
 - **No jump.** It did as well here. But a few fast clients would keep to eight stores each, and some would share them.
 
 The bare program is 1.7 times as fast as twinfs on these machines of one core. It has no checksums, framing or flow control of its own.
+
+**Later.** On 249 slower machines, 61 stores a site gave 87% of linear by this measure. See [the figures](../docs/scale.md).

@@ -50,7 +50,7 @@ func ClaimDataDir(dir, gridID, nodeName string) (io.Closer, error) {
 
 // LockDir makes a folder if it is missing, and locks it until the result is
 // closed or the process ends.
-func LockDir(dir string) (*os.File, error) {
+func LockDir(dir string) (io.Closer, error) {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func LockDir(dir string) (*os.File, error) {
 	for deadline := time.Now().Add(lockPatience); ; time.Sleep(20 * time.Millisecond) {
 		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if err == nil {
-			return f, nil
+			return dirLock{f}, nil
 		}
 		if err == syscall.EWOULDBLOCK {
 			err = ErrInUse
@@ -71,6 +71,14 @@ func LockDir(dir string) (*os.File, error) {
 			return nil, err
 		}
 	}
+}
+
+type dirLock struct{ dir *os.File }
+
+// Close unlocks first, since a child that has yet to finish its exec has a copy of the
+// descriptor, which would keep the lock.
+func (l dirLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN), l.dir.Close())
 }
 
 func checkStamp(dir string, want stamp) error {

@@ -224,7 +224,9 @@ func (g *tokenTarget) babbleInScope(t *testing.T) {
 	var numbered uint64
 	for round := range *rounds {
 		if round%100 == 99 { // a stream lasts only a minute
+			ada.lookup("shown") // the babble has not hung or ended hers
 			ada, scout = g.connect(t, "ada"), g.job(t)
+			b.numbers = append(b.numbers, ada.session)
 		}
 		path := oneOf("in", "shown", "shown/a", "blind", "blind/small", "blind/secret", "blind/c", "drop", "drop/small", "drop/secret", "out/small")
 		lookup := &wire.Lookup{Dir: root, Names: bytes.Split([]byte(path), []byte("/")), Open: true}
@@ -239,7 +241,6 @@ func (g *tokenTarget) babbleInScope(t *testing.T) {
 		b.toStore(channels[oneOf("northgate-store1", "northgate-store2")])
 	}
 	t.Logf("the job sent %d requests", job.id)
-	ada = g.connect(t, "ada")
 	for path, was := range kept {
 		is, err := ada.do(&wire.GetAttr{File: was.Ref()})
 		if err != nil || is.Attr.Generation != was.Generation || is.Attr.Mode != was.Mode || is.Attr.Nlink < was.Nlink || is.Attr.Mtime != was.Mtime {

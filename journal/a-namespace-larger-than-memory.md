@@ -49,7 +49,7 @@ A concurrency of zero during Open would divide by zero in Pebble, and its defaul
 now has a scheduler of its own, which grants nothing until Open has returned. The same disk then opened in 0.2 s. A
 store's index is opened the old way; it is far smaller, and was not measured with a compaction due.
 
-## The cost of a look-up, which remains
+## The cost of a look-up
 
 A whole path is 19 keys. At a million files the ledger's cache of single keys, its *rows*, holds most of them. At 100
 million they cannot, and the profile puts half of all time in Pebble's Get. It is spread thin, much of it in comparisons
@@ -71,3 +71,49 @@ The second chance was kept, with twice the rows. Waiting for a second miss would
 more work for the garbage collector. Transparent huge pages, set to `always`, took another test from 76 to 63. None of
 this comes near the goal. Fewer keys on a path would: a directory's rights could be kept in its entry. That changes the
 format, and was not tried.
+
+## Rows for every directory
+
+The mistake above was to count rows in hundreds of thousands. A hundred million files have about 1.7 million directories, with two
+keys each, and those come to only some 200 MB. What limited the rows was their form: two objects each, for the collector to follow.
+
+They are now packed into buckets of 1 KiB, which hold no pointers, and take a quarter of the cache. A bucket has a mutex, and a
+hit copies its value out. The old rows needed neither. Eviction is SIEVE within the bucket: a new row is always taken, as
+rehearsals need, but goes first unless it is used. Fewer keys on a path were then not needed: with the block cache cut to
+640 MiB, an operation read 1.04 blocks, where the files' own keys account for about 1.06.
+
+What remained still waited for memory, so the server now asks for huge pages. Go has no setting for that. Advice given after the
+heap has grown would come too late for pages already touched, so it is given at the start, for an array that is then dropped.
+In the long run 4.3 of a server's 5.0 GiB were in huge pages, from the first minute to the last. A fault may wait for the kernel
+to compact memory, which was not measured, so a cache under 1 GiB does without.
+
+A whole grid and its client on 8 cores of a busy machine, with 100 million files. The primary's microseconds for an operation:
+
+| | uniform | Zipf |
+|---|--:|--:|
+| before | 109 | 78 |
+| packed rows | 79; 84 | 54; 54 |
+| and huge pages | 57 | 37 |
+| ... with 640 MiB of blocks, not 2,304 | 59 | 35 |
+| ... and memtables of 8 MiB, not 64 | 55 | 39 |
+
+Blocks hardly matter while the kernel holds the files. They were left their share, for indexes and for machines where it does not.
+Blocks of 4 KiB in place of 8 gave 40, 48 and 40 against 43, 44 and 44, among 10 million files with the cache scaled down, and
+2 KiB gave 45. That is within the noise, and would double the indexes, so the size stayed.
+
+Later, on the aged grids with the machine busier, the two builds ran in turn, twice each:
+
+| the primary's microseconds | before | after |
+|---|--:|--:|
+| 100 million, a uniform operation | 124; 124 | 72; 79 |
+| ... `stat` of a random file through a mount | 461; 446 | 342; 366 |
+| 1 million, a uniform operation | 40; 41 | 21; 23 |
+| ... `stat` | 188; 217 | 120; 186 |
+
+Saves did not change: with a cache of 256 MiB, 447 to 486 µs each against 453 to 480. The price is memory that a small namespace
+did not use before: 2.2 GiB against 0.8 with a cache of 3, and 60 MiB more with 256.
+
+**The goal of 20% is still missed**, since a million files gained as much. Half of the time is still in Pebble's Get, now for
+the file's own keys: a tenth of all time to decompress, 7% each to read and to allocate, and most of the rest in its cache and
+upper levels. Keeping a file's inode and layout in its entry would make three blocks one. That changes the format, and hard
+links and look-ups by number would need a second path. It was not tried.

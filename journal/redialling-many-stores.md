@@ -19,3 +19,6 @@ A channel that cannot connect tries five times a second, so that an outage ends 
 
 The price is that a process which has lost hundreds of stores may take 3 s longer to find each again. When a site of 61 returned,
 saves were two-site after 3.9 and 5.4 s in two runs before the change, and after 5.7 s in one with it.
+
+**Later.** The first channel did not wait at all, so channels that failed at different instants never met, and were not slowed. The
+test had them all wake at one instant, and failed only by chance. Spread out, 100 made 498 attempts a second. Each now counts itself.

@@ -24,9 +24,10 @@ var storeRedials redials
 type redials struct{ waiting atomic.Int64 }
 
 func (r *redials) await(ctx context.Context) {
-	others := r.waiting.Add(1) - 1
+	// It counts itself. If the first did not wait, the next might never find it waiting.
+	place := r.waiting.Add(1)
 	defer r.waiting.Add(-1)
-	wait.Sleep(ctx, min(time.Duration(others)*redialTurn, longestRedial))
+	wait.Sleep(ctx, min(time.Duration(place)*redialTurn, longestRedial))
 }
 
 // connector returns one channel's way to connect. Only an attempt that follows a

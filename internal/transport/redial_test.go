@@ -20,8 +20,9 @@ func TestManyDeadStoresAreRedialledNoMoreOftenThanAFew(t *testing.T) {
 			var r redials
 			var attempts atomic.Int64
 			var all sync.WaitGroup
-			for range channels {
+			for i := range channels {
 				all.Go(func() {
+					time.Sleep(time.Duration(i)) // so that none wake at the same instant, in an order left to chance
 					for wait.Sleep(ctx, reconnect.Backoff.MaxDelay) {
 						r.await(ctx)
 						attempts.Add(1)

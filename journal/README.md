@@ -17,6 +17,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
 - [a-site-with-no-stores](a-site-with-no-stores.md): only an operator, never a time-out, drops a site whose stores have all died.
 - [marks-follow-the-record](marks-follow-the-record.md): a save that is in flight when a site is dropped is never reported as being at both.
+- [grants-without-a-primary](grants-without-a-primary.md): flagged reads go on although a restarted site's clocks differ.
 - [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
 - [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.
 

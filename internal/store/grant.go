@@ -13,14 +13,22 @@ type primaryClock struct {
 	at  time.Time // only its monotonic part is used
 }
 
-// expired reports whether a time has passed by both this machine's clock and the
+const (
+	// A store that has had no answer from a primary for this long may be serving flagged
+	// reads, under grants from a server that has restarted and has only its own clock.
+	primaryLost = 3 * heartbeatEvery
+	// clocksApart is how far two machines' clocks may differ.
+	clocksApart = 24 * time.Hour
+)
+
+// expired reports whether a grant has run out by both this machine's clock and the
 // primary's, so that a step in either one does not stop reads and saves.
-func (s *server) expired(expires int64) bool {
-	if expires > time.Now().UnixNano() {
-		return false
+func (s *server) expired(g *wire.Grant, reading bool) bool {
+	expires, primary := g.Expires, s.clock.Load()
+	if reading && (primary == nil || time.Since(primary.at) > primaryLost) {
+		expires += int64(clocksApart)
 	}
-	primary := s.clock.Load()
-	return primary == nil || expires <= primary.now+int64(time.Since(primary.at))
+	return expires <= time.Now().UnixNano() && (primary == nil || expires <= primary.now+int64(time.Since(primary.at)))
 }
 
 // isServer reports whether a peer holds the seal, and so could grant itself anything.
@@ -28,13 +36,13 @@ func isServer(peer auth.Identity) bool {
 	return peer.Role == auth.RoleMeta || peer.Role == auth.RoleStore
 }
 
-func (s *server) checkGrant(peer auth.Identity, g *wire.Grant) error {
+func (s *server) checkGrant(peer auth.Identity, g *wire.Grant, reading bool) error {
 	switch {
 	case g == nil || !s.seal.CheckGrant(g):
 		return wire.Errorf(wire.Unauthorized, "the grant is not from this grid's servers")
 	case g.Holder != peer.Holder():
 		return wire.Errorf(wire.Unauthorized, "the grant is for %s, not %s", g.Holder, peer.Holder())
-	case s.expired(g.Expires):
+	case s.expired(g, reading):
 		return wire.Errorf(wire.Unauthorized, "the grant has expired")
 	}
 	return s.visitors.admit(peer)
@@ -50,7 +58,7 @@ func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *w
 	if isServer(peer) {
 		return nil
 	}
-	if err := s.checkGrant(peer, g); err != nil {
+	if err := s.checkGrant(peer, g, false); err != nil {
 		return err
 	}
 	if !coversUpload(g, ino, blob) {
@@ -66,7 +74,7 @@ func (s *server) mayRead(peer auth.Identity, req *wire.ReadCopy) (err error) {
 		return nil
 	}
 	g, ino := req.Grant, req.Copy.GetIno()
-	if err := s.checkGrant(peer, g); err != nil {
+	if err := s.checkGrant(peer, g, true); err != nil {
 		return err
 	}
 	if !(g.Read && g.Ino == ino) && !coversUpload(g, ino, req.Copy.GetBlob()) {

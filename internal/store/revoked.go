@@ -13,7 +13,7 @@ const (
 	// visitorsAsked is how many credentials one heartbeat asks about.
 	visitorsAsked = 256
 	maxVisitors   = 1 << 16
-	// revokedMemory outlasts any grant.
+	// revokedMemory outlasts any grant, while there is a primary.
 	revokedMemory = 10 * time.Minute
 )
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/status"
 )
 
 const logTailLines = 25
@@ -40,7 +41,23 @@ func Start(t testing.TB, flags ...string) *Grid {
 	t.Helper()
 	g := New(t)
 	g.Up(flags...)
+	g.seatFirstPrimary()
 	return g
+}
+
+// seatFirstPrimary makes northgate-meta1 the primary, as tests assume. On a starved
+// machine its standby can win the first election.
+func (g *Grid) seatFirstPrimary() {
+	g.t.Helper()
+	const first, standby = North + "-meta1", North + "-meta2"
+	if g.Status().Primary != standby {
+		return
+	}
+	g.WaitHealthy()
+	g.Terminate(standby)
+	g.WaitFor(first+" to take over", func(r *status.Report) bool { return r.Primary == first })
+	g.Start(standby)
+	g.WaitHealthy()
 }
 
 // New returns a grid that has yet to be brought Up.

@@ -157,6 +157,7 @@ func (g *copyGrid) dropKey(server string, table byte) {
 }
 
 func TestFsckFindsTheServerThatDiffersAndTheCopyThatVanished(t *testing.T) {
+	gridtest.Long(t)
 	g := startCopyGrid(t)
 	g.fill("f", 1)
 	g.Kill("southmere-meta2")

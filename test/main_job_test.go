@@ -51,6 +51,7 @@ func TestMainJob(t *testing.T) {
 }
 
 func TestContentsCrossTheLinkOnceAndAreReadNearby(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	const size, chatter = 24 << 20, 4 << 20
 	g := gridtest.Start(t, "--mounts=0")

@@ -91,6 +91,7 @@ func TestEveryMetricThatAnAlertOrTheManualNamesIsServed(t *testing.T) {
 }
 
 func TestActsAndRefusalsAreAudited(t *testing.T) {
+	gridtest.Long(t)
 	t.Setenv("TWINFS_LOG_FORMAT", "json")
 	g := gridtest.Start(t, "--mounts=0")
 	credential := filepath.Join(t.TempDir(), "ada.pem")

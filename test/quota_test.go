@@ -96,6 +96,7 @@ func TestAWriterFarOverItsQuotaIsStopped(t *testing.T) {
 }
 
 func TestARemovedTreeComesBackFromTheTrash(t *testing.T) {
+	gridtest.Long(t)
 	t.Parallel()
 	g := gridtest.Start(t, "--stores=2", "--rtt=1ms", "--set=grace=2s")
 	c, p := g.Client(gridtest.South), g.Mount(gridtest.North)+"/p"

@@ -11,9 +11,11 @@ import (
 
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 func TestOneUserCannotExhaustAServer(t *testing.T) {
+	gridtest.Long(t)
 	g := newTarget(t)
 	t.Run("arbitrary requests", g.sendNonsense)
 	t.Run("a message that grows as it is decoded", g.sendEmptyParts)

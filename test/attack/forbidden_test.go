@@ -282,6 +282,7 @@ func TestAUsersMountIsThatUserWhoeverRunsIt(t *testing.T) {
 }
 
 func TestAHoldWithoutATicketKeepsNothing(t *testing.T) {
+	gridtest.Long(t)
 	g := newTarget(t, "--set=grace=1s")
 	ada, m := g.connect(t, "ada"), g.connect(t, "mallory")
 	remove := func(name string) { ada.must(&wire.Remove{Dir: root, Name: []byte(name)}) }

@@ -15,7 +15,7 @@ The options were reasoned, and only the last was built:
   but a regular file there waits. The reservation is committed, so it survives a failover. It is kept with the directory's count of
   entries, which every change of a name reads anyway, so other calls pay nothing and there is nothing to clear away.
 
-The first test, in which links came and went as fast as they could, passed without the fix in five runs of five. The one that was
+The first test, in which links came and went as fast as they could, caught the bug in two short runs of three, and then in none of five longer ones. The one that was
 kept makes a chain of two links at the right moments. Without the fix it failed in five runs of five, by the fourth round.
 
 A create that the mount [answers early](creating-early.md) can still lose to a link. Its `write` or `close` then fails, as it may.

@@ -60,6 +60,7 @@ type caller struct {
 	office     *office
 	turnedAway atomic.Bool
 	worksUntil atomic.Int64 // by holder.Now
+	echo       atomic.Int64 // likewise
 
 	pathLeases *pathlease.Holder
 	recall     atomic.Uint64 // to be sent
@@ -93,6 +94,13 @@ func (c *caller) depart() {
 	defer c.mu.Unlock()
 	c.share.release(c.cost)
 	c.replies, c.cost, c.gone = nil, 0, true
+}
+
+// mayHaveGivenUp reports whether the client could by now have told its callers that their
+// changes failed. Run later, they would undo what others have saved in that belief.
+func (c *caller) mayHaveGivenUp(now time.Duration) bool {
+	echo := time.Duration(c.echo.Load())
+	return echo != 0 && now-echo >= wire.EchoLasts
 }
 
 // answered stops the timer of a caller that has gone idle, as nearly all are.
@@ -137,6 +145,7 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if err != nil {
 			return err
 		}
+		c.echo.Store(batch.Echo)
 		if batch.AtWork {
 			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
@@ -232,7 +241,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.replies, c.cost, c.pinged = nil, 0, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Recall: c.recall.Swap(0)}
+		batch := &wire.Replies{Recall: c.recall.Swap(0), Stamp: int64(s.holder.Now())}
 		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
@@ -267,7 +276,7 @@ func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, replies []*wir
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		batch = &wire.Replies{}
+		batch = &wire.Replies{Stamp: batch.Stamp}
 	}
 	return nil
 }

@@ -119,11 +119,11 @@ func (o *office) runBatch(first *job) {
 	tx.Restart(b.view)
 	defer tx.Restart(nil)
 	for j := first; j != nil; j = o.nextInBatch(b, tx) {
-		if j.from != nil && j.from.turnedAway.Load() {
-			j.done(wire.WrongServer)
+		began, size := o.holder.Now(), tx.Size()
+		if j.from != nil && (j.from.turnedAway.Load() || j.from.mayHaveGivenUp(began)) {
+			j.turnAway(wire.WrongServer)
 			continue
 		}
-		began, size := o.holder.Now(), tx.Size()
 		j.run(tx, env)
 		o.jobs.Charge(o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0)))
 		b.jobs = append(b.jobs, j)

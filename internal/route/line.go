@@ -37,6 +37,7 @@ type line struct {
 	heard    time.Time
 	asked    time.Time // when the unanswered ping, or connecting, began
 	declared time.Time // when this stream last said that the client is at work
+	echoed   time.Time // when a ping last renewed the echo for the changes in flight
 	suspect  bool      // it has left a ping unanswered for too long
 
 	calls     map[uint64]*Call // in flight
@@ -52,6 +53,7 @@ type outbox struct {
 	ping     bool
 	atWork   bool
 	recalled uint64
+	echo     atomic.Int64 // read as late as can be, so not under Router.mu
 	ready    wait.Bell
 	cancel   context.CancelFunc
 }
@@ -169,6 +171,14 @@ func (l *line) declare(now time.Time) {
 	}
 }
 
+// renewEcho tells a primary that is slow over some changes that they are still awaited.
+func (l *line) renewEcho(now time.Time) {
+	if l.changes > 0 && now.Sub(later(l.echoed, l.busySince)) >= echoEvery {
+		l.echoed, l.out.ping = now, true
+		l.out.ready.Ring()
+	}
+}
+
 // converse runs one stream until it breaks or the Router hangs up. It reports whether
 // the server said anything on it.
 func (r *Router) converse(ctx context.Context, l *line) (served bool) {
@@ -207,6 +217,11 @@ func (r *Router) converse(ctx context.Context, l *line) (served bool) {
 // transmit sends whatever has gathered in the outbox. It never waits for more:
 // batches form by themselves while the last one is being sent.
 func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
+	// A failed Send breaks the stream, and Recv reports why.
+	send := func(batch *wire.Requests) bool {
+		batch.Echo = out.echo.Load()
+		return s.Send(batch) == nil
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -217,16 +232,15 @@ func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
 		requests, ping, atWork, recalled := out.requests, out.ping, out.atWork, out.recalled
 		out.requests, out.ping, out.atWork, out.recalled = nil, false, false, 0
 		r.mu.Unlock()
-		if recalled != 0 && s.Send(&wire.Requests{Recalled: recalled}) != nil {
+		if recalled != 0 && !send(&wire.Requests{Recalled: recalled}) {
 			return
 		}
-		// A failed Send breaks the stream, and Recv reports why.
-		if ping && s.Send(&wire.Requests{AtWork: atWork}) != nil {
+		if ping && !send(&wire.Requests{AtWork: atWork}) {
 			return
 		}
 		for len(requests) > 0 {
 			n := batchLen(requests)
-			if s.Send(&wire.Requests{Requests: requests[:n]}) != nil {
+			if !send(&wire.Requests{Requests: requests[:n]}) {
 				return
 			}
 			requests = requests[n:]
@@ -263,6 +277,9 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	l.answered.Store(true)
 	if batch.Standing != nil {
 		l.standing = batch.Standing
+	}
+	if l.standing.GetWritable() { // otherwise the wait for another primary has begun
+		out.echo.Store(batch.Stamp)
 	}
 	for _, reply := range batch.Replies {
 		c := l.calls[reply.Id]

@@ -12,6 +12,8 @@
 //     if its caller leaves. When the Router gives one up, it gives up every
 //     earlier one too, so the floor of later changes fences its stragglers.
 //   - A change fails with ReadOnly only if no attempt can have taken effect.
+//   - A change that is given up for want of a primary can no longer begin, though a cut
+//     should deliver it late: the primary needs a recent echo of its own clock.
 //   - Every wait is bounded; the bounds are the constants below.
 //
 // One mutex guards a Router, its lines and its calls. It is never held across
@@ -38,13 +40,14 @@ const (
 	idlePing     = 3750 * time.Millisecond // of silence from the primary, while none do
 	suspectAfter = time.Second             // with a ping unanswered
 	recently     = 250 * time.Millisecond  // a primary quiet for longer is pinged before a change
+	echoEvery    = wire.EchoLasts / 4      // while changes wait
 
 	staleAfter    = 4 * time.Second // with no current server; a site failover takes less
 	silentAfter   = 2 * time.Second // with no server at all; one that restarts is back sooner
 	readOnlyAfter = 7 * time.Second // with no writable primary
 	// hindsight is how long before it was noticed a primary may count as lost. What
-	// is left of readOnlyAfter covers a failover, and with idlePing and suspectAfter
-	// it has even an idle client refuse changes within 10 s of a fault.
+	// is left of readOnlyAfter covers a failover and outlasts wire.EchoLasts. With idlePing
+	// and suspectAfter it has even an idle client refuse changes within 10 s of a fault.
 	hindsight = 2 * time.Second
 
 	// A client is at work for this long after any call but a KeepAlive. One that is not

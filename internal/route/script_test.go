@@ -45,6 +45,7 @@ type scriptedServer struct {
 	refuseNext bool
 	dials      int
 	declared   time.Time // when the client last said that it is at work
+	echo       time.Time // the stamp that it last sent back
 	stream     *scriptedStream
 }
 
@@ -178,6 +179,7 @@ func (s *scriptedServer) close() {}
 func (st *scriptedStream) Recv() (*wire.Replies, error) {
 	select {
 	case batch := <-st.replies:
+		batch.Stamp = time.Now().UnixNano()
 		return batch, nil
 	case <-st.ctx.Done():
 		return nil, st.server.grid.downError
@@ -189,6 +191,7 @@ func (st *scriptedStream) Send(batch *wire.Requests) error {
 	s.grid.mu.Lock()
 	defer s.grid.mu.Unlock()
 	s.whenRunning(func() {
+		s.echo = time.Unix(0, batch.Echo)
 		if batch.AtWork {
 			s.declared = time.Now()
 		}

@@ -115,6 +115,7 @@ func (r *Router) listen(now time.Time) {
 		if now.Sub(r.worked) < workLasts {
 			l.declare(now)
 		}
+		l.renewEcho(now)
 		switch {
 		case l.suspect:
 		case !l.asked.IsZero():

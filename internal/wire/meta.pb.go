@@ -189,7 +189,10 @@ type Requests struct {
 	Recalled uint64                 `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"` // the client has obeyed this recall
 	// On a ping: the client is at work, so for 30 s it is to hear of a new standing at
 	// once. Others are told in turn, which among thousands takes up to 2 s.
-	AtWork        bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
+	AtWork bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
+	// The latest Replies.stamp that came while the server was taking changes. The stream's
+	// changes may begin only until EchoLasts after that stamp. Zero sets no limit.
+	Echo          int64 `protobuf:"varint,11,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,11 +248,19 @@ func (x *Requests) GetAtWork() bool {
 	return false
 }
 
+func (x *Requests) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
 type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // sent first, on every change, and for a ping
 	Recall        uint64                 `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`    // if not zero, drop every lease on a path, then send this back
+	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`      // the server's own steady clock, for Requests.echo
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +312,13 @@ func (x *Replies) GetStanding() *Standing {
 func (x *Replies) GetRecall() uint64 {
 	if x != nil {
 		return x.Recall
+	}
+	return 0
+}
+
+func (x *Replies) GetStamp() int64 {
+	if x != nil {
+		return x.Stamp
 	}
 	return 0
 }
@@ -3464,16 +3482,18 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"o\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\x83\x01\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12\x1a\n" +
 	"\brecalled\x18\x02 \x01(\x04R\brecalled\x12\x17\n" +
 	"\aat_work\x18\n" +
-	" \x01(\bR\x06atWork\"~\n" +
+	" \x01(\bR\x06atWork\x12\x12\n" +
+	"\x04echo\x18\v \x01(\x03R\x04echo\"\x94\x01\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
-	"\x06recall\x18\x03 \x01(\x04R\x06recall\"\xd5\x02\n" +
+	"\x06recall\x18\x03 \x01(\x04R\x06recall\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"\xd5\x02\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

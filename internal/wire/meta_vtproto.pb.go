@@ -27,6 +27,7 @@ func (m *Requests) CloneVT() *Requests {
 	r := new(Requests)
 	r.Recalled = m.Recalled
 	r.AtWork = m.AtWork
+	r.Echo = m.Echo
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -52,6 +53,7 @@ func (m *Replies) CloneVT() *Replies {
 	r := new(Replies)
 	r.Standing = m.Standing.CloneVT()
 	r.Recall = m.Recall
+	r.Stamp = m.Stamp
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
 		for k, v := range rhs {
@@ -1273,6 +1275,9 @@ func (this *Requests) EqualVT(that *Requests) bool {
 	if this.AtWork != that.AtWork {
 		return false
 	}
+	if this.Echo != that.Echo {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1310,6 +1315,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		return false
 	}
 	if this.Recall != that.Recall {
+		return false
+	}
+	if this.Stamp != that.Stamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3331,6 +3339,11 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Echo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Echo))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.AtWork {
 		i--
 		if m.AtWork {
@@ -3390,6 +3403,11 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Recall != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recall))
@@ -6800,6 +6818,9 @@ func (m *Requests) SizeVT() (n int) {
 	if m.AtWork {
 		n += 2
 	}
+	if m.Echo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Echo))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6822,6 +6843,9 @@ func (m *Replies) SizeVT() (n int) {
 	}
 	if m.Recall != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recall))
+	}
+	if m.Stamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8308,6 +8332,25 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AtWork = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Echo", wireType)
+			}
+			m.Echo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Echo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8444,6 +8487,25 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Recall |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
+			}
+			m.Stamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stamp |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

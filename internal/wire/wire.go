@@ -18,6 +18,10 @@ import (
 // AtWorkFor is how long a server remembers Requests.AtWork.
 const AtWorkFor = 30 * time.Second
 
+// EchoLasts is how long after a stamp a primary may begin the changes of a client that
+// has echoed it. A client that loses its primary waits longer before it gives them up.
+const EchoLasts = 4 * time.Second
+
 // RootIno is the inode number of the root directory.
 const RootIno = 1
 

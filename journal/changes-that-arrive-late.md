@@ -1,0 +1,27 @@
+# A change that was given up must not arrive later
+
+A check failed once in CI: a file existed that had been removed. Its client had been cut off with a create on its way, and was
+told `EIO` after 7 s. Another client then removed the name. When the cut healed, the create arrived, and the primary ran it.
+
+Closing a connection does not take back what was written to it: the kernel goes on resending, and the lab's link does likewise.
+The primary ends a silent connection only after 20 s. So for 13 s a save that had failed could still overwrite a later save that
+another client had been told was safe. A test that aims at this lost 31 confirmed saves of 32.
+
+Several hours of audits had not shown it. The judges allow a call with an unknown outcome to take effect at any later time, as
+linearizability does. A person does not: they see the failure, and save again from another machine. We had believed that hanging up was
+enough, and that the *floor* covered the rest. The floor fences only the same client's earlier changes, and only once it sends another.
+
+The options were reasoned, and only the last was built:
+
+- *Reset the connection instead of closing it.* That empties one kernel's buffer, but not a proxy's, nor a paused server's.
+- *Have the primary drop silent clients in under 5 s.* It would ping every client all the time, and a server that wakes from a pause finds their bytes waiting.
+- *A deadline in each change.* It needs clocks that agree. And a change that waits its turn at a busy primary would be refused, though its client still waits.
+- **Echo the primary's own clock.** Every batch of replies carries a *stamp*, and every batch of requests the latest stamp that came while
+  that server was taking changes. The sequencer begins a stream's change only within 4 s of its echo. A client with changes in flight
+  renews the echo each second, and gives them up no sooner than 5 s after the stamp that it last echoed.
+
+It assumes what leases do, that clocks tick at nearly the same rate. A change that is refused for an old echo has done nothing, so a client that
+still wants it sends it again. A client that is killed stops echoing, so its changes are fenced 4 s later. A change that had been numbered
+may still commit after its failure is reported, but it is then ordered before any that starts later.
+
+It does not cover a caller that stops waiting by itself, with a context or a fatal signal. Its client still has that change in flight.

@@ -24,4 +24,13 @@ It assumes what leases do, that clocks tick at nearly the same rate. A change th
 still wants it sends it again. A client that is killed stops echoing, so its changes are fenced 4 s later. A change that had been numbered
 may still commit after its failure is reported, but it is then ordered before any that starts later.
 
+**What it broke at first.** An echo ages while its batch is on the way, and batches were 1 MiB. Copying 64 small files up a slow path took, in single runs:
+
+| Mbit/s | before the echo | with it | and with batches of 128 KiB |
+|--:|--:|--:|--:|
+| 3 | 10 s | 19 s | 10 s |
+| 1.5 | 20 s | not done in 60 s | 20 s |
+
+At 0.5 Mbit/s a like copy failed both before and after. A single request that takes over 4 s to send is now always refused; the limit was 7 s.
+
 It does not cover a caller that stops waiting by itself, with a context or a fatal signal. Its client still has that change in flight.

@@ -100,7 +100,7 @@ func (c *caller) depart() {
 // changes failed. Run later, they would undo what others have saved in that belief.
 func (c *caller) mayHaveGivenUp(now time.Duration) bool {
 	echo := time.Duration(c.echo.Load())
-	return echo != 0 && now-echo >= wire.EchoLasts
+	return c.ctx.Err() != nil || echo != 0 && now-echo >= wire.EchoLasts
 }
 
 // answered stops the timer of a caller that has gone idle, as nearly all are.

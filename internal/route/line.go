@@ -13,7 +13,9 @@ import (
 
 const (
 	maxRequest = 15 << 20 // with room to spare under the transport's 16 MiB
-	batchBytes = 1 << 20  // a larger request travels alone
+	// batchBytes is small enough that on a slow path an echo is still fresh when its batch
+	// arrives. A larger request travels alone.
+	batchBytes = 128 << 10
 
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond

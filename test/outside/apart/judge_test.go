@@ -1,9 +1,13 @@
 package main
 
 import (
+	"fmt"
 	"io"
 	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/twinfs/twinfs/client"
 )
 
 func TestTheJudgeCatchesEachBreach(t *testing.T) {
@@ -28,6 +32,14 @@ func TestTheJudgeCatchesEachBreach(t *testing.T) {
 		err := judge(&history{calls, []*call{{Value: 5, Start: 45}}, cut, []*window{{Start: 21, End: 35, Split: true}}}, 0, io.Discard)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("for %q, the judge said %v", want, err)
+		}
+	}
+}
+
+func TestOnlyAFlaggedNotFoundIsRecordedAsOne(t *testing.T) {
+	for want, err := range map[string]error{"ENOENT": fmt.Errorf("%w (%w)", syscall.ENOENT, client.ErrStale), "EIO": client.ErrStale} {
+		if got := (&call{Op: "mark"}).errnoOf(err); got != want {
+			t.Errorf("%v is recorded as %s", err, got)
 		}
 	}
 }

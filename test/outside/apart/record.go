@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/outside/way"
 )
 
@@ -62,14 +63,18 @@ func (m *machine) write(l line) {
 func (m *machine) do(kind, op, path string, body func(*call) error) *call {
 	c := &call{Client: *name + "-" + kind, Site: *site, Op: op, Path: path, Start: m.now()}
 	if err := body(c); err != nil {
-		c.Errno, c.Detail = errnoOf(err), err.Error()
+		c.Errno, c.Detail = c.errnoOf(err), err.Error()
 	}
 	c.End = m.now()
 	m.write(line{Call: c})
 	return c
 }
 
-func errnoOf(err error) string {
+func (c *call) errnoOf(err error) string {
+	// The client flags a "not found" by adding ErrStale to it, which by itself is an EIO.
+	if c.Op == "mark" && errors.Is(err, client.ErrStale) && errors.Is(err, syscall.ENOENT) {
+		return "ENOENT"
+	}
 	for _, errno := range []syscall.Errno{syscall.EROFS, syscall.EIO, syscall.ENOSPC, syscall.ENOENT, syscall.ENOTCONN} {
 		if errors.Is(err, errno) {
 			return unix.ErrnoName(errno)

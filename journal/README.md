@@ -17,7 +17,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
 - [a-site-with-no-stores](a-site-with-no-stores.md): only an operator, never a time-out, drops a site whose stores have all died.
 - [marks-follow-the-record](marks-follow-the-record.md): a save that is in flight when a site is dropped is never reported as being at both.
-- [grants-without-a-primary](grants-without-a-primary.md): flagged reads go on although a restarted site's clocks differ.
+- [grants-without-a-primary](grants-without-a-primary.md): grants, passes and the trash do not go by one machine's time of day.
 - [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
 - [changes-that-arrive-late](changes-that-arrive-late.md): a save that failed in a cut could overwrite a later one when the cut healed.
 - [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.

@@ -56,6 +56,14 @@ type Identity struct {
 	Pass        bool    // signed by a metadata server, not by the authority
 	Scopes      *Scopes // nil unless it is confined
 	TokenIssued int64   // for a pass from a token: when that was issued, in nanoseconds
+	Term        Term    // for a pass
+}
+
+// A Term is when a pass ends, in two ways that need no one's time of day.
+type Term struct {
+	Life  time.Duration `json:"life"`  // from when it was signed, for its holder
+	Clock uint64        `json:"clock"` // a steady clock, for the servers; zero for none
+	Ends  int64         `json:"ends"`  // on that clock
 }
 
 // Holder returns what grants, tickets and sessions are bound to. It stays the

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -24,7 +25,8 @@ type Credential struct {
 	held   atomic.Pointer[held]
 	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
-	renewal *renewal // nil unless it is a pass
+	clocks  atomic.Pointer[Clocks] // nil unless it is a server's
+	renewal *renewal               // nil unless it is a pass
 
 	path string     // "" if it was never on disk
 	mu   sync.Mutex // orders reloads, and guards text
@@ -162,7 +164,7 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "%v", err)
 	}
-	if err := id.CheckExpiry(); err != nil {
+	if err := id.CheckExpiry(); err != nil && !id.Pass {
 		return Identity{}, err
 	}
 	if id.Pass && use != x509.ExtKeyUsageClientAuth {
@@ -179,7 +181,10 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	} else if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "the certificate of %s is refused: %v", id.Holder(), err)
 	}
-	if err := c.Screen(id); err != nil {
+	if id.Pass {
+		id.Expires = c.endOf(id)
+	}
+	if err := cmp.Or(id.CheckExpiry(), c.Screen(id)); err != nil {
 		return Identity{}, err
 	}
 	return id, nil

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/wire"
@@ -32,6 +34,7 @@ type terms struct {
 	Signer      []byte            `json:"signer"` // the server's certificate
 	Scopes      map[string]Access `json:"scopes"` // nil confines nothing
 	TokenIssued int64             `json:"token_issued"`
+	Term        Term              `json:"term"`
 }
 
 // termsOf returns nil for a certificate that is not a pass.
@@ -54,7 +57,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 	if t == nil {
 		return err
 	}
-	i.Pass, i.TokenIssued = true, t.TokenIssued
+	i.Pass, i.TokenIssued, i.Term = true, t.TokenIssued, t.Term
 	if t.Scopes != nil {
 		i.Scopes, err = NewScopes(t.Scopes)
 	}
@@ -88,7 +91,7 @@ func (c *Credential) SignPass(id Identity, key []byte) ([]byte, error) {
 	}
 	c.reload()
 	h := c.held.Load()
-	t := terms{Version: termsVersion, Signer: h.cert.Raw, TokenIssued: id.TokenIssued}
+	t := terms{Version: termsVersion, Signer: h.cert.Raw, TokenIssued: id.TokenIssued, Term: id.Term}
 	if id.Scopes != nil {
 		t.Scopes = id.Scopes.paths
 	}
@@ -109,25 +112,61 @@ func (c *Credential) SignPass(id Identity, key []byte) ([]byte, error) {
 	return x509.CreateCertificate(rand.Reader, template, h.cert, ed25519.PublicKey(key), h.key)
 }
 
+// Clocks tell the time on steady clocks. Ask waits a moment for one that Read does not know.
+type Clocks interface {
+	Read(clock uint64) (now int64, known bool)
+	Ask(ctx context.Context, clock uint64) (now int64, err error)
+}
+
+// SetClocks has Verify judge a pass by the clock that it names.
+func (c *Credential) SetClocks(clocks Clocks) { c.clocks.Store(&clocks) }
+
+// askLimit is how long a handshake waits to learn a clock. The asking goes on, and the client comes back.
+const askLimit = 400 * time.Millisecond
+
+// endOf returns when a pass with a good signature ends, by this machine's clock. If its
+// own clock is not known here, the date that it bears will do. But it is not refused
+// for that date until the metadata servers have been asked.
+func (c *Credential) endOf(pass Identity) time.Time {
+	clocks := c.clocks.Load()
+	if clocks == nil || pass.Term.Clock == 0 {
+		return pass.Expires
+	}
+	now, known := (*clocks).Read(pass.Term.Clock)
+	if !known && pass.CheckExpiry() != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), askLimit)
+		defer cancel()
+		var err error
+		now, err = (*clocks).Ask(ctx, pass.Term.Clock)
+		known = err == nil
+	}
+	if !known {
+		return pass.Expires
+	}
+	return time.Now().Add(time.Duration(pass.Term.Ends - now))
+}
+
 // A Redeemer gets a pass that is made out to a key.
 type Redeemer func(key ed25519.PublicKey) (certificate []byte, err error)
 
 const (
-	// renewAhead allows for a server whose clock is ahead of ours.
+	// renewAhead keeps a connection from being made with a pass that is about to end.
 	renewAhead = time.Minute
 	renewPause = 250 * time.Millisecond
 )
 
 // renewal is how a pass gets its successor.
 type renewal struct {
-	redeem Redeemer
+	redeem  Redeemer
+	refused atomic.Bool // a server has turned the pass down
 
 	mu    sync.Mutex
 	tried time.Time
 }
 
 // WithPass returns a credential of c's grid that holds a pass, in memory only. It
-// redeems again whenever a connection is made near the pass's end, or after it.
+// redeems again whenever a connection is made near the pass's end, after it, or after
+// a server has refused it.
 func (c *Credential) WithPass(redeem Redeemer) (*Credential, error) {
 	pass, err := c.redeemed(redeem)
 	if err != nil {
@@ -142,6 +181,7 @@ func (c *Credential) redeemed(redeem Redeemer) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
+	asked := time.Now()
 	der, err := redeem(public)
 	if err != nil {
 		return nil, err
@@ -150,7 +190,24 @@ func (c *Credential) redeemed(redeem Redeemer) (*Credential, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the server's pass: %w", err)
 	}
-	return newCredential(&bundle{cert: cert, key: key, root: c.held.Load().root})
+	pass, err := newCredential(&bundle{cert: cert, key: key, root: c.held.Load().root})
+	if err != nil {
+		return nil, err
+	}
+	// The date that it bears is wrong if our clock or its signer's is. It is cut to a second.
+	id := &pass.held.Load().identity
+	if life := id.Term.Life; life != 0 && (id.Expires.Before(asked.Add(life-time.Second)) || time.Until(id.Expires) > life) {
+		id.Expires = asked.Add(life)
+	}
+	return pass, nil
+}
+
+// Refused notes that a server ended a handshake. A pass is then replaced at the next
+// one, since the clock that it ends by may have died.
+func (c *Credential) Refused() {
+	if c.renewal != nil {
+		c.renewal.refused.Store(true)
+	}
 }
 
 // renew leaves the old pass in place if it gets no better one. One for another
@@ -160,12 +217,13 @@ func (c *Credential) renew() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	old := c.Identity()
-	if time.Until(old.Expires) > renewAhead || time.Since(r.tried) < renewPause {
+	if time.Until(old.Expires) > renewAhead && !r.refused.Load() || time.Since(r.tried) < renewPause {
 		return
 	}
+	refused := r.refused.Swap(false)
 	next, err := c.redeemed(r.redeem)
 	r.tried = time.Now()
-	if err == nil && next.Identity().Holder() == old.Holder() && next.Identity().Expires.After(old.Expires) {
+	if err == nil && next.Identity().Holder() == old.Holder() && (refused || next.Identity().Expires.After(old.Expires)) {
 		c.held.Store(next.held.Load())
 	}
 }

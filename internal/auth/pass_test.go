@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -77,4 +79,45 @@ func FuzzPassTerms(f *testing.F) {
 			t.Error("a pass with no signature has an anchor")
 		}
 	})
+}
+
+// readings are clocks that stand still, and that must be asked for.
+type readings map[uint64]int64
+
+func (readings) Read(clock uint64) (int64, bool) { return 100, clock == 1 }
+
+func (r readings) Ask(_ context.Context, clock uint64) (int64, error) {
+	if now, known := r[clock]; known {
+		return now, nil
+	}
+	return 0, errors.New("unknown")
+}
+
+func TestAPassEndsByTheClockThatItNames(t *testing.T) {
+	ours, _ := NewAuthority("grid")
+	meta := passSigner(t, ours, RoleMeta)
+	meta.SetClocks(readings{2: 100})
+	const past, future = -time.Hour, time.Hour
+	for name, test := range map[string]struct {
+		clock      uint64
+		left, date time.Duration
+		good       bool
+	}{
+		"our time of day is ahead":  {1, future, past, true},
+		"our time of day is behind": {1, past, future, false},
+		"another server knows it":   {2, future, past, true},
+		"and knows it has ended":    {2, past, past, false},
+		"a dead clock, in date":     {3, future, future, true},
+		"a dead clock, out of date": {3, future, past, false},
+	} {
+		term := Term{Life: time.Hour, Clock: test.clock, Ends: 100 + int64(test.left)}
+		pass := signedPass(t, meta, Identity{Role: RoleUser, Name: "ada", Expires: time.Now().Add(test.date), Term: term})
+		if err := pass.Identity().CheckExpiry(); err != nil {
+			t.Errorf("%s: its holder, who has just got it, says %v", name, err)
+		}
+		id, err := meta.Verify(pass.Certificate().Leaf, x509.ExtKeyUsageClientAuth)
+		if (err == nil) != test.good || err == nil && time.Until(id.Expires) > future {
+			t.Errorf("%s: it is good until %v, %v", name, id.Expires, err)
+		}
+	}
 }

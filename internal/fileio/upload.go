@@ -10,6 +10,10 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
+// maxNewGrants is how often an upload asks for another grant. One may not do while
+// servers are restarting, since its clock dies with them.
+const maxNewGrants = 3
+
 // target is the inode that a log is uploaded for. Without an access the inode
 // does not exist yet, and the session's own grant covers it.
 type target struct {
@@ -82,10 +86,11 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 	e.spawn(func() {
 		defer cancel()
 		u.err = e.send(ctx, u, source, t, have)
-		if errors.Is(u.err, wire.Unauthorized) && u.session != nil {
-			if u.err = e.reauthorize(ctx, u.session, t); u.err == nil {
-				u.err = e.send(ctx, u, source, t, have)
+		for tries := 0; tries < maxNewGrants && errors.Is(u.err, wire.Unauthorized) && u.session != nil; tries++ {
+			if u.err = e.reauthorize(ctx, u.session, t); u.err != nil {
+				break
 			}
+			u.err = e.send(ctx, u, source, t, have)
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -108,7 +108,9 @@ func (o *office) upkeep(c call) (*wire.Reply, error) {
 		o.storeStreams.Store(c.from.peer.Name, c.from.ctx)
 	}
 	if answer != nil {
-		answer.Now, answer.Revoked = o.grantTime(), o.revokedAmong(c.GetUpkeep().GetHeartbeat().GetVisitors())
+		steady := o.steadyTime()
+		answer.Clock, answer.Now = steady.Clock, steady.Now
+		answer.Revoked = o.revokedAmong(c.GetUpkeep().GetHeartbeat().GetVisitors())
 	}
 	return &wire.Reply{Upkeep: answer}, err
 }

@@ -87,14 +87,15 @@ type host server
 
 func (h *host) Send(to roster.Seat, m *wire.PeerMessage) {
 	if m.Append.GetBeat() {
-		m.Append.GrantTime = (*server)(h).grantTime()
+		steady := (*server)(h).steadyTime()
+		m.Append.GrantClock, m.Append.GrantTime = steady.Clock, steady.Now
 	}
 	h.outbox = append(h.outbox, outgoing{to, m})
 }
 
 func (h *host) SaveRoster(log *wire.RosterLog) error { return h.holder.SaveRoster(log) }
 
-func (h *host) WallTime() time.Time { return time.Now() }
+func (h *host) WallTime() time.Time { return h.wall() }
 
 func (h *host) HasStore(site int) bool {
 	o := h.office.Load()

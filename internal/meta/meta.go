@@ -33,6 +33,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/meta/ferry"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
@@ -61,6 +62,9 @@ type server struct {
 	ferry      *ferry.Ferry
 	log        *slog.Logger
 
+	wall   func() time.Time // the time of day, which may be wrong and may step
+	clocks *gridclock.Asker
+
 	coordinator *pace.Coordinator
 	pacer       *pace.Pacer
 
@@ -78,8 +82,6 @@ type server struct {
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
-	// grantOrigin is the grantTime at which holder.Now was zero.
-	grantOrigin atomic.Int64
 
 	mu      sync.Mutex
 	replica *replica.Replica // nil before it starts and after it stops
@@ -90,12 +92,16 @@ type server struct {
 // Run serves until ctx ends or the disk fails. A primary hands over before it
 // returns.
 func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
+	return run(ctx, grid, name, log, time.Now)
+}
+
+func run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger, wall func() time.Time) error {
 	for {
 		holder, err := seat.Take(grid, name, config.RoleMeta, log)
 		if err != nil {
 			return err
 		}
-		err = serve(ctx, grid, holder)
+		err = serve(ctx, grid, holder, wall)
 		var why string
 		switch {
 		case errors.Is(err, replica.ErrDiverged):
@@ -122,10 +128,10 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 	return nil
 }
 
-func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
+func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall func() time.Time) error {
 	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue)}
 	s.ferry, s.audience = ferry.New(), newAudience()
-	s.grantOrigin.Store(time.Now().UnixNano() - int64(holder.Now()))
+	s.wall, s.clocks = wall, gridclock.NewAsker(holder.Dialer)
 	// The server outlives stop for as long as it takes to hand over.
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
 	defer s.fail(nil)
@@ -153,10 +159,12 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder) error {
 
 	wire.RegisterMetaServer(holder.Server, s)
 	wire.RegisterStateServer(holder.Server, s)
-	wire.RegisterPassesServer(holder.Server, pass.NewDesk(grid, holder.Dialer.Cred, s.admitToPass, s.log))
+	wire.RegisterPassesServer(holder.Server, pass.NewDesk(grid, holder.Dialer.Cred, s.admitToPass, pass.Clocks{Wall: wall, Steady: s.steadyTime}, s.log))
+	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &s.clocks.Table, Wall: wall})
 	s.registerTools()
 	s.startReaders()
 	s.tasks.Go(func() { s.audience.run(s.ctx, holder.Now) })
+	s.tasks.Go(func() { s.clocks.Run(s.ctx) })
 	s.tasks.Go(func() { s.retireOn(stop) })
 	unwatch := monitor.Watch(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
@@ -189,7 +197,7 @@ func (s *server) tick() {
 
 func (s *server) deliver(m *wire.PeerMessage) {
 	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
-		s.grantOrigin.Store(at - int64(s.holder.Now()))
+		s.clocks.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
 	}
 	s.step(func(r *replica.Replica, now time.Duration) {
 		if m.Ack != nil {

@@ -5,11 +5,13 @@ import (
 	"math"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
@@ -35,7 +37,7 @@ func TestARestartedFollowerLeasesNoDelegationThatItsJournalEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer holder.Close()
-	s := &server{ledger: l, holder: holder}
+	s := &server{wall: time.Now, clocks: new(gridclock.Asker), ledger: l, holder: holder}
 	s.standing.Store(&standing{Standing: replica.Standing{Role: wire.Standing_FOLLOWER, Until: math.MaxInt64}})
 	admin := auth.Identity{Role: auth.RoleAdmin, Name: "admin"}
 	var seq uint64

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
@@ -69,8 +70,9 @@ func (s *server) stillCurrent(before *standing) bool {
 }
 
 func (s *server) env(peer auth.Identity, sites wire.Sites) namespace.Env {
-	env := catalog.Env{Now: time.Now().UnixNano(), Sites: sites, Parted: s.standing.Load().Parted, Seal: s.holder.Dialer.Cred.Seal()}
-	return namespace.Env{Env: env, Peer: peer, GrantSkew: s.grantTime() - env.Now, Lister: s}
+	env := catalog.Env{Now: s.wall().UnixNano(), Sites: sites, Parted: s.standing.Load().Parted, Seal: s.holder.Dialer.Cred.Seal()}
+	steady := s.steadyTime()
+	return namespace.Env{Env: env, Peer: peer, GrantClock: steady.Clock, GrantSkew: steady.Now - env.Now, Lister: s}
 }
 
 // ListStores implements namespace.Lister.
@@ -78,7 +80,12 @@ func (s *server) ListStores(r kv.Reader, req *wire.ListStores, reply *wire.Reply
 	return s.editions.Answer(r, s.holder.Now(), req.GetHave(), reply)
 }
 
-// grantTime is the clock by which grants expire. It starts from a wall clock, but
-// never steps, and each primary passes it on to the followers and the stores. By
-// their own clocks, a slow server would give out grants that are already dead.
-func (s *server) grantTime() int64 { return s.grantOrigin.Load() + int64(s.holder.Now()) }
+// steadyTime reads the clock by which this server's grants and passes end. It never
+// steps, and each primary passes it on to the followers and the stores.
+func (s *server) steadyTime() gridclock.Reading { return s.clocks.Own(s.wall) }
+
+// Today implements tenancy.Primary.
+func (s *server) Today() int64 { return min(s.wall().UnixNano(), s.steadyTime().Now) }
+
+// AgreedToday implements tenancy.Primary.
+func (s *server) AgreedToday(ctx context.Context) int64 { return s.clocks.Earliest(ctx, s.Today()) }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster/seat"
@@ -17,7 +18,7 @@ import (
 func TestAFollowerDatesGrantsByThePrimarysClock(t *testing.T) {
 	dialer := testgrid.New(t).Dialer(config.Admin)
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{holder: &seat.Holder{Dialer: dialer}}
+		s := &server{holder: &seat.Holder{Dialer: dialer}, wall: time.Now, clocks: gridclock.NewAsker(dialer)}
 		s.standing.Store(&standing{Standing: replica.Standing{Epoch: 2}})
 		primary := time.Now().Add(3 * time.Hour)
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 2, GrantTime: primary.UnixNano()}})

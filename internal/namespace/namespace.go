@@ -29,8 +29,9 @@ import (
 type Env struct {
 	catalog.Env
 	Peer auth.Identity
-	// GrantSkew is how far the clock by which grants expire is ahead of Now.
-	GrantSkew int64
+	// GrantClock is the steady clock by which grants expire, and GrantSkew how far it is ahead of Now.
+	GrantClock uint64
+	GrantSkew  int64
 	// Lister, if set, answers ListStores more briefly than with the whole table.
 	Lister Lister
 }

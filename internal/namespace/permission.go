@@ -131,6 +131,7 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 	g := &wire.Grant{
 		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
 		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLife),
+		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second),
 	}
 	c.env.Seal.SealGrant(g)
 	return g

@@ -46,7 +46,8 @@ func (c *call) dispose(n *inode) error {
 			return err
 		}
 		if project.Trash {
-			n.deleted, n.deletedBy = max(c.env.Now, 1), c.who.UID
+			// By the later of two clocks, so that one set back does not shorten its stay.
+			n.deleted, n.deletedBy = max(c.env.Now, c.env.Now+c.env.GrantSkew, 1), c.who.UID
 			c.tx.Put(n.trashKey(), nil)
 			return nil
 		}

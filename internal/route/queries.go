@@ -129,7 +129,7 @@ func (r *Router) fallBack(c *Call, now time.Time) (*line, error) {
 		}
 	}
 	switch {
-	case !found && (!r.readable.overdue(now) || now.Sub(c.started) < redialledAfter):
+	case !found && (!r.readable.overdue(now) || now.Sub(c.started) < redialledAfter+r.repassing):
 		return nil, nil
 	case !found:
 		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.describeServers())

@@ -75,11 +75,13 @@ type Options struct {
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
+	repassing   time.Duration // what a connection may take beyond redialledAfter
 }
 
 // Router routes requests. It is safe for concurrent use.
 type Router struct {
 	refuseStale bool
+	repassing   time.Duration
 	log         *slog.Logger
 	lines       []*line
 	window      chan struct{} // a token for each change in flight
@@ -117,6 +119,10 @@ func New(o Options) *Router {
 		lines = append(lines, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)
+	if o.Dialer.Cred.Identity().Pass {
+		// A server that has restarted may refuse the pass. It must then be replaced, and the server dialled again.
+		o.repassing = 2 * redialledAfter
+	}
 	return start(o, lines)
 }
 
@@ -125,6 +131,7 @@ func start(o Options, lines []*line) *Router {
 	now := time.Now()
 	r := &Router{
 		refuseStale: o.RefuseStale,
+		repassing:   o.repassing,
 		log:         cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		lines:       lines,
 		window:      make(chan struct{}, maxChanges),

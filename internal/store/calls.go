@@ -136,7 +136,7 @@ func (c *calls) answer(ctx context.Context, req *wire.StoreRequest) *wire.StoreR
 	case header.Forward != nil && isServer(c.peer):
 		err = errForwardedTwice
 	default:
-		if err = c.mayWrite(c.peer, header.Grant, header.Ino, header.Blob); err == nil {
+		if err = c.mayWrite(ctx, c.peer, header.Grant, header.Ino, header.Blob); err == nil {
 			header.User = userOf(c.peer, header)
 			reply.Receipt, reply.Forwarded, err = c.put(ctx, req.Put)
 		}

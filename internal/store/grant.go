@@ -1,34 +1,46 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/gridclock"
+	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// primaryClock is a reading of the primary's clock, and when it arrived.
-type primaryClock struct {
-	now int64
-	at  time.Time // only its monotonic part is used
-}
+// datingLeeway is how far ahead of this machine's time of day a grant may be dated.
+const datingLeeway = time.Minute
 
-const (
-	// A store that has had no answer from a primary for this long may be serving flagged
-	// reads, under grants from a server that has restarted and has only its own clock.
-	primaryLost = 3 * heartbeatEvery
-	// clocksApart is how far two machines' clocks may differ.
-	clocksApart = 24 * time.Hour
-)
+var errExpired = wire.Errorf(wire.Unauthorized, "the grant has expired")
 
-// expired reports whether a grant has run out by both this machine's clock and the
-// primary's, so that a step in either one does not stop reads and saves.
-func (s *server) expired(g *wire.Grant, reading bool) bool {
-	expires, primary := g.Expires, s.clock.Load()
-	if reading && (primary == nil || time.Since(primary.at) > primaryLost) {
-		expires += int64(clocksApart)
+// checkExpiry judges a grant by the clock that it names. It waits only the first time
+// that it meets one, or for one that has died. The client then gets a new grant.
+func (s *server) checkExpiry(ctx context.Context, g *wire.Grant, reading bool) error {
+	now, known := s.clocks.Read(g.Clock)
+	if !known {
+		// A store that has restarted, and reaches no server, has only the time of day to go
+		// by. So a wrong one moves the five minutes, but cannot lengthen them.
+		age := time.Since(time.Unix(g.Dated, 0))
+		plausible := reading && age > -datingLeeway && age < namespace.GrantLife
+		if plausible && s.clocks.Alone(g.Clock) {
+			return nil
+		}
+		var err error
+		switch now, err = s.clocks.Ask(ctx, g.Clock); {
+		case err == gridclock.ErrUnknown:
+			return errExpired
+		case err == gridclock.ErrAlone && plausible:
+			return nil
+		case err != nil:
+			return err
+		}
 	}
-	return expires <= time.Now().UnixNano() && (primary == nil || expires <= primary.now+int64(time.Since(primary.at)))
+	if g.Expires <= now {
+		return errExpired
+	}
+	return nil
 }
 
 // isServer reports whether a peer holds the seal, and so could grant itself anything.
@@ -36,14 +48,15 @@ func isServer(peer auth.Identity) bool {
 	return peer.Role == auth.RoleMeta || peer.Role == auth.RoleStore
 }
 
-func (s *server) checkGrant(peer auth.Identity, g *wire.Grant, reading bool) error {
+func (s *server) checkGrant(ctx context.Context, peer auth.Identity, g *wire.Grant, reading bool) error {
 	switch {
 	case g == nil || !s.seal.CheckGrant(g):
 		return wire.Errorf(wire.Unauthorized, "the grant is not from this grid's servers")
 	case g.Holder != peer.Holder():
 		return wire.Errorf(wire.Unauthorized, "the grant is for %s, not %s", g.Holder, peer.Holder())
-	case s.expired(g, reading):
-		return wire.Errorf(wire.Unauthorized, "the grant has expired")
+	}
+	if err := s.checkExpiry(ctx, g, reading); err != nil {
+		return err
 	}
 	return s.visitors.admit(peer)
 }
@@ -53,12 +66,12 @@ func coversUpload(g *wire.Grant, ino uint64, blob *wire.BlobID) bool {
 	return g.Write && inode && ino != 0 && g.Session != 0 && blob.GetSession() == g.Session
 }
 
-func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *wire.BlobID) (err error) {
+func (s *server) mayWrite(ctx context.Context, peer auth.Identity, g *wire.Grant, ino uint64, blob *wire.BlobID) (err error) {
 	defer func() { auditRefusal(peer, "upload", err) }()
 	if isServer(peer) {
 		return nil
 	}
-	if err := s.checkGrant(peer, g, false); err != nil {
+	if err := s.checkGrant(ctx, peer, g, false); err != nil {
 		return err
 	}
 	if !coversUpload(g, ino, blob) {
@@ -68,13 +81,13 @@ func (s *server) mayWrite(peer auth.Identity, g *wire.Grant, ino uint64, blob *w
 }
 
 // mayRead also lets a writer read back what its own session uploaded.
-func (s *server) mayRead(peer auth.Identity, req *wire.ReadCopy) (err error) {
+func (s *server) mayRead(ctx context.Context, peer auth.Identity, req *wire.ReadCopy) (err error) {
 	defer func() { auditRefusal(peer, "read a copy", err) }()
 	if isServer(peer) {
 		return nil
 	}
 	g, ino := req.Grant, req.Copy.GetIno()
-	if err := s.checkGrant(peer, g, true); err != nil {
+	if err := s.checkGrant(ctx, peer, g, true); err != nil {
 		return err
 	}
 	if !(g.Read && g.Ino == ino) && !coversUpload(g, ino, req.Copy.GetBlob()) {

@@ -1,30 +1,83 @@
 package store
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/gridclock"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-func TestWithoutAPrimaryReadsAllowForClocksThatDiffer(t *testing.T) {
-	now := time.Now()
-	heard := func(ago time.Duration) *primaryClock { return &primaryClock{now.Add(-ago).UnixNano(), now.Add(-ago)} }
-	for name, test := range map[string]struct {
-		primary          *primaryClock
-		past             time.Duration
-		reading, expired bool
-	}{
-		"none since the start":  {nil, time.Hour, true, false},
-		"none of late":          {heard(time.Minute), time.Hour, true, false},
-		"not for ever":          {nil, clocksApart + time.Minute, true, true},
-		"not for uploads":       {nil, time.Hour, false, true},
-		"not while there's one": {heard(0), time.Minute, true, true},
-	} {
-		var s server
-		s.clock.Store(test.primary)
-		if got := s.expired(&wire.Grant{Expires: now.Add(-test.past).UnixNano()}, test.reading); got != test.expired {
-			t.Errorf("%s: expired is %v", name, got)
+// tellTime runs the one service of a metadata server that has restarted with its time of
+// day off by so much. It returns the server's clock.
+func (r *rig) tellTime(meta int, off time.Duration) gridclock.Reading {
+	node, table := r.grid.Metas()[meta], new(gridclock.Table)
+	wall := func() time.Time { return time.Now().Add(off) }
+	l, err := transport.Listen(node)
+	r.check(err)
+	server := transport.NewServer(r.grid.Dialer(node.Name).Cred)
+	wire.RegisterClocksServer(server, gridclock.Service{Table: table, Wall: wall})
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(l) })
+	r.t.Cleanup(serving.Wait)
+	r.t.Cleanup(server.Stop)
+	return table.Own(wall)
+}
+
+// grantAged returns a grant that was made so long ago by a server whose time of day is its clock's.
+func (r *rig) grantAged(on gridclock.Reading, age time.Duration) *wire.Grant {
+	made := time.Unix(0, on.Now).Add(-age)
+	return r.grant(func(g *wire.Grant) {
+		g.Clock, g.Dated, g.Expires = on.Clock, made.Unix(), made.Add(namespace.GrantLife).UnixNano()
+	})
+}
+
+// restartedAlone returns a store that has heard no primary, and a way to read from it.
+func restartedAlone(t *testing.T) (r *rig, read func(*wire.Grant) error) {
+	r = newRig(t, 0, 1)
+	receipt := r.save(random(small)).Receipts[0]
+	r.metaDown.Store(true)
+	r.nodes[receipt.Copy.Store].powerCycle()
+	store := r.raw(int(receipt.Copy.Store))
+	return r, func(g *wire.Grant) error {
+		stream, err := store.Read(t.Context(), &wire.ReadCopy{Grant: g, Copy: nameIn(receipt), Length: 1})
+		if err == nil {
+			_, err = stream.Recv()
 		}
+		return err
 	}
+}
+
+func TestWithoutAPrimaryGrantsEndByTheirOwnClocks(t *testing.T) {
+	r, read := restartedAlone(t)
+	behind, ahead := r.tellTime(0, -6*time.Hour), r.tellTime(1, 5*time.Hour)
+	for _, clock := range []gridclock.Reading{behind, ahead} {
+		r.check(read(r.grantAged(clock, 0)))
+		r.expectError("an old grant", read(r.grantAged(clock, namespace.GrantLife)), wire.Unauthorized)
+	}
+	dead := gridclock.Reading{Clock: 2, Now: time.Now().UnixNano()}
+	r.expectError("a grant on a clock that has died", read(r.grantAged(dead, 0)), wire.Unauthorized)
+}
+
+func TestWithNoServerInReachOnlyGrantsDatedJustNowAreHonoured(t *testing.T) {
+	r, read := restartedAlone(t)
+	clock := gridclock.Reading{Clock: 2, Now: time.Now().UnixNano()}
+	r.check(read(r.grantAged(clock, 0)))
+	for _, age := range []time.Duration{namespace.GrantLife, -time.Hour} {
+		r.expectError("a grant that cannot be judged", read(r.grantAged(clock, age)), wire.Unreachable)
+	}
+}
+
+// An upload that is told Unauthorized gives up, where it should wait for the store to register.
+func TestARestartedStoreThatIsAheadDoesNotRefuseAnUploadsGrant(t *testing.T) {
+	r, _ := restartedAlone(t)
+	upload := r.upload(whole(random(small)))
+	upload.Grant = func() *wire.Grant {
+		return r.grantAged(gridclock.Reading{Clock: 2, Now: time.Now().UnixNano()}, 6*time.Hour)
+	}
+	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), upload)
+	r.expectError("the upload", err, wire.Unreachable)
 }

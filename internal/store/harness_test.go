@@ -261,7 +261,7 @@ func (c conn) Write(p []byte) (int, error) {
 }
 
 func (r *rig) grant(change func(*wire.Grant)) *wire.Grant {
-	g := &wire.Grant{Holder: r.user.Cred.Identity().Holder(), Session: session, Write: true, Expires: time.Now().Add(time.Hour).UnixNano()}
+	g := &wire.Grant{Holder: r.user.Cred.Identity().Holder(), Session: session, Write: true, Expires: time.Now().Add(time.Hour).UnixNano(), Dated: time.Now().Unix()}
 	if change != nil {
 		change(g)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 var (
@@ -28,7 +29,7 @@ var (
 )
 
 func auditRefusal(peer auth.Identity, what string, err error) {
-	if err != nil {
+	if errors.Is(err, wire.Unauthorized) {
 		audit.Refusal(peer.Holder(), func() string { return what }, err)
 	}
 }

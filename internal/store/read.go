@@ -35,7 +35,7 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 // read sends a range of a copy, a buffer at a time.
 func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCopy, buffer []byte, send func(*wire.Chunk) error) (err error) {
 	defer func() { reads[monitor.OutcomeOf(wire.FailureOf(err))].Inc() }()
-	if err := s.mayRead(peer, req); err != nil {
+	if err := s.mayRead(ctx, peer, req); err != nil {
 		return err
 	}
 	r, err := s.depot.Reader(nameOf(req.Copy))

@@ -5,7 +5,7 @@
 // Invariants:
 //   - A receipt is given only for a copy that is durable, and only while the store
 //     is registered.
-//   - Reads depend on nothing but the store's own disk.
+//   - Reads depend on nothing but the store's own disk, once it knows the grant's clock.
 //   - A command from an older epoch than one already seen does nothing.
 //   - What a peer can make the store hold is bounded, for each credential and in
 //     all. A forwarded request never waits for the budget that its first hop holds,
@@ -32,6 +32,7 @@ import (
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/route"
@@ -103,11 +104,11 @@ type server struct {
 	seal   *auth.Seal
 	depot  *depot.Depot
 	others *blobio.Client
+	clocks *gridclock.Asker
 	stores storelist.Copy
 	tasks  sync.WaitGroup
 
 	identity   atomic.Pointer[identity] // nil until the first registration
-	clock      atomic.Pointer[primaryClock]
 	damage     chan depot.Name
 	unreported unreported
 
@@ -137,6 +138,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	s := &server{
 		Options: o,
 		seal:    o.Dialer.Cred.Seal(),
+		clocks:  gridclock.NewAsker(o.Dialer),
 		damage:  make(chan depot.Name, damageQueue),
 		limits:  newLimits(),
 		repair:  semaphore.NewWeighted(commandMemory),
@@ -156,7 +158,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	defer s.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.keepUnreported, s.tend, s.scrub} {
+	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.keepUnreported, s.tend, s.scrub, s.clocks.Run} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow))

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/store/depot"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
@@ -44,12 +45,14 @@ func sleepAbout(ctx context.Context, d time.Duration) bool { return wait.Sleep(c
 func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, upkeepTimeout)
 	defer cancel()
+	asked := time.Now()
 	reply, err := s.Meta.Do(ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: req}})
 	if err != nil {
 		return nil, err
 	}
-	if now := reply.GetUpkeep().GetNow(); now != 0 {
-		s.clock.Store(&primaryClock{now, time.Now()})
+	// A reading that was held up, as by a pause, would lengthen grants by as much.
+	if answer := reply.GetUpkeep(); answer.GetNow() != 0 && time.Since(asked) < upkeepTimeout {
+		s.clocks.Learn(gridclock.Reading{Clock: answer.Clock, Now: answer.Now})
 	}
 	// Learning the epoch early shortens a deposed primary's reach.
 	if err := s.depot.Fence(reply.GetUpkeep().GetEpoch()); err != nil && wire.KindOf(err) != wire.OldEpoch {

@@ -65,7 +65,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	case h.Forward != nil && isServer(peer):
 		return nil, errForwardedTwice
 	}
-	if err := s.mayWrite(peer, h.Grant, h.Ino, h.Blob); err != nil {
+	if err := s.mayWrite(ctx, peer, h.Grant, h.Ino, h.Blob); err != nil {
 		return nil, err
 	}
 	if err := s.depot.Accepting(0); err != nil {
@@ -154,7 +154,7 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 	if from == nil || !s.seal.CheckReceipt(from) {
 		return nil, wire.Errorf(wire.Unauthorized, "the receipt is not from this grid's stores")
 	}
-	if err := s.mayWrite(peer, req.Grant, from.Ino, from.Blob); err != nil {
+	if err := s.mayWrite(ctx, peer, req.Grant, from.Ino, from.Blob); err != nil {
 		return nil, err
 	}
 	// Counted in bytes, since when a site fails thousands of small saves come at once.

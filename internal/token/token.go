@@ -57,11 +57,14 @@ func Peek(raw string) (c Claims, err error) {
 // A Verifier checks tokens, and remembers their issuers' keys. Its zero value is
 // ready, and safe for concurrent use.
 type Verifier struct {
+	// Wall, if set, stands in for time.Now.
+	Wall func() time.Time
+
 	issuers sync.Map // of URL to *keyring
 }
 
-// Verify returns whom a token stands for. It fails with Unauthorized, or with
-// Unreachable if the issuer's keys cannot be had.
+// Verify returns whom a token stands for, and in Term.Life how long it has left. It
+// fails with Unauthorized, or with Unreachable if the issuer's keys cannot be had.
 func (v *Verifier) Verify(ctx context.Context, grid *config.Grid, raw string) (auth.Identity, error) {
 	peeked, err := Peek(raw)
 	if err != nil {
@@ -71,12 +74,12 @@ func (v *Verifier) Verify(ctx context.Context, grid *config.Grid, raw string) (a
 	if !ok {
 		return auth.Identity{}, wire.Errorf(wire.Unauthorized, "the token's issuer %.100q is not one that this grid trusts", peeked.Issuer)
 	}
-	ring, _ := v.issuers.LoadOrStore(issuer.URL, newKeyring(issuer.URL))
+	ring, _ := v.issuers.LoadOrStore(issuer.URL, newKeyring(issuer.URL, v.Wall))
 	verified, err := ring.(*keyring).verify(ctx, raw)
 	if err != nil {
 		return auth.Identity{}, err
 	}
-	id, err := identify(issuer, verified)
+	id, err := identify(issuer, verified, ring.(*keyring).now())
 	if err != nil {
 		return auth.Identity{}, refusal(err)
 	}
@@ -91,7 +94,7 @@ func refusal(why error) error {
 // that claim to be newer than it is.
 const issueLeeway = time.Minute
 
-func identify(issuer config.Issuer, t *oidc.IDToken) (id auth.Identity, err error) {
+func identify(issuer config.Issuer, t *oidc.IDToken, now time.Time) (id auth.Identity, err error) {
 	if !slices.ContainsFunc(t.Audience, func(a string) bool { return slices.Contains(issuer.Audiences, a) }) {
 		return id, errors.New("its audience is not " + strings.Join(issuer.Audiences, " or "))
 	}
@@ -102,7 +105,7 @@ func identify(issuer config.Issuer, t *oidc.IDToken) (id auth.Identity, err erro
 	if version, ok := claims["wlcg.ver"].(string); ok && !strings.HasPrefix(version, "1.") {
 		return id, errors.New("it follows a later version of the WLCG profile")
 	}
-	if time.Until(t.IssuedAt) > issueLeeway {
+	if t.IssuedAt.Sub(now) > issueLeeway {
 		return id, errors.New("it was issued in the future; check the issuer's clock, and this machine's")
 	}
 	var claimed string
@@ -110,7 +113,7 @@ func identify(issuer config.Issuer, t *oidc.IDToken) (id auth.Identity, err erro
 		claimed, _ = claims[issuer.UserClaim].(string)
 	}
 	// A token that does not say when it was issued counts as older than any revocation.
-	id = auth.Identity{Role: auth.RoleUser, Expires: t.Expiry, TokenIssued: 1}
+	id = auth.Identity{Role: auth.RoleUser, Expires: t.Expiry, TokenIssued: 1, Term: auth.Term{Life: t.Expiry.Sub(now)}}
 	if t.IssuedAt.Unix() > 0 {
 		id.TokenIssued = t.IssuedAt.UnixNano()
 	}

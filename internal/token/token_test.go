@@ -118,3 +118,18 @@ func FuzzAStrangersTokenIsRefused(f *testing.F) {
 		}
 	})
 }
+
+func TestTokensAreJudgedByTheirIssuersClock(t *testing.T) {
+	issuer := testissuer.Start(t, time.Hour)
+	ended := issuer.Token(claims{"iat": time.Now().Add(-30 * time.Hour).Unix(), "exp": time.Now().Unix() - 30})
+	for _, off := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		v := Verifier{Wall: func() time.Time { return time.Now().Add(off) }}
+		id, err := v.Verify(t.Context(), trusting(issuer), issuer.Token(nil))
+		if err != nil || (id.Term.Life-time.Hour).Abs() > time.Minute {
+			t.Errorf("with a clock %v off, a token for an hour has %v left: %v", off, id.Term.Life, err)
+		}
+		if _, err := v.Verify(t.Context(), trusting(issuer), ended); !errors.Is(err, wire.Unauthorized) {
+			t.Errorf("with a clock %v off, an expired token gives %v", off, err)
+		}
+	}
+}

@@ -3,7 +3,9 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -29,6 +31,7 @@ const (
 type conn struct {
 	*tls.Conn
 	socket  *socket
+	alerted func() // if not nil, hears when the peer's TLS gives up on us
 	expiry  *time.Timer
 	open    context.Context
 	shut    context.CancelFunc
@@ -39,6 +42,17 @@ func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
 	c := &conn{Conn: secure, socket: s, expiry: time.AfterFunc(lifetime, func() { s.Close() })}
 	c.open, c.shut = context.WithCancel(context.Background())
 	return c
+}
+
+// Read is where a client learns of a refusal, since in TLS 1.3 the server judges last.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil && c.alerted != nil {
+		if e, ok := errors.AsType[*net.OpError](err); ok && e.Op == "remote error" {
+			c.alerted()
+		}
+	}
+	return n, err
 }
 
 // Write sends all of a write's TLS records with one system call, since each wakes the

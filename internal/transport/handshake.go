@@ -132,6 +132,7 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	c.screen(h.cred, info.identity)
+	c.alerted = h.cred.Refused
 	c.watch(h.probe, h.idle)
 	return c, info, nil
 }

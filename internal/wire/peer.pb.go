@@ -664,7 +664,8 @@ type Append struct {
 	Revoke        bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                                   // no more reads in this epoch
 	Restore       bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                                 // the journal no longer reaches back to prev: fetch the state
 	Diverged      bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                               // the follower has commits that the primary's history lacks
-	GrantTime     int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"`            // in a beat, the clock by which grants expire
+	GrantTime     int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"`            // in a beat, the time on the clock by which grants expire
+	GrantClock    uint64                 `protobuf:"fixed64,30,opt,name=grant_clock,json=grantClock,proto3" json:"grant_clock,omitempty"`        // and which clock that is
 	SingleSiteIn  uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the roster's version, if it is single-site
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -794,6 +795,13 @@ func (x *Append) GetDiverged() bool {
 func (x *Append) GetGrantTime() int64 {
 	if x != nil {
 		return x.GrantTime
+	}
+	return 0
+}
+
+func (x *Append) GetGrantClock() uint64 {
+	if x != nil {
+		return x.GrantClock
 	}
 	return 0
 }
@@ -1059,7 +1067,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
 	"\awilling\x18\x04 \x01(\bR\awilling\x12\x12\n" +
-	"\x04hung\x18\x05 \x01(\bR\x04hung\"\xb7\x03\n" +
+	"\x04hung\x18\x05 \x01(\bR\x04hung\"\xd8\x03\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1078,7 +1086,9 @@ const file_peer_proto_rawDesc = "" +
 	"\arestore\x18\f \x01(\bR\arestore\x12\x1a\n" +
 	"\bdiverged\x18\r \x01(\bR\bdiverged\x12\x1d\n" +
 	"\n" +
-	"grant_time\x18\x0e \x01(\x03R\tgrantTime\x12$\n" +
+	"grant_time\x18\x0e \x01(\x03R\tgrantTime\x12\x1f\n" +
+	"\vgrant_clock\x18\x1e \x01(\x06R\n" +
+	"grantClock\x12$\n" +
 	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\"\xc2\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -220,6 +220,7 @@ func (m *Append) CloneVT() *Append {
 	r.Restore = m.Restore
 	r.Diverged = m.Diverged
 	r.GrantTime = m.GrantTime
+	r.GrantClock = m.GrantClock
 	r.SingleSiteIn = m.SingleSiteIn
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
@@ -644,6 +645,9 @@ func (this *Append) EqualVT(that *Append) bool {
 		return false
 	}
 	if this.SingleSiteIn != that.SingleSiteIn {
+		return false
+	}
+	if this.GrantClock != that.GrantClock {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1357,6 +1361,14 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrantClock != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GrantClock))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.SingleSiteIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SingleSiteIn))
 		i--
@@ -1926,6 +1938,9 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.SingleSiteIn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SingleSiteIn))
+	}
+	if m.GrantClock != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3815,6 +3830,16 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantClock", wireType)
+			}
+			m.GrantClock = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GrantClock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

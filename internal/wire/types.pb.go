@@ -856,8 +856,10 @@ type Grant struct {
 	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"` // whose share of the link the traffic counts against
 	Read          bool                   `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
 	Write         bool                   `protobuf:"varint,6,opt,name=write,proto3" json:"write,omitempty"`
-	Expires       int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // nanoseconds since 1970
+	Expires       int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
 	Seal          []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Clock         uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
+	Dated         int64                  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +948,20 @@ func (x *Grant) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *Grant) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *Grant) GetDated() int64 {
+	if x != nil {
+		return x.Dated
+	}
+	return 0
 }
 
 // StoreInfo is what clients need in order to choose and reach a store.
@@ -1231,7 +1247,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12#\n" +
 	"\x04copy\x18\x05 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\fR\x04seal\"\xb5\x01\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\"\xe1\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1240,7 +1256,10 @@ const file_types_proto_rawDesc = "" +
 	"\x04read\x18\x05 \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\x06 \x01(\bR\x05write\x12\x18\n" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x12\n" +
-	"\x04seal\x18\b \x01(\fR\x04seal\"\x86\x02\n" +
+	"\x04seal\x18\b \x01(\fR\x04seal\x12\x14\n" +
+	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x14\n" +
+	"\x05dated\x18\n" +
+	" \x01(\x03R\x05dated\"\x86\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -271,6 +271,8 @@ func (m *Grant) CloneVT() *Grant {
 	r.Read = m.Read
 	r.Write = m.Write
 	r.Expires = m.Expires
+	r.Clock = m.Clock
+	r.Dated = m.Dated
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -735,6 +737,12 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if string(this.Seal) != string(that.Seal) {
+		return false
+	}
+	if this.Clock != that.Clock {
+		return false
+	}
+	if this.Dated != that.Dated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1527,6 +1535,17 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Dated != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dated))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Clock != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Clock))
+		i--
+		dAtA[i] = 0x49
+	}
 	if len(m.Seal) > 0 {
 		i -= len(m.Seal)
 		copy(dAtA[i:], m.Seal)
@@ -2056,6 +2075,12 @@ func (m *Grant) SizeVT() (n int) {
 	l = len(m.Seal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Clock != 0 {
+		n += 9
+	}
+	if m.Dated != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Dated))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3950,6 +3975,35 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				m.Seal = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			m.Clock = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Clock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dated", wireType)
+			}
+			m.Dated = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Dated |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

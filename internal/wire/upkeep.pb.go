@@ -783,7 +783,8 @@ type UpkeepReply struct {
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Life          uint64                 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"` // the primary's clock, by which grants expire
+	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`      // the time on the primary's clock, by which grants expire
+	Clock         uint64                 `protobuf:"fixed64,6,opt,name=clock,proto3" json:"clock,omitempty"` // and which clock that is
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
 	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
 	Debts         *Debts                 `protobuf:"bytes,11,opt,name=debts,proto3" json:"debts,omitempty"`
@@ -846,6 +847,13 @@ func (x *UpkeepReply) GetEpoch() uint64 {
 func (x *UpkeepReply) GetNow() int64 {
 	if x != nil {
 		return x.Now
+	}
+	return 0
+}
+
+func (x *UpkeepReply) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -1075,12 +1083,13 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\x81\x02\n" +
+	"moreCopies\"\x97\x02\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
-	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x1a\n" +
+	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x14\n" +
+	"\x05clock\x18\x06 \x01(\x06R\x05clock\x12\x1a\n" +
 	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12&\n" +

@@ -276,6 +276,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 	r.Life = m.Life
 	r.Epoch = m.Epoch
 	r.Now = m.Now
+	r.Clock = m.Clock
 	r.Register = m.Register
 	r.Debts = m.Debts.CloneVT()
 	if rhs := m.Stores; rhs != nil {
@@ -783,6 +784,9 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 		return false
 	}
 	if this.Register != that.Register {
+		return false
+	}
+	if this.Clock != that.Clock {
 		return false
 	}
 	if len(this.Stores) != len(that.Stores) {
@@ -1636,6 +1640,12 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
+	if m.Clock != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Clock))
+		i--
+		dAtA[i] = 0x31
+	}
 	if m.Register {
 		i--
 		if m.Register {
@@ -2076,6 +2086,9 @@ func (m *UpkeepReply) SizeVT() (n int) {
 	}
 	if m.Register {
 		n += 2
+	}
+	if m.Clock != 0 {
+		n += 9
 	}
 	if len(m.Stores) > 0 {
 		for _, e := range m.Stores {
@@ -3712,6 +3725,16 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Register = bool(v != 0)
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+			}
+			m.Clock = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Clock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stores", wireType)

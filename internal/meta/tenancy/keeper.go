@@ -26,10 +26,14 @@ import (
 // maxHolds is how many files one session may hold.
 const maxHolds = 1 << 18
 
-// A Primary runs transactions.
+// A Primary runs transactions, and tells the time in nanoseconds since 1970.
 type Primary interface {
 	View(ctx context.Context, do func(kv.Reader) error) error
 	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
+	// Today is the time of day, or the steady clock's if that is earlier.
+	Today() int64
+	// AgreedToday is no later than any metadata server in reach says, and takes a while.
+	AgreedToday(ctx context.Context) int64
 }
 
 // A Keeper keeps the sessions for one term of office.

@@ -15,16 +15,15 @@ const (
 	perRound = 4096
 )
 
-// expireTrash makes orphans of the files whose time in the trash is up.
+// expireTrash makes orphans of the files whose time in the trash is up by every clock
+// in reach, so that one that is ahead destroys nothing.
 func (k *Keeper) expireTrash(ctx context.Context) error {
+	if due, err := k.dueAt(ctx, k.primary.Today(), 1); err != nil || len(due) == 0 {
+		return err
+	}
+	now := k.primary.AgreedToday(ctx)
 	for {
-		var due []uint64
-		err := k.primary.View(ctx, func(r kv.Reader) error {
-			return namespace.Expired(r, time.Now().UnixNano(), func(ino uint64) bool {
-				due = append(due, ino)
-				return len(due) < perRound
-			})
-		})
+		due, err := k.dueAt(ctx, now, perRound)
 		if err == nil {
 			err = finishAll(ctx, k.primary, due, stepsPerTxn, namespace.Expire)
 		}
@@ -32,6 +31,16 @@ func (k *Keeper) expireTrash(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func (k *Keeper) dueAt(ctx context.Context, now int64, most int) (due []uint64, err error) {
+	err = k.primary.View(ctx, func(r kv.Reader) error {
+		return namespace.Expired(r, now, func(ino uint64) bool {
+			due = append(due, ino)
+			return len(due) < most
+		})
+	})
+	return due, err
 }
 
 // adopt brings files into the projects that have been made above them.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/gridclock"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/token"
 	"github.com/twinfs/twinfs/internal/transport"
@@ -37,6 +38,7 @@ type Desk struct {
 
 	cred   *auth.Credential
 	admit  func(auth.Identity) error
+	clocks Clocks
 	log    *slog.Logger
 	tokens token.Verifier
 	places chan struct{}
@@ -46,10 +48,18 @@ type Desk struct {
 	read time.Time // when the file that grid came from was written
 }
 
+// Clocks are a metadata server's time of day, and the steady clock that its passes end by.
+type Clocks struct {
+	Wall   func() time.Time
+	Steady func() gridclock.Reading
+}
+
 // NewDesk returns a desk that signs with a metadata server's credential. Admit
 // refuses whoever is unknown or revoked.
-func NewDesk(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, log *slog.Logger) *Desk {
-	return &Desk{grid: grid, cred: cred, admit: admit, log: log, places: make(chan struct{}, maxAtOnce)}
+func NewDesk(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, clocks Clocks, log *slog.Logger) *Desk {
+	d := &Desk{grid: grid, cred: cred, admit: admit, clocks: clocks, log: log, places: make(chan struct{}, maxAtOnce)}
+	d.tokens.Wall = clocks.Wall
+	return d
 }
 
 // Redeem implements wire.PassesServer.
@@ -82,12 +92,15 @@ func (d *Desk) redeem(ctx context.Context, peer auth.Identity, proof *wire.Proof
 	if err := d.admit(id); err != nil {
 		return nil, err
 	}
-	if latest := time.Now().Add(MaxLife); id.Expires.After(latest) {
+	if latest := d.clocks.Wall().Add(MaxLife); id.Expires.After(latest) {
 		id.Expires = latest
 	}
+	steady, life := d.clocks.Steady(), min(id.Term.Life, MaxLife)
+	id.Term = auth.Term{Life: life, Clock: steady.Clock, Ends: steady.Now + int64(life)}
 	return d.cred.SignPass(id, proof.PublicKey)
 }
 
+// identify returns whom a proof stands for, with the life that the proof has left.
 func (d *Desk) identify(ctx context.Context, peer auth.Identity, proof *wire.Proof) (auth.Identity, error) {
 	grid := d.configuration()
 	if proof.Token != "" {
@@ -106,6 +119,7 @@ func (d *Desk) identify(ctx context.Context, peer auth.Identity, proof *wire.Pro
 	if err == nil && (id.Pass || id.Role != auth.RoleUser && (id.Role != auth.RoleAdmin || !gateway.Admins)) {
 		err = wire.Errorf(wire.Unauthorized, "%s cannot come through this gateway; use a user's credential", id.Holder())
 	}
+	id.Term.Life = id.Expires.Sub(d.clocks.Wall())
 	return id, err
 }
 

@@ -28,3 +28,6 @@ strict.
   `O_TRUNC`, and the maker, with nothing to truncate, closed last and left the other's tail. A local disk
   does the same. Always truncating would lose the ranges that other ranks of a job had saved meanwhile, so
   the maker's first save truncates only if another save has replaced the file whole.
+- We let a call with an unknown outcome take effect at any later time, as linearizability does, and so [missed a real loss](changes-that-arrive-late.md).
+  Now it must come before any change that begins after its error. That alone would have found little, since the load had moved on to other
+  names by then. So a client at the other site now changes each such name again.

@@ -87,13 +87,15 @@ func (k caller) mark(save *Call) {
 
 // moveIn renames a saved file over another. That is a save of the one name and
 // a removal of the other, and both are recorded.
-func (k caller) moveIn(from *Call, to string) {
-	moved := *k.do(Save, to, func(c *Call) error {
+func (k caller) moveIn(from *Call, to string) *Call {
+	saved := k.do(Save, to, func(c *Call) error {
 		c.Value = from.Value
 		return k.unlessUnseen(c, func() error { return k.rename(from.Path, to) })
 	})
+	moved := *saved
 	moved.Op, moved.Path, moved.Value, moved.End = Remove, from.Path, 0, k.recorder.now()
 	k.recorder.add(entry{Call: &moved})
+	return saved
 }
 
 // swapIn saves a file in a new directory, and exchanges that for the directory
@@ -149,8 +151,8 @@ func (k caller) removeFile(name string) *Call {
 
 func isDirName(name string) bool { return strings.HasSuffix(name, ".d") }
 
-func (k caller) make(name string) {
-	k.byName(Make, name, fs.ErrExist, func() error {
+func (k caller) make(name string) *Call {
+	return k.byName(Make, name, fs.ErrExist, func() error {
 		if isDirName(name) {
 			return k.mkdir(name)
 		}
@@ -162,8 +164,8 @@ func (k caller) make(name string) {
 	})
 }
 
-func (k caller) unmake(name string) {
-	k.byName(Unmake, name, fs.ErrNotExist, func() error { return k.remove(name, isDirName(name)) })
+func (k caller) unmake(name string) *Call {
+	return k.byName(Unmake, name, fs.ErrNotExist, func() error { return k.remove(name, isDirName(name)) })
 }
 
 func (k caller) probe(name string) {
@@ -235,9 +237,9 @@ func (k caller) readLog(name string) {
 
 // appendTo adds a record through *f, which it opens if need be, and gives up
 // after a failure.
-func (k caller) appendTo(f *file, life *int32, name string, value uint64) {
+func (k caller) appendTo(f *file, life *int32, name string, value uint64) *Call {
 	defer k.own(name)()
-	k.do(Append, name, func(c *Call) error {
+	return k.do(Append, name, func(c *Call) error {
 		c.Value = value
 		if *f != nil && *life != k.lives.Load() {
 			(*f).Close() // its mount has died

@@ -73,7 +73,10 @@ func (c *Call) current() bool   { return c.answered() && !c.Stale }
 func (c *Call) confirmed() bool { return c.Op.changes() && c.answered() && !c.Negative }
 
 // refused reports whether the caller was told that nothing changed.
-func (c *Call) refused() bool { return c.Errno == "EROFS" || c.Negative }
+func (c *Call) refused() bool { return c.Errno == "EROFS" || c.Errno == "ENOSPC" || c.Negative }
+
+// orphaned reports whether the call's mount was dead, or died under it.
+func (c *Call) orphaned() bool { return c.Errno == "ENOTCONN" || c.Errno == "ECONNABORTED" }
 
 func (c *Call) String() string {
 	text := fmt.Sprintf("%s %s %s at %s for %v", c.Client, c.Op, c.Path, clock(c.Start), time.Duration(c.End-c.Start).Round(time.Millisecond))

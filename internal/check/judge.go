@@ -95,6 +95,18 @@ func (j *judge) broke(p Promise, format string, args ...any) {
 // before reports whether a surely ended before b began.
 func (j *judge) before(a, b *Call) bool { return a.End+j.skew < b.Start }
 
+// lastWords is how long a killed mount's changes may go on arriving.
+const lastWords = 5 * time.Second
+
+// orderedBy returns the time after which any change that begins comes after this one.
+// That holds for one whose outcome is unknown too, if it happens at all.
+func (j *judge) orderedBy(c *Call) int64 {
+	if c.orphaned() {
+		return c.End + j.skew + int64(lastWords)
+	}
+	return c.End + j.skew
+}
+
 // allowed reports whether some fault that overlaps a call excuses something.
 func (j *judge) allowed(c *Call, excuses func(Allowance) bool) bool {
 	return slices.ContainsFunc(j.Episodes, func(e Episode) bool {
@@ -145,7 +157,7 @@ func (j *judge) call(c *Call) {
 
 func (a Allowance) excuses(c *Call) bool {
 	switch {
-	case c.Errno == "ENOTCONN" || c.Errno == "ECONNABORTED":
+	case c.orphaned():
 		return a.Killed == c.Client
 	case c.Errno == "ENOSPC":
 		return a.NoSpace && c.Op.changes() && c.Op != Remove && c.Op != Unmake

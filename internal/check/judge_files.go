@@ -51,15 +51,12 @@ func (j *judge) fresh(read *Call, changes []*Call) {
 	if read.Stale || read.Audit {
 		promise = Durable
 	}
-	madeBy := int64(0) // the latest that the state read can have come about
+	madeBy := int64(0) // any change that began after this has replaced the state read
 	for _, c := range changes {
 		if c.Value != read.Value || j.before(read, c) {
 			continue
 		}
-		if !c.confirmed() {
-			return // it may take effect at any time
-		}
-		madeBy = max(madeBy, c.End+j.skew)
+		madeBy = max(madeBy, j.orderedBy(c))
 	}
 	for _, c := range changes {
 		if c.confirmed() && c.Value != read.Value && madeBy < c.Start && c.End < limit {
@@ -69,22 +66,37 @@ func (j *judge) fresh(read *Call, changes []*Call) {
 	}
 }
 
-// register is the model of a file or a name. The state is a Call.Value, and is 1
-// for a name that exists. A call whose outcome is unknown can always take effect.
-var register = porcupine.Model{
-	Init: func() any { return uint64(0) },
-	Step: func(state, input, _ any) (bool, any) {
-		value, c := state.(uint64), input.(*Call)
-		switch c.Op {
-		case Save, Chmod:
-			return true, c.Value
-		case Make:
-			return !c.answered() || c.Negative == (value != 0), uint64(1)
-		case Remove, Unmake:
-			return !c.answered() || c.Negative == (value == 0), uint64(0)
-		}
-		return value == c.Value, value
-	},
+// held is the state of a file or a name.
+type held struct {
+	value  uint64 // a Call.Value, or 1 for a name that exists
+	newest int64  // when the last to begin, of the changes so far, began
+}
+
+// register is the model of a file or a name. A call whose outcome is unknown can take
+// effect at any time, until a change that began after its error has.
+func (j *judge) register() porcupine.Model {
+	return porcupine.Model{
+		Init: func() any { return held{} },
+		Step: func(state, input, _ any) (bool, any) {
+			h, c := state.(held), input.(*Call)
+			fits, value := h.value == c.Value, c.Value
+			switch c.Op {
+			case Save, Chmod:
+				fits = true
+			case Make:
+				fits, value = c.Negative == (h.value != 0), 1
+			case Remove, Unmake:
+				fits, value = c.Negative == (h.value == 0), 0
+			}
+			switch {
+			case !c.Op.changes() || c.Negative:
+				return fits, h
+			case !c.answered() && (!fits || j.orderedBy(c) < h.newest):
+				return true, h
+			}
+			return fits, held{value, max(h.newest, c.Start)}
+		},
+	}
 }
 
 // linearizable looks for one order of the calls that explains all their results.
@@ -112,17 +124,17 @@ func (j *judge) linearizable(calls []*Call, promise Promise) {
 	if len(operations) < 2 && !slices.ContainsFunc(calls, func(c *Call) bool { return c.Op != Save }) {
 		return
 	}
-	switch porcupine.CheckOperationsTimeout(register, operations, patience) {
+	switch porcupine.CheckOperationsTimeout(j.register(), operations, patience) {
 	case porcupine.Illegal:
-		j.broke(promise, "no order explains the %d calls on %s; the trouble is near %v", len(operations), calls[0].Path, stuckAt(operations))
+		j.broke(promise, "no order explains the %d calls on %s; the trouble is near %v", len(operations), calls[0].Path, j.stuckAt(operations))
 	case porcupine.Unknown:
 		j.broke(promise, "the %d calls on %s overlap too much to be judged; use fewer workers", len(operations), calls[0].Path)
 	}
 }
 
 // stuckAt returns the first call to end, of those that the best order left out.
-func stuckAt(operations []porcupine.Operation) *Call {
-	_, info := porcupine.CheckOperationsVerbose(register, operations, patience)
+func (j *judge) stuckAt(operations []porcupine.Operation) *Call {
+	_, info := porcupine.CheckOperationsVerbose(j.register(), operations, patience)
 	var best []int
 	for _, order := range info.PartialLinearizations()[0] {
 		if len(order) > len(best) {
@@ -176,7 +188,7 @@ func (j *judge) logRead(read *Call, appends map[uint64]*Call) (ok bool) {
 			j.broke(Once, "%v is twice in %v", c, read)
 		case c.refused():
 			j.broke(Refusal, "%v, and yet it is in %v", c, read)
-		case c.confirmed() && j.before(c, latest):
+		case j.orderedBy(c) < latest.Start:
 			j.broke(Once, "%v comes after %v in %v", c, latest, read)
 		default:
 			if has[value] = true; c.Start > latest.Start {

@@ -39,7 +39,7 @@ func (h *History) in(a Allowance) *History {
 
 const sound Promise = ""
 
-var eio, erofs = fails("EIO"), fails("EROFS")
+var eio, erofs, killed = fails("EIO"), fails("EROFS"), fails("ENOTCONN")
 
 var histories = []struct {
 	name    string
@@ -63,6 +63,15 @@ var histories = []struct {
 
 	{"an unknown save happens late", sound, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 0), at(105, 106, Read, 7)).in(refusals)},
 	{"an unknown save comes and goes", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 7), at(105, 106, Read, 0)).in(refusals)},
+	{"an unknown save undoes a later one", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Save, 8), at(105, 106, Read, 7)).in(refusals)},
+	{"an unknown save undoes one that overlaps it", sound, calls(at(101, 104, Save, 7, eio), at(103, 105, Save, 8), at(106, 107, Read, 8), at(108, 109, Read, 7)).in(refusals)},
+	{"unknown saves swap", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Save, 8, eio), at(105, 106, Read, 8), at(107, 108, Read, 7)).in(refusals)},
+	{"an unknown removal takes a later save", Current, calls(at(101, 102, Remove, 0, eio), at(103, 104, Save, 8), at(105, 106, Read, 0)).in(refusals)},
+	{"an unknown mkdir outlives a later rmdir", Once, calls(at(1, 2, Make, 0), at(101, 102, Make, 0, eio), at(103, 104, Unmake, 0), at(105, 106, Probe, 1)).in(refusals)},
+	{"an unknown append follows a later one", Once, calls(at(101, 102, Append, 7, eio), at(103, 104, Append, 8), at(105, 106, ReadLog, 0, holds(8, 7))).in(refusals)},
+	{"a killed mount's save is a moment late", sound, calls(at(101, 102, Save, 7, killed), at(103, 104, Save, 8), at(105, 106, Read, 7)).in(Allowance{Killed: "c"})},
+	{"a killed mount's save is long late", Current, calls(at(101, 102, Save, 7, killed), at(6000, 6001, Save, 8), at(6002, 6003, Read, 7)).in(Allowance{Killed: "c"})},
+	{"a save with no room shows", Refusal, calls(at(101, 102, Save, 7, fails("ENOSPC")), at(103, 104, Read, 7)).in(Anything)},
 	{"a refused save shows", Refusal, calls(at(101, 102, Save, 7, erofs), at(103, 104, Read, 7, stale)).in(refusals)},
 
 	{"a gate is shut in time", sound, calls(at(1, 2, Pass, gateOpen), at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateShut))},

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,6 +43,7 @@ type Load struct {
 
 	mu     sync.Mutex
 	recent []string // new files, for any worker to read
+	failed []*Call  // changes to contended names whose outcomes are unknown
 }
 
 // Start makes the folders and starts the workers. The function that it returns
@@ -122,6 +124,10 @@ func (w *worker) run(ctx context.Context) {
 }
 
 func (w *worker) step(linger func()) {
+	if failed := w.load.takeFailed(w.site); failed != nil {
+		w.supersede(failed)
+		return
+	}
 	switch dice := w.random.IntN(1000); {
 	case dice < 3:
 		w.saveNew(&w.small, keptFiles, 300<<10, linger)
@@ -136,25 +142,25 @@ func (w *worker) step(linger func()) {
 	case dice < 300:
 		w.read(w.load.pickRecent(w.random), atOnce)
 	case dice < 370:
-		w.save(w.contended("over", 6, false), w.value(), w.size(), atOnce)
+		w.load.noteFailure(w.save(w.contended("over", 6, false), w.value(), w.size(), atOnce))
 	case dice < 470:
 		w.read(w.contended("over", 6, true), atOnce)
 	case dice < 510:
 		if saved := w.save(w.newName(), w.value(), w.size(), atOnce); saved.confirmed() {
-			w.moveIn(saved, w.contended("moved", 3, false))
+			w.load.noteFailure(w.moveIn(saved, w.contended("moved", 3, false)))
 		}
 	case dice < 520:
-		w.removeFile(w.contended("moved", 3, false))
+		w.load.noteFailure(w.removeFile(w.contended("moved", 3, false)))
 	case dice < 590:
 		w.read(w.contended("moved", 3, true), atOnce)
 	case dice < 630:
-		w.save(w.slot(false), w.value(), slotBytes, atOnce)
+		w.load.noteFailure(w.save(w.slot(false), w.value(), slotBytes, atOnce))
 	case dice < 680:
 		w.read(w.slot(true), atOnce)
 	case dice < 730:
-		w.make(w.bareName(false))
+		w.load.noteFailure(w.make(w.bareName(false)))
 	case dice < 780:
-		w.unmake(w.bareName(false))
+		w.load.noteFailure(w.unmake(w.bareName(false)))
 	case dice < 830:
 		w.probe(w.bareName(true))
 	case dice < 930:
@@ -165,6 +171,29 @@ func (w *worker) step(linger func()) {
 		w.count("locks/counter")
 	case w.isMount():
 		w.swapIn(w.newName(), w.contended("swapped", 2, false)+"/file", w.value(), w.size())
+	}
+}
+
+// supersede changes a name again after another site's client was told of an error, as
+// its user would. The change that failed must not then turn up and undo this one.
+func (w *worker) supersede(failed *Call) {
+	switch name := failed.Path; {
+	case failed.Op == Make:
+		w.make(name)
+		w.unmake(name)
+	case failed.Op == Unmake:
+		w.unmake(name)
+		w.make(name)
+	case failed.Op == Append:
+		w.closeLog()
+		w.logName = name
+		w.appendTo(&w.log, &w.logLife, name, w.value())
+	case strings.HasPrefix(name, "moved/"):
+		if saved := w.save(w.newName(), w.value(), w.size(), atOnce); saved.confirmed() {
+			w.moveIn(saved, name)
+		}
+	default:
+		w.save(name, w.value(), slotBytes, atOnce)
 	}
 }
 
@@ -229,7 +258,7 @@ func (w *worker) append() {
 		w.closeLog()
 		w.logName = w.contended("logs", 4, false)
 	}
-	w.appendTo(&w.log, &w.logLife, w.logName, w.value())
+	w.load.noteFailure(w.appendTo(&w.log, &w.logLife, w.logName, w.value()))
 }
 
 func (w *worker) closeLog() {
@@ -238,6 +267,27 @@ func (w *worker) closeLog() {
 		w.log.Close() // everything in it was synced
 		w.log = nil
 	}
+}
+
+func (l *Load) noteFailure(c *Call) {
+	if c.Errno == "EIO" {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.failed = append(l.failed[max(0, len(l.failed)-recentFiles):], c)
+	}
+}
+
+// takeFailed returns a change that failed at some other site, or nil.
+func (l *Load) takeFailed(site string) *Call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.IndexFunc(l.failed, func(c *Call) bool { return c.Site != site })
+	if i < 0 {
+		return nil
+	}
+	c := l.failed[i]
+	l.failed = slices.Delete(l.failed, i, i+1)
+	return c
 }
 
 func (l *Load) addRecent(name string, random *rand.Rand) {

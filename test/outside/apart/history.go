@@ -88,7 +88,11 @@ func (h *history) read(path string) error {
 		return err
 	}
 	defer f.Close()
-	unfinished := map[string]*call{} // by path, which has one writer
+	type save struct {
+		path  string
+		value uint64
+	}
+	unfinished := map[save]*call{}
 	for lines := json.NewDecoder(f); ; {
 		var l line
 		switch err := lines.Decode(&l); {
@@ -98,10 +102,10 @@ func (h *history) read(path string) error {
 		case err != nil:
 			return err
 		case l.Begun != nil:
-			unfinished[l.Begun.Path] = l.Begun
+			unfinished[save{l.Begun.Path, l.Begun.Value}] = l.Begun
 		case l.Call != nil:
 			if h.calls = append(h.calls, l.Call); l.Call.Op == "save" {
-				delete(unfinished, l.Call.Path)
+				delete(unfinished, save{l.Call.Path, l.Call.Value})
 			}
 		case l.Episode != nil:
 			h.episodes = append(h.episodes, l.Episode)

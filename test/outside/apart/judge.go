@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -35,7 +36,11 @@ func judge(h *history, skew int64, out io.Writer) error {
 		}
 	}
 	for _, calls := range byPath {
-		j.file(calls)
+		if shared(calls[0].Path) {
+			j.sharedFile(calls)
+		} else {
+			j.file(calls)
+		}
 		j.counter(calls)
 	}
 	for _, w := range h.windows {
@@ -124,6 +129,39 @@ func (j *court) file(calls []*call) {
 			j.breach("a read of what nobody had saved", c)
 		case save.Errno == "EROFS":
 			j.breach("a refused save that happened", c, save)
+		}
+	}
+}
+
+// sharedFile takes the calls on a file that anyone may save. Numbers give no order there.
+// But a save that had ended, even in an error, is replaced by any that begins afterwards.
+func (j *court) sharedFile(calls []*call) {
+	saves := map[uint64]*call{0: {}}
+	for _, c := range j.unfinished {
+		if c.Path == calls[0].Path {
+			saves[c.Value] = &call{Value: c.Value, Start: c.Start, End: math.MaxInt64 - j.skew}
+		}
+	}
+	for _, c := range calls {
+		if c.Op == "save" {
+			saves[c.Value] = c
+		}
+	}
+	for _, c := range calls {
+		switch save := saves[c.Value]; {
+		case c.Op != "read" || c.Errno != "" || c.Torn != "":
+		case save == nil || c.End+j.skew < save.Start:
+			j.breach("a read of what nobody had saved", c)
+		case save.Errno == "EROFS":
+			j.breach("a refused save that happened", c, save)
+		default:
+			by := j.mustKnow(c)
+			for _, later := range saves {
+				if later.Op == "save" && later.confirmed() && save.End+j.skew < later.Start && later.End+j.skew < by {
+					j.breach("a save that an earlier one undid", c, save, later)
+					break
+				}
+			}
 		}
 	}
 }

@@ -21,6 +21,7 @@ func TestTheJudgeCatchesEachBreach(t *testing.T) {
 		"lost save":         {at(30, call{Op: "read", Value: 1, Stale: true})},
 		"refused save":      {at(22, call{Op: "save", Value: 3, Errno: "EROFS"}), at(50, call{Op: "read", Value: 3})},
 		"nobody had saved":  {at(5, call{Op: "read", Value: 2})},
+		"earlier one undid": {at(22, call{Op: "save", Path: sharedPrefix, Value: 9, Errno: "EIO"}), at(25, call{Op: "save", Path: sharedPrefix, Value: 8, Site: "n"}), at(50, call{Op: "read", Path: sharedPrefix, Value: 9})},
 		"two sites":         {at(22, call{Op: "save", Value: 3, Site: "n"}), at(25, call{Op: "save", Value: 4, Site: "s"})},
 		"one ETag":          {at(1, call{Op: "count", Value: 1}), at(5, call{Op: "count", Value: 1})},
 		"no fault excuses":  {at(22, call{Op: "save", Value: 3, Site: "n", Errno: "EIO"})},

@@ -7,8 +7,9 @@
 //
 // Its records have the form of `twinfs check`'s, so either can judge them, but it shares
 // no code with that. faults.jsonl has an episode for each fault, and may have windows;
-// history.go has their fields. Each file has one writer, whose saves are numbered upwards.
-// A save is also noted as it begins, so that this judge knows of those that a kill cut short.
+// history.go has their fields. Most files have one writer, whose saves are numbered upwards;
+// the rest are shared by all. A save is also noted as it begins, so that this judge knows
+// of those that a kill cut short.
 package main
 
 import (

@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	rewritten = 3 // the files of each worker that it overwrites, and everyone reads
-	stepEvery = 25 * time.Millisecond
+	rewritten    = 3 // the files of each worker that it overwrites, and everyone reads
+	sharedPrefix = "/shared-"
+	stepEvery    = 25 * time.Millisecond
 )
 
 var kinds = []string{"mount", "client", "gateway"}
@@ -34,7 +35,7 @@ type machine struct {
 	ways    map[string]way.Way
 	gateway *way.Gateway
 	began   time.Time
-	reading sync.Map // the paths that are being read through the mount
+	open    sync.Map // the paths that are in use through the mount
 
 	mu  sync.Mutex
 	out *json.Encoder
@@ -185,6 +186,13 @@ func (m *machine) step(kind, own string, value uint64, machines []string) {
 		m.save(kind, fmt.Sprint(own, "/", rand.N(rewritten)), value)
 	case dice < 55 && kind == "gateway":
 		m.count()
+	case 55 <= dice && dice < 75:
+		// Each shared file is saved for a second, and again when a save that was cut off in
+		// that second has just failed. Then it is left alone, so that a straggler would stay.
+		ago := pick([]time.Duration{0, 0, 0, 8 * time.Second, 10 * time.Second})
+		m.alone(kind, m.sharedPath(kind, ago), func(path string) { m.save(kind, path, 1+rand.Uint64N(1e15-1)) })
+	case 75 <= dice && dice < 80:
+		m.readAlone(kind, m.sharedPath(pick(kinds), rand.N(30*time.Second)))
 	default:
 		// A mount shares one view of a file among its programs, so it reads only others' files.
 		if machine, author := pick(machines), pick(kinds); machine != *name || kind != "mount" || author != kind {
@@ -193,16 +201,32 @@ func (m *machine) step(kind, own string, value uint64, machines []string) {
 	}
 }
 
-// readAlone keeps two workers from having one file open on the mount, since the later
-// open may move the earlier one forward.
-func (m *machine) readAlone(kind, path string) {
+// sharedPath picks one of the files of some second that has passed. Mounts have their
+// own, as they may act for another user than the credential's.
+func (m *machine) sharedPath(kind string, ago time.Duration) string {
+	n := rand.N(4)
 	if kind == "mount" {
-		if _, busy := m.reading.LoadOrStore(path, true); busy {
+		n = 4 + rand.N(2)
+	}
+	return fmt.Sprint(*folder, sharedPrefix, (m.now()-int64(ago))/int64(time.Second), "-", n)
+}
+
+func shared(path string) bool { return strings.Contains(path, sharedPrefix) }
+
+func (m *machine) readAlone(kind, path string) {
+	m.alone(kind, path, func(path string) { m.read(kind, path, false) })
+}
+
+// alone keeps two workers from having one file open on the mount, where they would share
+// one view of it.
+func (m *machine) alone(kind, path string, use func(path string)) {
+	if kind == "mount" {
+		if _, busy := m.open.LoadOrStore(path, true); busy {
 			return
 		}
-		defer m.reading.Delete(path)
+		defer m.open.Delete(path)
 	}
-	m.read(kind, path, false)
+	use(path)
 }
 
 // readBack reads every file that a history tried to save.
@@ -219,4 +243,4 @@ func (m *machine) readBack(ctx context.Context, h *history) error {
 	return errors.Join(readers.Wait(), m.err, ctx.Err())
 }
 
-func pick(from []string) string { return from[rand.N(len(from))] }
+func pick[T any](from []T) T { return from[rand.N(len(from))] }

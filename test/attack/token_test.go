@@ -144,7 +144,8 @@ func (g *tokenTarget) followAFile(t *testing.T) {
 	for i, fate := range []string{"moved", "moved with its directory", "linked elsewhere and removed", "moved and deleted", "moved and discarded"} {
 		from, to := fmt.Sprint("in/", i), fmt.Sprint("out/", i)
 		succeed(t, errors.Join(g.ada.Mkdir(ctx, from, 0o755), g.ada.Mkdir(ctx, to, 0o755)))
-		opened := job.must(&wire.Create{Dir: job.lookup(from).Ref(), Name: []byte("f"), Ino: job.session<<32 | uint64(i+1), Mode: 0o100644, Read: true, Write: true})
+		create := &wire.Create{Dir: job.lookup(from).Ref(), Name: []byte("f"), Ino: job.session<<32 | uint64(i+1), Mode: 0o100644, Read: true, Write: true}
+		opened, id := job.must(create), job.id
 		switch i {
 		case 1:
 			succeed(t, g.ada.Rename(ctx, from, to))
@@ -163,6 +164,13 @@ func (g *tokenTarget) followAFile(t *testing.T) {
 			if reply, err := job.do(op); err == nil {
 				t.Errorf("%s a file that was %s gave %.200v", act, fate, reply)
 			}
+		}
+		// A change that is sent again is answered from the file as it is now.
+		again := job.request(create)
+		again.Id, again.Retry = id, true
+		replies, err := job.send(again)
+		if succeed(t, err); replies[0].Grant.GetRead() || strings.Contains(replies[0].String(), string(secret[:20])) {
+			t.Errorf("repeating the creation of a file that was %s gave %v", fate, replies[0].Grant)
 		}
 	}
 }

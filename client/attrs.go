@@ -41,7 +41,7 @@ func nanoseconds(t time.Time) *int64 {
 }
 
 func (d *Dir) setAttr(ctx context.Context, op, name string, change *wire.AttrChange) error {
-	_, err := d.ask(ctx, op, name, func(file *wire.Ref) *wire.Request {
+	_, err := d.toChange().ask(ctx, op, name, func(file *wire.Ref) *wire.Request {
 		return &wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: file, Change: change}}}
 	})
 	return err
@@ -53,7 +53,7 @@ func (d *Dir) Truncate(ctx context.Context, name string, size int64) (err error)
 	if size < 0 {
 		return wire.Invalid
 	}
-	at, err := d.walk(ctx, name, true)
+	at, err := d.toChange().walk(ctx, name, true)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (d *Dir) RemoveXattr(ctx context.Context, name, attribute string) error {
 }
 
 func (d *Dir) setXattr(ctx context.Context, op, name string, set *wire.SetXattr) error {
-	_, err := d.ask(ctx, op, name, func(file *wire.Ref) *wire.Request {
+	_, err := d.toChange().ask(ctx, op, name, func(file *wire.Ref) *wire.Request {
 		set.File = file
 		return &wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}}
 	})

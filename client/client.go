@@ -16,7 +16,8 @@
 //
 // A site that is cut off from the lease holder still answers reads, but may not
 // have the last close. Such answers are flagged: see [Info.Stale], [ErrStale] and
-// [Client.StaleAnswers]. With [Options.RefuseStale] they fail instead.
+// [Client.StaleAnswers]. With [Options.RefuseStale] they fail instead. The path of
+// a change is always followed by current answers.
 //
 // # Paths and errors
 //

@@ -60,8 +60,12 @@ func (d *Dir) OpenFile(ctx context.Context, name string, flag int, perm fs.FileM
 	if flag&os.O_CREATE != 0 {
 		err = f.create(perm)
 	} else {
+		from := d
+		if f.flags.Write {
+			from = d.toChange()
+		}
 		var at *place
-		if at, err = d.walk(ctx, name, true); err == nil {
+		if at, err = from.walk(ctx, name, true); err == nil {
 			err = f.openAt(at)
 		}
 	}

@@ -133,7 +133,7 @@ type listing struct {
 func (l *listing) next(ctx context.Context) (*Info, error) {
 	if len(l.page) == 0 && !l.last {
 		request := &wire.ReadDir{Dir: l.at.ref, After: l.after, Attrs: true}
-		reply, err := l.at.client.do(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: request}})
+		reply, err := l.at.read(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: request}})
 		if err != nil {
 			return nil, err
 		}

@@ -37,7 +37,7 @@ func (d *Dir) create(ctx context.Context, name string, create *wire.Create) erro
 // if the directory exists.
 func (d *Dir) MkdirAll(ctx context.Context, name string, perm fs.FileMode) (err error) {
 	defer d.describe(ctx, &err, "mkdir", name)
-	return d.mkdirAll(ctx, name, perm)
+	return d.toChange().mkdirAll(ctx, name, perm)
 }
 
 func (d *Dir) mkdirAll(ctx context.Context, name string, perm fs.FileMode) error {
@@ -78,7 +78,7 @@ func (d *Dir) Readlink(ctx context.Context, name string) (target string, err err
 // Link gives the file at oldName a further name.
 func (d *Dir) Link(ctx context.Context, oldName, newName string) (err error) {
 	defer d.describe(ctx, &err, "link "+oldName+" as", newName)
-	at, err := d.walk(ctx, oldName, false)
+	at, err := d.toChange().walk(ctx, oldName, false)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,10 +22,41 @@ const maxSymlinks = 40 // as in Linux
 //
 // It follows its directory through a rename, but Path and ".." go by where the
 // directory was when it was opened. It confines nothing: paths may lead out of it.
+//
+// If it was found by a possibly stale look-up, all that is read through it is flagged.
+// A change through it then fails with syscall.ESTALE unless Path still leads to it.
 type Dir struct {
 	client *Client
 	ref    *wire.Ref
 	names  []string // from the root, with no symbolic links
+	stale  bool     // some step on the way was possibly stale
+
+	changing bool // what is found from here is to be changed, so no stale answer will do
+}
+
+// toChange returns d, for look-ups that lead to a change.
+func (d *Dir) toChange() *Dir {
+	changing := *d
+	changing.changing = true
+	return &changing
+}
+
+// read sends a request about what d leads to.
+func (d *Dir) read(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	if !d.changing {
+		return d.client.do(ctx, request)
+	}
+	request.Caller = d.client.caller
+	return d.client.router.DoBeforeChange(ctx, request)
+}
+
+// retrace checks that the path by which d was found does lead to it.
+func (d *Dir) retrace(ctx context.Context) error {
+	now, err := d.walk(ctx, d.Path(), false)
+	if err == nil && now.ref.Ino != d.ref.Ino || errors.Is(err, wire.NotFound) {
+		return wire.Errorf(wire.Gone, "%s was opened while stale, and is no longer that directory", d.Path())
+	}
+	return err
 }
 
 // Path returns the directory's absolute path, with no symbolic links in it.
@@ -64,8 +96,7 @@ func (d *Dir) describe(ctx context.Context, err *error, op, name string) {
 // A place is an inode of any type that a walk has reached.
 type place struct {
 	Dir
-	kind  uint32 // S_IFREG and so on
-	stale bool   // some step on the way was possibly stale
+	kind uint32 // S_IFREG and so on
 }
 
 // walk resolves a path. Each run of plain names costs one request.
@@ -74,6 +105,14 @@ func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, e
 		return nil, wire.NotFound
 	}
 	at := &place{Dir: *d, kind: syscall.S_IFDIR}
+	if path.IsAbs(name) {
+		at.stale = false
+	} else if at.stale && at.changing {
+		if err := d.retrace(ctx); err != nil {
+			return nil, err
+		}
+		at.stale = false
+	}
 	rest := at.begin(name)
 	for links := 0; len(rest) > 0; {
 		if at.kind != syscall.S_IFDIR {
@@ -107,7 +146,7 @@ func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, e
 		if err != nil {
 			return nil, err
 		}
-		at.Dir, at.kind = from, syscall.S_IFDIR
+		at.ref, at.names, at.kind = from.ref, from.names, syscall.S_IFDIR
 		if path.IsAbs(target) {
 			between = nil
 		}
@@ -120,7 +159,7 @@ func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, e
 // becomes ".", which only a directory has.
 func (at *place) begin(name string) []string {
 	if path.IsAbs(name) {
-		at.Dir = *at.client.Dir
+		at.ref, at.names = at.client.ref, nil
 	}
 	names := strings.FieldsFunc(name, func(r rune) bool { return r == '/' })
 	if strings.HasSuffix(name, "/") {
@@ -133,7 +172,7 @@ func (at *place) begin(name string) []string {
 // root, and puts the way down again before the rest.
 func (at *place) retreat(rest []string) []string {
 	parent := at.names[:max(0, len(at.names)-1)]
-	at.Dir = *at.client.Dir
+	at.ref, at.names = at.client.ref, nil
 	return slices.Concat(parent, rest)
 }
 
@@ -143,7 +182,7 @@ func (at *place) descend(ctx context.Context, names []string) (int, error) {
 	for _, name := range names {
 		lookup.Names = append(lookup.Names, []byte(name))
 	}
-	reply, err := at.client.do(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
+	reply, err := at.read(ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
 	if err != nil {
 		return 0, err
 	}
@@ -157,12 +196,12 @@ func (at *place) descend(ctx context.Context, names []string) (int, error) {
 }
 
 func (at *place) readlink(ctx context.Context) (string, error) {
-	reply, err := at.client.do(ctx, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: at.ref}}})
+	reply, err := at.read(ctx, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: at.ref}}})
 	at.stale = at.stale || reply.GetStale()
 	return string(reply.GetData()), err
 }
 
-// entry returns the directory that holds a path's last name, and that name.
+// entry returns the directory that holds a path's last name, which is to be changed, and that name.
 func (d *Dir) entry(ctx context.Context, name string) (*Dir, []byte, error) {
 	parent, last := path.Split(strings.TrimRight(name, "/"))
 	switch {
@@ -170,10 +209,8 @@ func (d *Dir) entry(ctx context.Context, name string) (*Dir, []byte, error) {
 		return nil, nil, wire.NotFound
 	case last == "" || last == "." || last == "..":
 		return nil, nil, wire.Errorf(wire.Invalid, "the path must end in a name")
-	case parent == "":
-		return d, []byte(last), nil
 	}
-	dir, err := d.openDir(ctx, parent)
+	dir, err := d.toChange().openDir(ctx, cmp.Or(parent, "."))
 	return dir, []byte(last), err
 }
 

@@ -123,7 +123,7 @@ func (d *Dir) DissolveProject(ctx context.Context, name string) error {
 }
 
 func (d *Dir) changeProject(ctx context.Context, name string, change *wire.QuotaChange) error {
-	_, err := d.ask(ctx, "quota", name, func(dir *wire.Ref) *wire.Request {
+	_, err := d.toChange().ask(ctx, "quota", name, func(dir *wire.Ref) *wire.Request {
 		change.Kind, change.Dir = wire.Quota_PROJECT, dir
 		return &wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: change}}
 	})

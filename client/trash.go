@@ -52,7 +52,8 @@ func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] 
 func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
 	above, rest := path.Clean(name), ""
 	if first, _, _ := strings.Cut(strings.TrimPrefix(above, "/"), "/"); first == "?" {
-		return d.client.Dir, strings.TrimPrefix(above, "/"), nil
+		root, err := d.openDir(ctx, "/")
+		return root, strings.TrimPrefix(above, "/"), err
 	}
 	for {
 		if last := path.Base(above); last != "/" && last != "." && last != ".." {
@@ -70,7 +71,7 @@ func (d *Dir) survivor(ctx context.Context, name string) (*Dir, string, error) {
 
 func (d *Dir) eachTrashed(ctx context.Context, whole string, visit func(Trashed) bool) error {
 	for from := []byte(nil); ; {
-		reply, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_TrashQuery{TrashQuery: &wire.TrashQuery{Dir: d.ref, From: from}}})
+		reply, err := d.read(ctx, &wire.Request{Op: &wire.Request_TrashQuery{TrashQuery: &wire.TrashQuery{Dir: d.ref, From: from}}})
 		if err != nil {
 			return err
 		}
@@ -98,7 +99,7 @@ func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
 	var discarded atomic.Int64
 	var group sync.WaitGroup
 	workers := crew.New()
-	for t, err := range d.Trash(ctx, name) {
+	for t, err := range d.toChange().Trash(ctx, name) {
 		if err != nil {
 			fail(err)
 			break
@@ -138,6 +139,7 @@ type Restored struct {
 // what was deleted from it is put back, so after a failure it can be called again.
 func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done Restored, err error) {
 	defer d.describe(ctx, &err, "restore", name)
+	d = d.toChange()
 	above, whole, err := d.survivor(ctx, name)
 	if err != nil {
 		return done, err

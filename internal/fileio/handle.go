@@ -19,6 +19,7 @@ type Flags struct {
 	// Private gives the handle a view of its own. That stays at one generation,
 	// under the handle's own writes, until it saves, refreshes or takes a lock.
 	Private bool
+	Stale   bool   // the look-up that found the file possibly was
 	Pid     uint32 // who opened it, if the caller knows; see Engine.SetAttr
 }
 
@@ -126,7 +127,7 @@ func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply
 		h.tryWholeLayout(ctx)
 	}
 	v.mu.Lock()
-	v.latest = h
+	v.latest, v.stale = h, v.stale || f.Stale
 	v.mu.Unlock()
 	if err == nil && h.mayWrite() {
 		v.mu.Lock()

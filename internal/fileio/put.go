@@ -35,7 +35,7 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, n NewFile, exclus
 			}
 			return &Put{handle: h}, nil
 		}
-		if !errors.Is(err, wire.NotFound) && !errors.Is(err, wire.StaleRefused) {
+		if !errors.Is(err, wire.NotFound) {
 			return nil, err
 		}
 	}
@@ -54,7 +54,7 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, n NewFile, exclus
 
 func (e *Engine) lookUpRegular(ctx context.Context, caller *wire.Caller, n NewFile) (*wire.Ref, error) {
 	lookup := &wire.Lookup{Dir: n.Dir, Names: [][]byte{n.Name}}
-	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Lookup{Lookup: lookup}})
+	reply, err := e.router.DoBeforeChange(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Lookup{Lookup: lookup}})
 	if err != nil {
 		return nil, err
 	}

@@ -114,7 +114,13 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.endChange()
-	attr, err := fs.engine.SetAttr(c, c.caller(), fs.nodes.get(in.NodeId).ref(), update)
+	n := fs.nodes.get(in.NodeId)
+	if update.Handle == nil {
+		if status := c.retraceToChange(n); !status.Ok() {
+			return status
+		}
+	}
+	attr, err := fs.engine.SetAttr(c, c.caller(), n.ref(), update)
 	if err == nil {
 		fs.fillAttr(&out.Attr, attr)
 	}

@@ -26,6 +26,9 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n, changes := fs.nodes.get(in.NodeId), fs.changes.now()
+	if _, status := c.retraceToRead(n); !status.Ok() {
+		return status
+	}
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
 	if err == nil {
 		fs.recent.put(in.Pid, reply.Attr, changes)

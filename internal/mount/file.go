@@ -46,6 +46,15 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC) // a truncation happens only at the close
 	defer c.end()
 	n, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
+	var status fuse.Status
+	if flags.Write {
+		status = c.retraceToChange(n)
+	} else {
+		flags.Stale, status = c.retraceToRead(n)
+	}
+	if !status.Ok() {
+		return status
+	}
 	var handle *fileio.Handle
 	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
 		if flags.Read && !flags.Write {
@@ -69,6 +78,9 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.endChange()
 	dir, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
+	if status := c.retraceToCreate(dir, name); !status.Ok() {
+		return status
+	}
 	file := fileio.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}
 	file.Vacancy, file.DirParent = c.takeVacancy(dir, name), dir.parent.Load()
 	var handle *fileio.Handle

@@ -37,6 +37,7 @@ type fileSystem struct {
 	recent    recentAnswers
 	foresight foresight
 	rematches rematches
+	following trails // to the name after a symbolic link
 	scans     scanTable
 	changes   changeClock
 

@@ -10,6 +10,8 @@
 //     files. Pages that do exist are dropped by every open.
 //   - A node id is the inode's number, which is never used twice. The exception is
 //     a directory that another machine has moved: see placeTable.
+//   - No change is made, and no file is opened unflagged, on the strength of a
+//     possibly stale look-up: see trail.
 //   - A change is given up only when its caller is dying, so no program sees
 //     EINTR for something that may have happened.
 //

@@ -16,9 +16,10 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	defer c.end()
 	dir, changes := fs.nodes.get(in.NodeId), fs.changes.now()
 
+	stale, toLink := false, c.linkBehind(dir, name)
 	attr, scanned, err := fs.scans.of(in.Pid).lookup(c, dir, name)
 	if err == nil && !scanned {
-		attr, err = c.lookup(dir, name)
+		attr, stale, err = c.lookup(dir, name)
 	}
 	if err == nil {
 		err = c.guardSpecialFile(attr)
@@ -30,16 +31,18 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if scanned || attr.Mode&unix.S_IFMT != unix.S_IFDIR {
 		fs.recent.put(in.Pid, attr, changes)
 	}
-	fs.fillEntry(out, dir, name, attr)
+	if n := fs.fillEntry(out, dir, name, attr); !scanned { // a scan leads to no open or change
+		n.trails.set(c.thread(), c.step(dir, name, attr, stale, toLink))
+	}
 	return fuse.OK
 }
 
-func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
+func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
 	if err := c.fs.engine.SyncName(c, dir.ino, name); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var reply *wire.Reply
-	err := c.asCaller(dir, func(caller *wire.Caller) (err error) {
+	err = c.asCaller(dir, func(caller *wire.Caller) (err error) {
 		early := earlyOpen{caller: caller, asked: time.Now(), changes: c.fs.changes.now()}
 		op := &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}, Open: c.fs.foresight.expectsOpen(c.from.Pid)}
 		if reply, err = c.fs.router.Step(c, caller, op); op.Open && reply.GetGrant() != nil {
@@ -50,12 +53,12 @@ func (c *call) lookup(dir *node, name string) (*wire.Attr, error) {
 	})
 	if errors.Is(err, wire.NotFound) && c.fs.rematches.has(c.from.Pid) {
 		if taken := c.reserve(dir, name); taken != nil {
-			return taken, nil
+			return taken, false, nil
 		}
 		reply = nil // so that the creation is committed before it is answered
 	}
 	c.noteVacancy(dir, name, reply)
-	return reply.GetAttr(), err
+	return reply.GetAttr(), reply.GetStale(), err
 }
 
 // guardSpecialFile checks the permission to open a FIFO or a socket. The kernel
@@ -98,6 +101,9 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 	c := fs.begin(cancel, in, untilKilled)
 	defer c.endChange()
 	dir := fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(dir); !status.Ok() {
+		return status
+	}
 	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
 	if err == nil {
@@ -109,9 +115,12 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.endRenaming()
-	dir := fs.nodes.get(in.NodeId)
+	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(file, dir); !status.Ok() {
+		return status
+	}
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
-		File: fs.nodes.get(in.Oldnodeid).ref(), Dir: dir.ref(), Name: []byte(name),
+		File: file.ref(), Dir: dir.ref(), Name: []byte(name),
 	}}})
 	if err == nil {
 		fs.fillEntry(out, dir, name, reply.Attr)
@@ -131,6 +140,9 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	c := fs.begin(cancel, in, untilKilled)
 	defer c.endRenaming()
 	dir := fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(dir); !status.Ok() {
+		return status
+	}
 	remove.Dir = dir.ref()
 	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
 	return fs.dirStatus(err)
@@ -142,10 +154,14 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.endRenaming()
+	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
+	if status := c.retraceToChange(fromDir, toDir); !status.Ok() {
+		return status
+	}
 	moved := fs.places.renaming(place{in.NodeId, from}, place{in.Newdir, to}, in.Flags&unix.RENAME_EXCHANGE != 0)
 	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
-		FromDir: fs.nodes.get(in.NodeId).ref(), FromName: []byte(from),
-		ToDir: fs.nodes.get(in.Newdir).ref(), ToName: []byte(to),
+		FromDir: fromDir.ref(), FromName: []byte(from),
+		ToDir: toDir.ref(), ToName: []byte(to),
 		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
 		Exchange:  in.Flags&unix.RENAME_EXCHANGE != 0,
 	}}})
@@ -159,6 +175,7 @@ func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byt
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	c.follow(n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
 	return reply.GetData(), fs.status(err)
 }

@@ -17,6 +17,7 @@ type node struct {
 	parent atomic.Uint64 // the directory in which it was last found
 
 	vacancy atomic.Pointer[vacancy] // of a directory: the name last found to be free
+	trails  trails
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 

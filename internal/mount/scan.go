@@ -104,7 +104,7 @@ func (s *scan) lookup(c *call, dir *node, name string) (attr *wire.Attr, ok bool
 	if attr = s.path[step{dir.ino, name}]; attr != nil {
 		return attr, true, nil
 	}
-	if attr, err = c.lookup(dir, name); err != nil {
+	if attr, _, err = c.lookup(dir, name); err != nil {
 		return nil, false, err
 	}
 	if kind := attr.Mode & unix.S_IFMT; (kind == unix.S_IFDIR || kind == unix.S_IFLNK) && len(s.path) < scanDepth {

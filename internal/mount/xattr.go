@@ -148,6 +148,9 @@ func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	c := fs.begin(cancel, in, untilKilled)
 	defer c.endChange()
 	n := fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(n); !status.Ok() {
+		return status
+	}
 	set.File, set.Name = n.ref(), []byte(name)
 	// The right to set an attribute follows the mode, which may await the close.
 	err := fs.engine.SaveAttrs(c, n.ino)

@@ -13,6 +13,7 @@ type Call struct {
 	req     *wire.Request
 	class   wire.Class
 	only    *line // the one server that may answer, if it matters
+	current bool  // no stale answer will do, as a change is to rest on it
 	session uint64
 	started time.Time
 	done    chan struct{}

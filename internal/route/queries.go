@@ -74,6 +74,8 @@ func (r *Router) destination(c *Call, now time.Time) (l *line, stale bool, err e
 	case r.current.since.IsZero():
 		r.queries.turn++
 		return r.choose(func(l *line) bool { return l.role() >= wire.Standing_FOLLOWER && !now.Before(l.shunned) }), false, nil
+	case c.current:
+		return nil, false, r.whyReadOnly(now)
 	}
 	l, err = r.fallBack(c, now)
 	return l, true, err

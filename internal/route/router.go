@@ -209,6 +209,15 @@ func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
 	return c
 }
 
+// DoBeforeChange is Do for a read that says what a change is to be made to. A stale answer
+// could lead it to the wrong file. So it waits for a current one, or fails as the change would.
+func (r *Router) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
+	c := r.newCall(read)
+	c.current = true
+	r.startQuery(c)
+	return c.Wait(ctx)
+}
+
 // Ask sends a request to the named server, whatever its role.
 func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
 	for _, l := range r.lines {

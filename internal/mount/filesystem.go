@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/idmap"
 	"github.com/twinfs/twinfs/internal/mount/device"
 	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -54,6 +55,7 @@ func newFileSystem(o Options) *fileSystem {
 		sites:         o.Sites,
 		log:           o.Log,
 		direct:        !o.PageCache,
+		nodes:         nodeTable{grown: wait.NewBell()},
 	}
 	fs.nodes.remember(wire.RootIno, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, wire.RootIno)
 	return fs

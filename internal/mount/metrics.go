@@ -26,7 +26,10 @@ var (
 func timeSave(began time.Time) { saveSeconds.Observe(time.Since(began).Seconds()) }
 
 // watched is the mount as its operator sees it.
-type watched struct{ router *route.Router }
+type watched struct {
+	router *route.Router
+	nodes  *nodeTable
+}
 
 // Ready implements monitor.Subject.
 func (w watched) Ready() error {
@@ -40,4 +43,5 @@ func (w watched) Ready() error {
 func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Flag("twinfs_mount_writable", "1 unless changes fail at once.", w.router.Writable() == nil)
 	sheet.Flag("twinfs_mount_stale", "1 if no server within reach gives current answers.", !w.router.Current())
+	sheet.Gauge("twinfs_mount_inodes", "Inodes that the kernel holds, each of which takes memory in the mount.", float64(w.nodes.count()))
 }

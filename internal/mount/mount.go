@@ -31,6 +31,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -94,13 +95,16 @@ func Run(ctx context.Context, dir string, o Options) error {
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
+		var pruner sync.WaitGroup
+		pruner.Go(fs.prune)
 		kernel.Serve()
+		pruner.Wait()
 	}()
 	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
 	if o.Mounted != nil {
 		o.Mounted()
 	}
-	defer monitor.Watch(watched{o.Router})()
+	defer monitor.Watch(watched{o.Router, &fs.nodes})()
 	select {
 	case <-served:
 		return nil

@@ -28,6 +28,28 @@ func TestForgetFreesANodeWithItsLastReference(t *testing.T) {
 	}
 }
 
+func TestOnlyNodesThatHaveLongGoneUnusedAreIdle(t *testing.T) {
+	var table nodeTable
+	find := func(ino uint64) { table.remember(ino, &wire.Attr{Ino: ino}, wire.RootIno) }
+	idle := func() (ids []uint64) {
+		for i := range table.shards {
+			ids = append(ids, table.idle(&table.shards[i])...)
+		}
+		slices.Sort(ids)
+		return ids
+	}
+	for i := range uint64(keptNodes + 3) {
+		find(100 + i)
+	}
+	find(101)
+	if ids := idle(); !slices.Equal(ids, []uint64{100, 102}) {
+		t.Errorf("the idle nodes are %v, not the oldest that were not found again", ids)
+	}
+	if ids := idle(); len(ids) > 0 {
+		t.Errorf("the kernel would be asked again at once about %v", ids)
+	}
+}
+
 func TestAnAnswerIsReusedOnceByItsThreadWithinAMoment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var recent recentAnswers

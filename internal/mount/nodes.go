@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type node struct {
 	trails  trails
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
+	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise
 
 	writers     atomic.Int32  // opens for writing
 	paged       atomic.Bool   // the kernel may have pages of it
@@ -31,14 +33,18 @@ type node struct {
 func (n *node) ref() *wire.Ref { return n.attr.Load().Ref() }
 
 // nodeTable holds a node from its first look-up until the kernel forgets it.
-type nodeTable [64]nodeShard
+type nodeTable struct {
+	shards [64]nodeShard
+	made   atomic.Uint64 // nodes, ever
+	grown  wait.Bell     // rings for every pruneEvery of them
+}
 
 type nodeShard struct {
 	mu    sync.Mutex
 	nodes map[uint64]*node
 }
 
-func (t *nodeTable) shard(id uint64) *nodeShard { return &t[id%uint64(len(t))] }
+func (t *nodeTable) shard(id uint64) *nodeShard { return &t.shards[id%uint64(len(t.shards))] }
 
 // get returns the node that a request names, which the kernel cannot have
 // forgotten while the request lasts.
@@ -61,8 +67,12 @@ func (t *nodeTable) remember(id uint64, a *wire.Attr, parent uint64) *node {
 		}
 		n = &node{id: id, ino: a.Ino}
 		s.nodes[id] = n
+		if t.made.Add(1)%pruneEvery == 0 {
+			t.grown.Ring()
+		}
 	}
 	n.lookups++
+	n.foundAt = t.made.Load()
 	n.attr.Store(a)
 	n.parent.Store(parent)
 	return n
@@ -84,6 +94,16 @@ func (t *nodeTable) forget(id, lookups uint64) *node {
 		s.nodes = nil // a map keeps the room that it once needed
 	}
 	return n
+}
+
+func (t *nodeTable) count() (nodes int) {
+	for i := range t.shards {
+		s := &t.shards[i]
+		s.mu.Lock()
+		nodes += len(s.nodes)
+		s.mu.Unlock()
+	}
+	return nodes
 }
 
 // handleTable numbers open files or directories for the kernel.

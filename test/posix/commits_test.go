@@ -47,12 +47,7 @@ var changeCounts = regexp.MustCompile(`twinfs_requests_total\{kind="(?:create|li
 // changesAnswered counts the changes to files that the metadata servers have answered.
 func changesAnswered(t *testing.T, g *gridtest.Grid) (sum int) {
 	for _, node := range g.Config().Metas() {
-		page, err := http.Get("http://" + node.Metrics + "/metrics")
-		must(t, err)
-		text, err := io.ReadAll(page.Body)
-		page.Body.Close()
-		must(t, err)
-		for _, match := range changeCounts.FindAllStringSubmatch(string(text), -1) {
+		for _, match := range changeCounts.FindAllStringSubmatch(metricsAt(t, "http://"+node.Metrics), -1) {
 			count, err := strconv.ParseFloat(match[1], 64)
 			must(t, err)
 			sum += int(count)
@@ -62,4 +57,13 @@ func changesAnswered(t *testing.T, g *gridtest.Grid) (sum int) {
 		t.Fatal("the servers count no changes")
 	}
 	return sum
+}
+
+func metricsAt(t *testing.T, url string) string {
+	page, err := http.Get(url + "/metrics")
+	must(t, err)
+	defer page.Body.Close()
+	text, err := io.ReadAll(page.Body)
+	must(t, err)
+	return string(text)
 }

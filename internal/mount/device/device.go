@@ -213,6 +213,20 @@ func (d *Device) DropPages(node uint64) {
 	d.send(message[:])
 }
 
+// Prune asks the kernel to forget those of the nodes that nothing uses. It needs Linux 6.18.
+func (d *Device) Prune(nodes []uint64) {
+	const prune, headers = 9, 32
+	size := headers + 8*len(nodes)
+	message := make([]byte, headers, size)
+	native.PutUint32(message[0:], uint32(size))
+	native.PutUint32(message[4:], prune)
+	native.PutUint32(message[16:], uint32(len(nodes)))
+	for _, node := range nodes {
+		message = native.AppendUint64(message, node)
+	}
+	d.send(message)
+}
+
 func (d *Device) send(message []byte) {
 	var err error
 	if d.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }) != nil {

@@ -40,7 +40,8 @@ func (d *Dir) Put(ctx context.Context, name string, r io.Reader, o PutOptions) e
 	return err
 }
 
-// PutStat is Put, and describes the very generation that it saved.
+// PutStat is Put, and describes the very generation that it saved. If a failover delayed
+// the answer, all but the version and size may be those of a later change.
 func (d *Dir) PutStat(ctx context.Context, name string, r io.Reader, o PutOptions) (*Info, error) {
 	var change *wire.AttrChange
 	if o.Mode != 0 || !o.ModTime.IsZero() {

@@ -25,6 +25,18 @@ then still run after later changes. So the floor has a key of its own.
 resemble its original. Rebuilt from the request, a create for reading that was repeated
 as one for writing would get a write grant. So the outcome holds the inode and the rights.
 
+**Later: the present is not the change's own work.** An audit found two faults in that rebuilt reply, when another client
+had saved between a commit and its answer. A maker took that save for its empty file and skipped its `O_TRUNC`, which left a
+mixture of two saves. A `PutStat` got the rival's version, so its next `If-Match` replaced what it had never seen.
+
+- *Remember the whole reply.* A layout has no small bound, and its blobs may be gone by then.
+- *Only say that the reply is a repeat.* Then no save in flight at a failover would have a usable ETag.
+- **Remember the generation and size.** That is two bytes more for an empty file and three for one of 4 KiB (reasoned from the encoding).
+
+A create that saved nothing is now answered as the empty file that it made, just as if the first answer had been slow. Any
+other reply shows the present, and carries `Made` if the generation has moved. A `Put` reports that version and size; its times
+and mode may be later ones. An open file, a lock and a `chmod` want the present, as `fstat` would give it.
+
 **Inode numbers** have a like problem: clients choose them, out of order, and must never
 reuse one. A high-water mark would refuse honest late creates. Instead a reclaimed inode
 leaves one bit until its session ends, so a create pays one Get and no Put.

@@ -27,6 +27,7 @@ type draft struct {
 	lost       bool          // it was written under locks that have been lost
 	frozen     chan struct{} // closed when it stops taking edits
 	done       chan struct{} // closed when it has been saved, or has failed
+	made       *wire.Made    // what it saved, if the answer showed something later
 	err        error
 }
 

@@ -117,7 +117,8 @@ func (p *Put) Write(ctx context.Context, data []byte) error {
 }
 
 // Commit saves the contents, with change applied if it is not nil, and ends the
-// Put. If ctx ends first the outcome is unknown.
+// Put. The generation and size that it returns are those that it saved, whatever has
+// been saved since. If ctx ends first the outcome is unknown.
 func (p *Put) Commit(ctx context.Context, change *wire.AttrChange) (*wire.Attr, error) {
 	h, v := p.handle, p.handle.view
 	defer h.Discard()
@@ -134,7 +135,12 @@ func (p *Put) Commit(ctx context.Context, change *wire.AttrChange) (*wire.Attr, 
 	if err := h.Flush(ctx); err != nil {
 		return nil, err
 	}
-	return h.Attr(), nil
+	attr := h.Attr()
+	if made := h.last.made; made != nil {
+		attr = attr.CloneVT()
+		attr.Generation, attr.Size, attr.Stored = made.Generation, made.Size, made.Size
+	}
+	return attr, nil
 }
 
 // Sites returns where the contents are, after a Commit that succeeded.

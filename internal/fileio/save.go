@@ -145,7 +145,8 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 		v.moves++
 		v.failOpen(err)
 	} else {
-		if reply.Attr.GetGeneration() != v.base.generation()+1 {
+		s.draft.made = reply.Made
+		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.edits) == 0 {
 			v.moves++
 		}
 		if v.birth != nil {

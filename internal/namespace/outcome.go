@@ -3,6 +3,7 @@ package namespace
 import (
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/namespace/accounts"
@@ -16,6 +17,8 @@ import (
 const (
 	outcomeBuckets = 256
 	bucketLimit    = wire.MaxOutcomes / outcomeBuckets
+	// bucketVersion 1 lacked the generation and size, which then read as zero.
+	bucketVersion = 2
 )
 
 // shown says which parts a reply has.
@@ -44,15 +47,20 @@ type outcome struct {
 	show    shown
 	rights  rights
 	ino     uint64
+
+	generation, size uint64 // as the change left the file
 }
 
 func decodeOutcomes(value []byte) ([]outcome, error) {
 	var outcomes []outcome
-	r := codec.NewReader(value)
+	r, version := codec.NewReaderUpTo(bucketVersion, value)
 	for r.More() {
 		o := outcome{id: r.Uint(), failure: r.Uint32(), show: shown(r.Uint32())}
 		if o.show&showAttr != 0 {
 			o.rights, o.ino = rights(r.Uint32()), r.Ino()
+			if version > 1 {
+				o.generation, o.size = r.Uint(), r.Uint()
+			}
 		}
 		outcomes = append(outcomes, o)
 	}
@@ -60,11 +68,11 @@ func decodeOutcomes(value []byte) ([]outcome, error) {
 }
 
 func encodeOutcomes(outcomes []outcome) []byte {
-	w := codec.NewWriter(1 + 16*len(outcomes))
+	w := codec.NewWriterOf(bucketVersion, 1+24*len(outcomes))
 	for _, o := range outcomes {
 		w = w.Uint(o.id).Uint32(o.failure).Uint32(uint32(o.show))
 		if o.show&showAttr != 0 {
-			w = w.Uint32(uint32(o.rights)).Ino(o.ino)
+			w = w.Uint32(uint32(o.rights)).Ino(o.ino).Uint(o.generation).Uint(o.size)
 		}
 	}
 	return w
@@ -129,7 +137,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		}
 		o = outcome{id: req.Id, show: res.show, rights: res.rights}
 		if res.file != nil {
-			o.ino = res.file.ino
+			o.ino, o.generation, o.size = res.file.ino, res.file.contents.Generation, res.file.contents.Size
 		}
 		return c.present(res, req)
 	})
@@ -159,7 +167,8 @@ func CheckSize(draft *kv.Draft) error {
 	return nil
 }
 
-// repeat answers a change that has happened already, from the present state.
+// repeat answers a change that has happened already. Only the newest layout is kept, so
+// the answer is from the present state, and says so if that is not the change's own work.
 func (c *call) repeat(o outcome, req *wire.Request) error {
 	if o.failure != 0 {
 		return wire.Kind(o.failure - 1)
@@ -176,6 +185,14 @@ func (c *call) repeat(o outcome, req *wire.Request) error {
 		} else if err != nil {
 			return err
 		}
+		switch {
+		case res.file.contents.Generation == o.generation:
+		case o.show&showCreated != 0 && len(wire.SaveIn(req).GetEdits()) == 0:
+			// A maker must not take another's save for the empty file that it made.
+			res.file.contents, c.brief = catalog.Contents{}, true
+		default:
+			c.reply.Made = &wire.Made{Generation: o.generation, Size: o.size}
+		}
 	}
 	return c.present(res, req)
 }
@@ -184,7 +201,7 @@ func (c *call) present(res result, req *wire.Request) error {
 	if res.show&showAccount != 0 {
 		c.reply.Account = accounts.Added(c.r, req.GetAccountChange())
 	}
-	c.brief = wire.SaveIn(req).GetBrief()
+	c.brief = c.brief || wire.SaveIn(req).GetBrief()
 	c.reply.Created = res.show&showCreated != 0
 	return c.show(res, 0)
 }

@@ -1,11 +1,13 @@
 package namespace
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/kv/codec"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -22,13 +24,46 @@ func TestARetryHappensOnce(t *testing.T) {
 	}
 	again, err := c.send(create)
 	c.must(err)
-	if !again.Created || again.Attr.Ino != first.Attr.Ino || again.Attr.Size != 4 || !again.Grant.Write {
+	if !again.Created || again.Attr.Ino != first.Attr.Ino || again.Attr.Size != 0 || again.Attr.Generation != 0 || !again.Grant.Write {
 		t.Errorf("the repeated create's reply is %v", again)
 	}
 	c.reclaimAll()
 	_, err = c.send(create)
 	c.must(err)
 	c.refused(wire.NotFound, lookupOf("f"))
+}
+
+func TestARepeatedSaveSaysWhatItMade(t *testing.T) {
+	c := newGrid(t).root
+	file := c.create("f", 0o644).Attr.Ref()
+	save := c.request(c.appendOf(file, nil, "mine"))
+	for range 2 {
+		if reply, err := c.send(save); err != nil || reply.Made != nil {
+			t.Fatalf("the newest save is answered with %v, %v", reply, err)
+		}
+	}
+	rival := c.connect(auth.RoleAdmin, "rival")
+	rival.ok(rival.appendOf(rival.ref("f"), nil, " and more"))
+	for _, size := range []uint64{13, 0} {
+		reply, err := c.send(save)
+		if err != nil || reply.Attr.Size != size || !reply.Made.EqualVT(&wire.Made{Generation: 1, Size: 4}) {
+			t.Fatalf("with %d bytes in the file, an earlier save is answered with %v, %v", size, reply, err)
+		}
+		if size > 0 {
+			rival.ok(rival.removeOf("f", false))
+			rival.reclaimAll()
+		}
+	}
+}
+
+func TestOutcomesOfTheFirstVersionAreRead(t *testing.T) {
+	old := codec.NewWriter(0).Uint(7).Uint32(0).Uint32(uint32(showAttr)).Uint32(uint32(mayRead)).Ino(9).Uint(8).Uint32(0).Uint32(0)
+	got, err := decodeOutcomes(old)
+	if want := []outcome{{id: 7, show: showAttr, rights: mayRead, ino: 9}, {id: 8}}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("the bucket reads as %v, %v", got, err)
+	}
+	_, err = decodeOutcomes([]byte{bucketVersion + 1})
+	failsWith(t, err, wire.Damaged)
 }
 
 func TestALateFirstAttemptFailsAsItsRetryDid(t *testing.T) {

@@ -130,7 +130,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31, 0}
+	return file_meta_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type Lock_Kind int32
@@ -179,7 +179,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
@@ -1168,6 +1168,7 @@ type Reply struct {
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
 	Vacancy       *Vacancy               `protobuf:"bytes,19,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
+	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1371,68 @@ func (x *Reply) GetVacancy() *Vacancy {
 	return nil
 }
 
+func (x *Reply) GetMade() *Made {
+	if x != nil {
+		return x.Made
+	}
+	return nil
+}
+
+// Made comes with the answer to a change that was sent again, if the file has since been
+// saved or reclaimed. The attr and layout are then the present ones, and this is what the
+// change itself left. It is all zero if that was not recorded.
+type Made struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Made) Reset() {
+	*x = Made{}
+	mi := &file_meta_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Made) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Made) ProtoMessage() {}
+
+func (x *Made) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Made.ProtoReflect.Descriptor instead.
+func (*Made) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Made) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Made) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // Lookup follows names from dir, and stops early at a symbolic link. Reply:
 // attr, and in resolved how many names it used. A directory's times may lag
 // here; GetAttr's never do.
@@ -1389,7 +1452,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1464,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1477,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lookup) GetDir() *Ref {
@@ -1463,7 +1526,7 @@ type Vacancy struct {
 
 func (x *Vacancy) Reset() {
 	*x = Vacancy{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1538,7 @@ func (x *Vacancy) String() string {
 func (*Vacancy) ProtoMessage() {}
 
 func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1551,7 @@ func (x *Vacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
 func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Vacancy) GetUid() uint32 {
@@ -1544,7 +1607,7 @@ type GetAttr struct {
 
 func (x *GetAttr) Reset() {
 	*x = GetAttr{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1619,7 @@ func (x *GetAttr) String() string {
 func (*GetAttr) ProtoMessage() {}
 
 func (x *GetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1632,7 @@ func (x *GetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttr.ProtoReflect.Descriptor instead.
 func (*GetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetAttr) GetFile() *Ref {
@@ -1597,7 +1660,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1672,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1685,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Access) GetFile() *Ref {
@@ -1653,7 +1716,7 @@ type ReadDir struct {
 
 func (x *ReadDir) Reset() {
 	*x = ReadDir{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1728,7 @@ func (x *ReadDir) String() string {
 func (*ReadDir) ProtoMessage() {}
 
 func (x *ReadDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1741,7 @@ func (x *ReadDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDir.ProtoReflect.Descriptor instead.
 func (*ReadDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadDir) GetDir() *Ref {
@@ -1726,7 +1789,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1801,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1814,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1778,7 +1841,7 @@ type ReadLink struct {
 
 func (x *ReadLink) Reset() {
 	*x = ReadLink{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1853,7 @@ func (x *ReadLink) String() string {
 func (*ReadLink) ProtoMessage() {}
 
 func (x *ReadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1866,7 @@ func (x *ReadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLink.ProtoReflect.Descriptor instead.
 func (*ReadLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLink) GetFile() *Ref {
@@ -1830,7 +1893,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1905,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1918,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Open) GetFile() *Ref {
@@ -1912,7 +1975,7 @@ type GetXattr struct {
 
 func (x *GetXattr) Reset() {
 	*x = GetXattr{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1987,7 @@ func (x *GetXattr) String() string {
 func (*GetXattr) ProtoMessage() {}
 
 func (x *GetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2000,7 @@ func (x *GetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattr.ProtoReflect.Descriptor instead.
 func (*GetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetXattr) GetFile() *Ref {
@@ -1964,7 +2027,7 @@ type ListXattr struct {
 
 func (x *ListXattr) Reset() {
 	*x = ListXattr{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2039,7 @@ func (x *ListXattr) String() string {
 func (*ListXattr) ProtoMessage() {}
 
 func (x *ListXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2052,7 @@ func (x *ListXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattr.ProtoReflect.Descriptor instead.
 func (*ListXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListXattr) GetFile() *Ref {
@@ -2009,7 +2072,7 @@ type ListStores struct {
 
 func (x *ListStores) Reset() {
 	*x = ListStores{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2084,7 @@ func (x *ListStores) String() string {
 func (*ListStores) ProtoMessage() {}
 
 func (x *ListStores) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2097,7 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListStores) GetHave() uint64 {
@@ -2054,7 +2117,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2129,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2142,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 // CloseSession releases the session's locks. No change of it happens afterwards.
@@ -2091,7 +2154,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2166,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2179,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -2130,7 +2193,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2205,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2218,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -2177,7 +2240,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2252,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2265,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -2251,7 +2314,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2326,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2339,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -2375,7 +2438,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2450,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2463,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -2429,7 +2492,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2504,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2517,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2491,7 +2554,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2566,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2579,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2554,7 +2617,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2629,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2642,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2640,7 +2703,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2715,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2728,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2728,7 +2791,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2803,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2816,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -2784,7 +2847,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2859,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2872,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -2870,7 +2933,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2945,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2958,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -2955,7 +3018,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3030,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3043,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3031,7 +3094,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3106,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3119,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3111,7 +3174,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3186,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3199,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3199,7 +3262,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3274,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3287,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3254,7 +3317,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3329,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3342,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3313,7 +3376,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3388,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3401,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3359,7 +3422,7 @@ type Confine struct {
 
 func (x *Confine) Reset() {
 	*x = Confine{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3434,7 @@ func (x *Confine) String() string {
 func (*Confine) ProtoMessage() {}
 
 func (x *Confine) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3447,7 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confine.ProtoReflect.Descriptor instead.
 func (*Confine) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Confine) GetOnlySite() uint32 {
@@ -3403,7 +3466,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3478,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3491,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3442,7 +3505,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3517,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3530,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3567,7 +3630,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xd4\x06\n" +
+	"generation\"\xf9\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3594,7 +3657,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
 	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
 	"leaseNanos\x12,\n" +
-	"\avacancy\x18\x13 \x01(\v2\x12.twinfs.v1.VacancyR\avacancy\"j\n" +
+	"\avacancy\x18\x13 \x01(\v2\x12.twinfs.v1.VacancyR\avacancy\x12#\n" +
+	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\":\n" +
+	"\x04Made\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"j\n" +
 	"\x06Lookup\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
@@ -3781,7 +3850,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Edit_Kind)(0),        // 1: twinfs.v1.Edit.Kind
@@ -3792,162 +3861,164 @@ var file_meta_proto_goTypes = []any{
 	(*Request)(nil),       // 6: twinfs.v1.Request
 	(*Expect)(nil),        // 7: twinfs.v1.Expect
 	(*Reply)(nil),         // 8: twinfs.v1.Reply
-	(*Lookup)(nil),        // 9: twinfs.v1.Lookup
-	(*Vacancy)(nil),       // 10: twinfs.v1.Vacancy
-	(*GetAttr)(nil),       // 11: twinfs.v1.GetAttr
-	(*Access)(nil),        // 12: twinfs.v1.Access
-	(*ReadDir)(nil),       // 13: twinfs.v1.ReadDir
-	(*Entry)(nil),         // 14: twinfs.v1.Entry
-	(*ReadLink)(nil),      // 15: twinfs.v1.ReadLink
-	(*Open)(nil),          // 16: twinfs.v1.Open
-	(*GetXattr)(nil),      // 17: twinfs.v1.GetXattr
-	(*ListXattr)(nil),     // 18: twinfs.v1.ListXattr
-	(*ListStores)(nil),    // 19: twinfs.v1.ListStores
-	(*OpenSession)(nil),   // 20: twinfs.v1.OpenSession
-	(*CloseSession)(nil),  // 21: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 22: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 23: twinfs.v1.Hold
-	(*Create)(nil),        // 24: twinfs.v1.Create
-	(*Reserve)(nil),       // 25: twinfs.v1.Reserve
-	(*Link)(nil),          // 26: twinfs.v1.Link
-	(*Remove)(nil),        // 27: twinfs.v1.Remove
-	(*Rename)(nil),        // 28: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 29: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 30: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 31: twinfs.v1.SetXattr
-	(*Save)(nil),          // 32: twinfs.v1.Save
-	(*Upload)(nil),        // 33: twinfs.v1.Upload
-	(*Edit)(nil),          // 34: twinfs.v1.Edit
-	(*Lock)(nil),          // 35: twinfs.v1.Lock
-	(*TestLock)(nil),      // 36: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 37: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 38: twinfs.v1.Switchover
-	(*Confine)(nil),       // 39: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 40: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 41: twinfs.v1.Promote
-	(*Position)(nil),      // 42: twinfs.v1.Position
-	(*Caller)(nil),        // 43: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 44: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 45: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 46: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 47: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 48: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 49: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 50: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 51: twinfs.v1.Ref
-	(*Failure)(nil),       // 52: twinfs.v1.Failure
-	(*Attr)(nil),          // 53: twinfs.v1.Attr
-	(*Layout)(nil),        // 54: twinfs.v1.Layout
-	(*Grant)(nil),         // 55: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 56: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 57: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 58: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 59: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 60: twinfs.v1.TrashPage
-	(*Status)(nil),        // 61: twinfs.v1.Status
-	(*BlobID)(nil),        // 62: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 63: twinfs.v1.Receipt
+	(*Made)(nil),          // 9: twinfs.v1.Made
+	(*Lookup)(nil),        // 10: twinfs.v1.Lookup
+	(*Vacancy)(nil),       // 11: twinfs.v1.Vacancy
+	(*GetAttr)(nil),       // 12: twinfs.v1.GetAttr
+	(*Access)(nil),        // 13: twinfs.v1.Access
+	(*ReadDir)(nil),       // 14: twinfs.v1.ReadDir
+	(*Entry)(nil),         // 15: twinfs.v1.Entry
+	(*ReadLink)(nil),      // 16: twinfs.v1.ReadLink
+	(*Open)(nil),          // 17: twinfs.v1.Open
+	(*GetXattr)(nil),      // 18: twinfs.v1.GetXattr
+	(*ListXattr)(nil),     // 19: twinfs.v1.ListXattr
+	(*ListStores)(nil),    // 20: twinfs.v1.ListStores
+	(*OpenSession)(nil),   // 21: twinfs.v1.OpenSession
+	(*CloseSession)(nil),  // 22: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),     // 23: twinfs.v1.KeepAlive
+	(*Hold)(nil),          // 24: twinfs.v1.Hold
+	(*Create)(nil),        // 25: twinfs.v1.Create
+	(*Reserve)(nil),       // 26: twinfs.v1.Reserve
+	(*Link)(nil),          // 27: twinfs.v1.Link
+	(*Remove)(nil),        // 28: twinfs.v1.Remove
+	(*Rename)(nil),        // 29: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 30: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 31: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 32: twinfs.v1.SetXattr
+	(*Save)(nil),          // 33: twinfs.v1.Save
+	(*Upload)(nil),        // 34: twinfs.v1.Upload
+	(*Edit)(nil),          // 35: twinfs.v1.Edit
+	(*Lock)(nil),          // 36: twinfs.v1.Lock
+	(*TestLock)(nil),      // 37: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 38: twinfs.v1.SetLock
+	(*Switchover)(nil),    // 39: twinfs.v1.Switchover
+	(*Confine)(nil),       // 40: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 41: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 42: twinfs.v1.Promote
+	(*Position)(nil),      // 43: twinfs.v1.Position
+	(*Caller)(nil),        // 44: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 45: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 46: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 47: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 48: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 49: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 50: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 51: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 52: twinfs.v1.Ref
+	(*Failure)(nil),       // 53: twinfs.v1.Failure
+	(*Attr)(nil),          // 54: twinfs.v1.Attr
+	(*Layout)(nil),        // 55: twinfs.v1.Layout
+	(*Grant)(nil),         // 56: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 57: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 58: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 59: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 60: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 61: twinfs.v1.TrashPage
+	(*Status)(nil),        // 62: twinfs.v1.Status
+	(*BlobID)(nil),        // 63: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 64: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	8,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	5,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	42, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	43, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	43, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	44, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	7,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	9,  // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	11, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	12, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	13, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	15, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	16, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	17, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	18, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	36, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	19, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	44, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	45, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	46, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	20, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	21, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	24, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	26, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	27, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	28, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	30, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	31, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	32, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	37, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	47, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	48, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	49, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	25, // 33: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	22, // 34: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	50, // 35: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	38, // 36: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	39, // 37: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	40, // 38: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	41, // 39: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	51, // 40: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	52, // 41: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	53, // 42: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	54, // 43: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	55, // 44: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	14, // 45: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	35, // 46: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	56, // 47: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	57, // 48: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	58, // 49: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	59, // 50: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	60, // 51: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	61, // 52: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	10, // 53: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	51, // 54: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	43, // 55: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	51, // 56: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	51, // 57: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	51, // 58: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	55, // 59: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	53, // 60: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	51, // 61: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	51, // 62: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	55, // 63: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	51, // 64: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	51, // 65: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	23, // 66: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	51, // 67: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	32, // 68: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	51, // 69: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	51, // 70: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	51, // 71: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	51, // 72: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	51, // 73: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	51, // 74: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	51, // 75: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	29, // 76: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	51, // 77: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	51, // 78: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	55, // 79: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	33, // 80: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	34, // 81: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	29, // 82: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	62, // 83: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	63, // 84: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 85: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 86: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	51, // 87: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	35, // 88: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	51, // 89: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	35, // 90: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	55, // 91: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 92: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 93: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	93, // [93:94] is the sub-list for method output_type
-	92, // [92:93] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	10, // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	12, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	13, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	14, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	16, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	17, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	18, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	19, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	37, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	20, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	45, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	46, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	47, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	21, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	22, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	25, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	27, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	28, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	29, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	31, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	32, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	33, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	38, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	48, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	49, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	50, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	26, // 33: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	23, // 34: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	51, // 35: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	39, // 36: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	40, // 37: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	41, // 38: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	42, // 39: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	52, // 40: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	53, // 41: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	54, // 42: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	55, // 43: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	56, // 44: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15, // 45: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	36, // 46: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	57, // 47: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	58, // 48: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	59, // 49: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	60, // 50: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	61, // 51: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	62, // 52: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	11, // 53: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	9,  // 54: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	52, // 55: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	44, // 56: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	52, // 57: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	52, // 58: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	52, // 59: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	56, // 60: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	54, // 61: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	52, // 62: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	52, // 63: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	56, // 64: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	52, // 65: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	52, // 66: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	24, // 67: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	52, // 68: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	33, // 69: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	52, // 70: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	52, // 71: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	52, // 72: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	52, // 73: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	52, // 74: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	52, // 75: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	52, // 76: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	30, // 77: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	52, // 78: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	52, // 79: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	56, // 80: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	34, // 81: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	35, // 82: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	30, // 83: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	63, // 84: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	64, // 85: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	1,  // 86: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	2,  // 87: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	52, // 88: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	36, // 89: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	52, // 90: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	36, // 91: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	56, // 92: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	3,  // 93: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	4,  // 94: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	94, // [94:95] is the sub-list for method output_type
+	93, // [93:94] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3995,15 +4066,15 @@ func file_meta_proto_init() {
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
 	}
-	file_meta_proto_msgTypes[7].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[26].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[8].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -17,7 +17,10 @@ const version = 1
 type Writer []byte
 
 // NewWriter starts a value that is expected to need about size bytes.
-func NewWriter(size int) Writer { return append(make(Writer, 0, size), version) }
+func NewWriter(size int) Writer { return NewWriterOf(version, size) }
+
+// NewWriterOf is NewWriter for a kind of value that has reached a later version.
+func NewWriterOf(version byte, size int) Writer { return append(make(Writer, 0, size), version) }
 
 // Uint adds an unsigned number.
 func (w Writer) Uint(v uint64) Writer { return binary.AppendUvarint(w, v) }
@@ -47,6 +50,14 @@ func NewReader(value []byte) Reader {
 		return Reader{failed: true}
 	}
 	return Reader{rest: value[1:]}
+}
+
+// NewReaderUpTo accepts any version up to the newest, and says which the value has.
+func NewReaderUpTo(newest byte, value []byte) (Reader, byte) {
+	if len(value) == 0 || value[0] < version || value[0] > newest {
+		return Reader{failed: true}, 0
+	}
+	return Reader{rest: value[1:]}, value[0]
 }
 
 // Fields reads bytes whose version is for the caller to check.

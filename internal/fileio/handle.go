@@ -196,9 +196,10 @@ func (h *Handle) Moves() uint64 {
 // Close saves the handle's work, drops its locks and releases it, even on failure.
 func (h *Handle) Close(ctx context.Context) error {
 	defer h.Discard()
+	locks := h.leaveLocks()
 	err := h.Flush(ctx)
-	for _, owner := range h.lockOwners() {
-		if unlocked := h.Unlock(ctx, owner.id, owner.flock); err == nil {
+	for owner, held := range locks {
+		if unlocked := h.unlock(ctx, held, owner.everything()); err == nil {
 			err = unlocked
 		}
 	}
@@ -217,8 +218,8 @@ func (h *Handle) Discard() {
 	if closed {
 		return
 	}
-	for _, owner := range h.lockOwners() {
-		h.startUnlock(owner.everything(), false)
+	for owner, held := range h.leaveLocks() {
+		h.startUnlock(held, owner.everything(), false)
 	}
 	v.engine.release(v)
 }

@@ -32,6 +32,8 @@ func (o lockOwner) everything() *wire.Lock {
 	return &wire.Lock{Kind: wire.Lock_UNLOCK, Flock: o.flock, Owner: o.id, End: math.MaxInt64}
 }
 
+func coversEverything(l *wire.Lock) bool { return l.Flock || l.Start == 0 && l.End >= math.MaxInt64 }
+
 // heldLock says that an owner may have locks on the file. The primary knows
 // which. Each request for a lock replaces the owner's heldLock with a new one.
 type heldLock struct {
@@ -39,6 +41,10 @@ type heldLock struct {
 	handle    *Handle
 	exclusive bool // some of them may be
 	granted   bool // else it has only been asked for
+	// leaving is set once all are to be released. From then on it is not replaced, only
+	// removed. The kernel gives the name of an owner that has gone to the next, without
+	// waiting, and that one must neither inherit these locks nor lose its own with them.
+	leaving bool
 }
 
 var errLocksLost = wire.Errorf(wire.Unknown, "the file's locks were lost when the session expired")
@@ -71,7 +77,7 @@ func (v *view) forfeitLocks() {
 func (h *Handle) Lock(ctx context.Context, l *wire.Lock, block bool) error {
 	if l.Kind == wire.Lock_UNLOCK {
 		// Writes that went with a lost lock must not pass for published.
-		return cmp.Or(h.unlock(ctx, l), h.failure())
+		return cmp.Or(h.unlock(ctx, h.view.toUnlock(l), l), h.failure())
 	}
 	if err := h.birth.await(ctx); err != nil {
 		return err
@@ -110,6 +116,18 @@ func (v *view) heldBy(owner lockOwner) *heldLock {
 	return v.locks[owner]
 }
 
+// toUnlock returns the locks that an unlock is for, if there are any.
+func (v *view) toUnlock(l *wire.Lock) *heldLock {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forfeitLocks()
+	held := v.locks[ownerOf(l)]
+	if held != nil && coversEverything(l) {
+		held.leaving = true
+	}
+	return held
+}
+
 func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v, owner := h.view, ownerOf(l)
 	session, err := v.engine.router.Session(ctx)
@@ -127,6 +145,16 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v.forfeitLocks()
 	held := heldLock{session: session, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
 	before := v.locks[owner]
+	// A flock belongs to one open file, so another's is that of a namesake that has closed.
+	if before != nil && (before.leaving || l.Flock && before.handle != h) {
+		before.leaving = true
+		v.mu.Unlock()
+		v.ordering.Unlock()
+		if err := h.unlock(ctx, before, owner.everything()); err != nil && v.heldBy(owner) == before {
+			return err
+		}
+		return h.tryLock(ctx, l)
+	}
 	if before != nil {
 		held.exclusive, held.granted = held.exclusive || before.exclusive, before.granted
 	}
@@ -173,11 +201,12 @@ func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error)
 
 // Unlock releases all of an owner's locks of one family. If it has none, that is free.
 func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
-	return h.unlock(ctx, lockOwner{owner, flock}.everything())
+	l := lockOwner{owner, flock}.everything()
+	return h.unlock(ctx, h.view.toUnlock(l), l)
 }
 
-func (h *Handle) unlock(ctx context.Context, l *wire.Lock) error {
-	result := h.startUnlock(l, true)
+func (h *Handle) unlock(ctx context.Context, held *heldLock, l *wire.Lock) error {
+	result := h.startUnlock(held, l, true)
 	if result == nil {
 		return nil
 	}
@@ -189,25 +218,29 @@ func (h *Handle) unlock(ctx context.Context, l *wire.Lock) error {
 	}
 }
 
-// lockOwners returns the owners whose locks were last taken through this handle.
-func (h *Handle) lockOwners() (owners []lockOwner) {
+// leaveLocks returns the locks that were last taken through this handle, to be released.
+func (h *Handle) leaveLocks() map[lockOwner]*heldLock {
 	h.view.mu.Lock()
 	defer h.view.mu.Unlock()
+	if len(h.view.locks) == 0 {
+		return nil
+	}
+	h.view.forfeitLocks()
+	own := map[lockOwner]*heldLock{}
 	for owner, held := range h.view.locks {
 		if held.handle == h {
-			owners = append(owners, owner)
+			own[owner], held.leaving = held, true
 		}
 	}
-	return owners
+	return own
 }
 
 // startUnlock releases a range, or returns nil if its owner has no locks. The
 // work is in the background because it must finish even if the caller leaves or
 // the grid is read-only for now: else others would wait for as long as this
 // client lives. The channel gets the outcome of the first attempt.
-func (h *Handle) startUnlock(l *wire.Lock, saveFirst bool) <-chan error {
+func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-chan error {
 	v, e := h.view, h.view.engine
-	held := v.heldBy(ownerOf(l))
 	if held == nil || !e.retain(v) {
 		return nil
 	}
@@ -245,14 +278,14 @@ func (v *view) awaitSaving(ctx context.Context) {
 }
 
 // sendUnlock makes one attempt. A late one is dropped if the owner has asked
-// for a lock since, as it might release that.
+// for a lock since, as it might release that. So is one whose locks have all gone already.
 func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
 	v, owner := h.view, ownerOf(l)
 	v.ordering.Lock()
 	v.mu.Lock()
-	now := v.locks[owner]
+	now, leaving := v.locks[owner], held.leaving
 	v.mu.Unlock()
-	if now == nil || late && now != held {
+	if now == nil || now != held && (late || leaving) {
 		v.ordering.Unlock()
 		return nil
 	}
@@ -265,8 +298,7 @@ func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
 	if errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.Gone) {
 		err = nil
 	}
-	everything := l.Flock || l.Start == 0 && l.End >= math.MaxInt64
-	if err == nil && everything && v.locks[owner] == now {
+	if err == nil && coversEverything(l) && v.locks[owner] == now {
 		delete(v.locks, owner)
 	}
 	return err

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -46,5 +49,65 @@ func TestASaveThatWasGivenUpDoesNotOverwriteALaterOne(t *testing.T) {
 		if data, err := north.ReadFile(ctx, fmt.Sprint(i)); string(data) != "later" {
 			t.Errorf("file %d holds %q (%v), and not its last confirmed save", i, data, err)
 		}
+	}
+}
+
+// These saves queue for longer than an echo lasts, and would again if they were sent again.
+func TestSavesThatQueueOnASlowLinkAreNotTakenForStragglers(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t, "--mounts=0", "--mbit=1.5"), t.Context()
+	south := g.Client(gridtest.South)
+	if err := south.WriteFile(ctx, "warm", []byte("x"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	var writers sync.WaitGroup
+	for i := range 48 {
+		writers.Go(func() {
+			if err := south.WriteFile(ctx, fmt.Sprint(i), noise(60<<10), 0o644); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+}
+
+// The order waits in the socket of a server that hangs. When that wakes it has heard from
+// nobody, and would seem to be the best that is left.
+func TestAPromotionThatWasGivenUpDoesNotHappenLater(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t, "--mounts=0", "--rtt=2ms"), t.Context()
+	g.Run("mkdir", "/shared")
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site", inMode(status.SingleSite))
+	g.Kill(gridtest.South)
+	g.Start(gridtest.North)
+	d := g.Dialer(gridtest.North)
+	router := route.New(route.Options{Dialer: d})
+	var plan *status.Promotion
+	gridtest.Eventually(t, "a plan", func() (err error) {
+		plan, err = status.PlanPromotion(ctx, d.Grid, router, gridtest.North, gridtest.South)
+		return err
+	})
+	g.Pause(plan.Server)
+	_, err := plan.Force(ctx, router)
+	if router.Close(); err == nil {
+		t.Fatal("a server that hangs was promoted")
+	}
+
+	g.Start(gridtest.South) // it was not lost after all
+	g.WaitFor("two-site", inMode(status.TwoSite))
+	if err := g.Client(gridtest.South).WriteFile(ctx, "confirmed", []byte("two-site"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	g.Kill(gridtest.South)
+	time.Sleep(2 * time.Second) // for the witness to miss it
+	g.Resume(plan.Server)
+	time.Sleep(5 * time.Second) // for a promotion that must not come
+	g.Start(gridtest.South)
+	g.WaitFor("a primary", func(r *status.Report) bool { return r.Mode != status.ReadOnly })
+	if data, err := g.Client(gridtest.North).ReadFile(ctx, "confirmed"); string(data) != "two-site" {
+		t.Errorf("a two-site save gives %q, %v", data, err)
 	}
 }

@@ -51,7 +51,7 @@ func (s *server) carryOut(c call) (*wire.Reply, error) {
 	case *wire.Request_GetStatus:
 		return s.status(c)
 	case *wire.Request_Promote:
-		return &wire.Reply{}, s.promote(c.from.peer, op.Promote)
+		return &wire.Reply{}, s.promote(c.from, op.Promote)
 	case *wire.Request_Switchover:
 		return &wire.Reply{}, s.switchover(c.from.peer, op.Switchover)
 	case *wire.Request_Confine:
@@ -145,12 +145,22 @@ func (s *server) confine(req *wire.Confine) error {
 	return s.request(func(r *replica.Replica, now time.Duration) error { return r.Confine(now, only) })
 }
 
-func (s *server) promote(peer auth.Identity, req *wire.Promote) error {
+// planLasts is how long after asking for the status an operator may act on it by force.
+// An order that a pause or a cut has held for longer could lose more than was accepted.
+// The command waits for no person in between, only up to 1.5 s for servers that are silent.
+const planLasts = 3 * time.Second
+
+func (s *server) promote(from *caller, req *wire.Promote) error {
 	if lost := s.grid.Sites[1-s.holder.Seat.Site()]; req.GetLoseSite() != lost {
 		return wire.Errorf(wire.Invalid, "promoting this server gives up changes at %s, which must be named", lost)
 	}
-	err := s.request((*replica.Replica).Force)
-	s.log.Warn("asked to promote itself by force", "by", peer.Holder(), "error", err)
+	err := s.request(func(r *replica.Replica, now time.Duration) error {
+		if told := time.Duration(from.toldStatus.Load()); told == 0 || now-told >= planLasts {
+			return wire.Errorf(wire.Invalid, "the order is older than %v, so it may lose more than was shown; give it again", planLasts)
+		}
+		return r.Force(now)
+	})
+	s.log.Warn("asked to promote itself by force", "by", from.peer.Holder(), "error", err)
 	return err
 }
 
@@ -163,7 +173,10 @@ func (s *server) status(c call) (*wire.Reply, error) {
 		time.Sleep(rollCall - time.Since(o.began))
 	}
 	var status *wire.Status
-	s.step(func(r *replica.Replica, now time.Duration) { status = r.Status(now) })
+	s.step(func(r *replica.Replica, now time.Duration) {
+		status = r.Status(now)
+		c.from.toldStatus.Store(int64(now))
+	})
 	if status == nil {
 		return nil, wire.WrongServer
 	}

@@ -29,6 +29,8 @@ const (
 	replyBatchBytes = 1 << 20
 	// reassurance is how often a client that is kept waiting hears from the server.
 	reassurance = 200 * time.Millisecond
+	// echoMargin is how much of its echo a change needs left, to reach the sequencer.
+	echoMargin = time.Second
 )
 
 // A call is a request that has yet to be answered.
@@ -61,6 +63,11 @@ type caller struct {
 	turnedAway atomic.Bool
 	worksUntil atomic.Int64 // by holder.Now
 	echo       atomic.Int64 // likewise
+	toldStatus atomic.Int64 // likewise
+
+	// parked are the changes that came with an old echo, and wait for a fresh one. On a slow
+	// link they would be as late if they were sent again. Only receive uses it.
+	parked []call
 
 	pathLeases *pathlease.Holder
 	recall     atomic.Uint64 // to be sent
@@ -140,12 +147,15 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 }
 
 func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
+	defer s.unpark(c)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		c.echo.Store(batch.Echo)
+		if c.echo.Store(batch.Echo); len(c.parked) > 0 && !s.echoIsOld(c) {
+			s.unpark(c)
+		}
 		if batch.AtWork {
 			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
@@ -172,6 +182,7 @@ func (s *server) take(c *caller, requests []*wire.Request) error {
 		next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
 		if !c.tryCharge(next.cost) {
 			reads.handOver() // the room may have to come from them
+			s.unpark(c)
 			if err := c.charge(next.cost); err != nil {
 				return err
 			}
@@ -211,12 +222,26 @@ func (s *server) dispatch(c call, class wire.Class, reads *bundler) {
 	case wire.Read:
 		reads.add(c)
 	case wire.Change:
-		s.change(c)
+		if len(c.from.parked) > 0 || s.echoIsOld(c.from) {
+			c.from.parked = append(c.from.parked, c)
+		} else {
+			s.change(c)
+		}
 	case wire.ForPrimary, wire.ForServer:
 		s.startAttending(c)
 	default:
 		c.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
 	}
+}
+
+func (s *server) echoIsOld(c *caller) bool { return c.mayHaveGivenUp(s.holder.Now() + echoMargin) }
+
+// unpark passes the parked changes to the sequencer, which has the last word on their echo.
+func (s *server) unpark(c *caller) {
+	for _, next := range c.parked {
+		s.change(next)
+	}
+	c.parked = nil
 }
 
 func (s *server) change(c call) {

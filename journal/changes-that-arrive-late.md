@@ -31,6 +31,24 @@ may still commit after its failure is reported, but it is then ordered before an
 | 3 | 10 s | 19 s | 10 s |
 | 1.5 | 20 s | not done in 60 s | 20 s |
 
-At 0.5 Mbit/s a like copy failed both before and after. A single request that takes over 4 s to send is now always refused; the limit was 7 s.
+At 0.5 Mbit/s a like copy failed both before and after.
 
-It does not cover a caller that stops waiting by itself, with a context or a fatal signal. Its client still has that change in flight.
+**That table overstates the cure.** An echo also ages in the socket's queue. One refusal ends the stream, and the new stream waits
+behind the old one's bytes until the client gives up. A review saved 48 files of 60 KiB at once over 1.5 Mbit/s, twice for each row:
+
+| | saves that failed | time |
+|---|--:|--:|
+| with the echo's check off | 0 | 19 s |
+| with it, and batches of 128 KiB | 44 and 30 | |
+| and with parking | 0 | 26 s |
+
+So a change that arrives with an echo over 3 s old is now *parked*, with all that follow it on its stream, until a fresh echo
+comes. A client that gives up hangs up, so its changes never get one. Parked changes stay charged to their stream's budget, and are
+passed on when that is spent. The sequencer's check is as it was, so parking cannot let a straggler through.
+
+**A forced promotion could arrive late too.** `twinfs promote` failed against a server that hung, and the order stayed in its socket. The other
+site came back, confirmed two-site saves, and died. The server woke, had heard of nobody, and forced itself in, which dropped those saves.
+Now a server obeys only within 3 s of giving its status on the same stream. The command asks for that just before, and waits for no person in between.
+
+**What is not covered.** A caller may stop waiting by itself, with a context or a fatal signal; its client still has that change in flight.
+A client that is killed or closed, or whose change has gone unanswered for 10 minutes, does not wait out its echo: that change can begin for 4 s more.

@@ -79,6 +79,8 @@ func TestOnlyAPathToTheWitnessIsCut(t *testing.T) { row(t, "witness-path-cut", "
 
 func TestPathsFlapOrAreCutDuringAFailover(t *testing.T) { row(t, "link-flaps", "cut-in-failover") }
 
+func TestCutsHealBeforeAnyClientGivesUp(t *testing.T) { row(t, "short-cuts") }
+
 func TestASiteAndTheWitnessAreBothDown(t *testing.T) { row(t, "site-and-witness") }
 
 func TestASiteIsDownAndAServerAtTheOtherDiesForGood(t *testing.T) { row(t, "sole-site-loses-meta") }

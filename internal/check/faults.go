@@ -58,6 +58,7 @@ var Faults = []Fault{
 	{"link-cut", refusals, func(n *nemesis) { n.cut(n.home, n.away); n.split("") }},
 	{"link-cut-one-way", refusals, func(n *nemesis) { from := n.anySite(); n.cutOneWay(from, n.other(from)); n.split("") }},
 	{"holder-cut-off", refusals, func(n *nemesis) { n.cut(n.home, witness); n.cut(n.home, n.away); n.split(n.away) }},
+	{"short-cuts", anOutage, shortCuts},
 	{"long-cut", refusals, longCut},
 	{"storm", anOutage, storm},
 	{"link-flaps", anOutage, linkFlaps},
@@ -243,6 +244,17 @@ func (n *nemesis) split(winner string) {
 		n.awaitReadOnly(n.other(r.LeaseSite))
 		n.linger()
 	})
+}
+
+// shortCuts heal before any client gives up. The lease holder can still be heard, so its
+// changes commit at the other site, and are answered only after others have followed them.
+func shortCuts(n *nemesis) {
+	for range 3 {
+		n.cutOneWay(n.away, n.home)
+		n.cutOneWay(witness, n.home)
+		n.wait(2*time.Second, 6*time.Second)
+		n.mend()
+	}
 }
 
 // longCut outlasts the sessions of the clients that are cut off, and their locks.

@@ -1,0 +1,224 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+const stampBytes = 8
+
+var stamps atomic.Int64
+
+// newData is one number, repeated. Most is small enough to ride in the journal.
+func newData() string {
+	limit := pick([]int{2, 2, 64, 64, 64, 512, 512, 512, 12 << 10})
+	return strings.Repeat(fmt.Sprintf("%07x ", stamps.Add(1)), 1+rand.N(limit))
+}
+
+// A move is a change to a runner's files.
+type move struct {
+	what string
+	do   func() error
+	done effect
+	// begun is what a move of several calls may have done, though its last call failed.
+	begun effect
+}
+
+// edit is the effect of changing a file, which must exist unless it is to be created.
+func edit(i int, create bool, change func(*file)) effect {
+	return func(s state) []state {
+		if !s[i].exists && !create {
+			return nil
+		} else if !s[i].exists {
+			s[i] = file{exists: true, mode: 0o644}
+		}
+		change(&s[i])
+		return []state{s}
+	}
+}
+
+func creation(i int) effect { return edit(i, true, func(*file) {}) }
+
+func either(effects ...effect) effect {
+	return func(s state) (states []state) {
+		for _, e := range effects {
+			if e != nil {
+				states = append(states, e(s)...)
+			}
+		}
+		return states
+	}
+}
+
+func ifFree(i int, e effect) effect {
+	return func(s state) []state {
+		if s[i].exists {
+			return nil
+		}
+		return e(s)
+	}
+}
+
+// choose draws one of the moves that a door can make.
+func (r *runner) choose(d *door) move {
+	moves := []func(*door, int) move{r.save, r.save, r.save, r.remove, r.rename}
+	if d.files != nil {
+		moves = append(moves, r.write, r.write, r.write, r.truncate, r.chmod, r.label)
+	}
+	if d.mount != nil {
+		moves = append(moves, r.exchange, r.renew, r.appendTwice)
+	}
+	i := rand.N(2)
+	m := pick(moves)(d, i)
+	m.what = fmt.Sprint(m.what, " #", i)
+	return m
+}
+
+func (r *runner) save(d *door, i int) move {
+	data, exclusive := pick([]string{"", newData(), newData(), newData()}), rand.N(6) == 0
+	m := move{
+		what: "save " + sketch(data),
+		do:   func() error { return d.Save(r.path(i), []byte(data), exclusive) },
+		done: edit(i, true, func(f *file) { f.data = data }),
+	}
+	if exclusive {
+		m.what, m.done = "exclusive "+m.what, ifFree(i, m.done)
+	}
+	if d.mount != nil {
+		m.begun = creation(i)
+	}
+	return m
+}
+
+func (r *runner) remove(d *door, i int) move {
+	return move{what: "remove", do: func() error { return d.Remove(r.path(i)) }, done: edit(i, false, func(f *file) { *f = file{} })}
+}
+
+func (r *runner) rename(d *door, i int) move {
+	return move{what: "rename", do: func() error { return d.Rename(r.path(i), r.path(1-i)) }, done: func(s state) []state {
+		if !s[i].exists {
+			return nil
+		}
+		s[1-i], s[i] = s[i], file{}
+		return []state{s}
+	}}
+}
+
+// exchange swaps the files' directories.
+func (r *runner) exchange(d *door, i int) move {
+	return move{what: "exchange", done: func(s state) []state { return []state{{s[1], s[0]}} }, do: func() error {
+		return unix.Renameat2(unix.AT_FDCWD, d.mount.Path(r.dirs[i]), unix.AT_FDCWD, d.mount.Path(r.dirs[1-i]), unix.RENAME_EXCHANGE)
+	}}
+}
+
+// renew puts an empty directory in place of a file's. The mount that made it may believe
+// that it knows every name there.
+func (r *runner) renew(d *door, i int) move {
+	spare := fmt.Sprint(r.dirs[i], "-", stamps.Add(1))
+	return move{what: "renew", done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
+		if err := d.Mkdir(spare); err != nil {
+			return err
+		}
+		return unix.Renameat2(unix.AT_FDCWD, d.mount.Path(spare), unix.AT_FDCWD, d.mount.Path(r.dirs[i]), unix.RENAME_EXCHANGE)
+	}}
+}
+
+// write opens a file, writes and syncs. If that fails it leaves the file open until the
+// fault is over, as a program that logs the error would. Closing it then must save nothing.
+func (r *runner) write(d *door, i int) move {
+	data, how, create := newData(), pick([]string{"overwrite", "append", "replace"}), rand.N(2) == 0
+	flag := pick([]int{os.O_WRONLY, os.O_RDWR}) | map[string]int{"append": os.O_APPEND, "replace": os.O_TRUNC}[how]
+	m := move{done: edit(i, create, func(f *file) {
+		f.data = map[string]string{"overwrite": data + f.data[min(len(data), len(f.data)):], "append": f.data + data, "replace": data}[how]
+	})}
+	if create {
+		flag, m.begun = flag|os.O_CREATE, creation(i)
+	}
+	m.what = fmt.Sprintf("%s (flags %#o) %s", how, flag, sketch(data))
+	m.do = func() error {
+		f, err := d.files.open(r.path(i), flag)
+		if err != nil {
+			return fmt.Errorf("open: %w", err)
+		}
+		if _, err := f.Write([]byte(data)); err != nil {
+			f.Close()
+			return fmt.Errorf("write: %w", err)
+		}
+		if err := f.Sync(); err != nil {
+			r.leftOpen = append(r.leftOpen, f)
+			return fmt.Errorf("sync: %w", err)
+		}
+		f.Close() // it has nothing to save
+		return nil
+	}
+	return m
+}
+
+// appendTwice writes through two descriptors of one mount, as two programs might. If
+// the first's sync fails, the second's waits until the fault is over. It must not then
+// succeed without its record.
+func (r *runner) appendTwice(d *door, i int) move {
+	first, second := newData(), newData()
+	adds := func(data string) effect { return edit(i, false, func(f *file) { f.data += data }) }
+	firstFailed := false
+	m := move{what: "append " + sketch(first) + " and " + sketch(second)}
+	m.done = func(s state) []state {
+		if firstFailed {
+			return either(adds(first+second), adds(second))(s)
+		}
+		return adds(first + second)(s)
+	}
+	m.begun = either(adds(first), adds(second), adds(first+second))
+	m.do = func() error {
+		var handles [2]handle
+		for n, data := range []string{first, second} {
+			f, err := d.files.open(r.path(i), os.O_WRONLY|os.O_APPEND)
+			if err != nil {
+				return fmt.Errorf("open: %w", err)
+			}
+			defer f.Close()
+			if _, err := f.Write([]byte(data)); err != nil {
+				return fmt.Errorf("write: %w", err)
+			}
+			handles[n] = f
+		}
+		err := handles[0].Sync()
+		for firstFailed = err != nil; firstFailed && !d.dead.Load() && r.faulty(); {
+			r.rest()
+		}
+		if failure := handles[1].Sync(); failure != nil {
+			return fmt.Errorf("sync: %w", cmp.Or(err, failure))
+		}
+		return nil
+	}
+	return m
+}
+
+// The last three draw on few values, so that many changes seem to change nothing.
+
+func (r *runner) truncate(d *door, i int) move {
+	size := pick([]int{0, stampBytes})
+	return move{what: fmt.Sprint("truncate ", size), do: func() error { return d.files.truncate(r.path(i), int64(size)) },
+		done: edit(i, false, func(f *file) { f.data = (f.data + strings.Repeat("\x00", size))[:size] })}
+}
+
+func (r *runner) chmod(d *door, i int) move {
+	mode := pick([]fs.FileMode{0o644, 0o600})
+	return move{what: fmt.Sprint("chmod ", mode), do: func() error { return d.files.chmod(r.path(i), mode) },
+		done: edit(i, false, func(f *file) { f.mode = mode })}
+}
+
+func (r *runner) label(d *door, i int) move {
+	value := pick([]string{"red", "blue"})
+	return move{what: "label " + value, do: func() error { return d.files.label(r.path(i), value) },
+		done: edit(i, false, func(f *file) { f.label = value })}
+}
+
+func pick[T any](from []T) T { return from[rand.N(len(from))] }

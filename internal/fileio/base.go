@@ -16,6 +16,7 @@ import (
 type base struct {
 	attr    *wire.Attr
 	adopted time.Time
+	unsure  bool // a stale server showed it, so it may yet be cut, and its number used again
 	sites   wire.Sites
 	held    uint64                 // the oldest layout version among the pages
 	pages   []page                 // in order of from

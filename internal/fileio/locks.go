@@ -163,6 +163,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	}
 	v.locks[owner] = &held
 	v.mu.Unlock()
+	asked := time.Now()
 	call := h.startSetLock(patient, session, l)
 	v.ordering.Unlock()
 
@@ -180,7 +181,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if session.Ended() {
 		return errLocksLost
 	}
-	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0))
+	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0).askedAt(asked))
 }
 
 func (h *Handle) startSetLock(ctx context.Context, session *route.Session, l *wire.Lock) *route.Call {

@@ -93,11 +93,16 @@ func (v *view) adopt(s sighting) {
 	b := &v.base
 	generation := s.attr.GetGeneration()
 	// A current answer to a later question cannot be older, unless an operator has
-	// promoted a stale site. Then the base is from a history that was given up.
-	rewound := !s.stale && s.asked.After(b.adopted) && generation < b.generation()
+	// promoted a stale site, or the base was never committed. Then it is from a history
+	// that was given up.
+	doubted := generation < b.generation() || generation == b.generation() && b.unsure && !v.private
+	rewound := !s.stale && s.asked.After(b.adopted) && doubted
+	if rewound {
+		v.moves++
+	}
 	switch {
 	case b.attr == nil || generation > b.generation() || rewound:
-		*b = base{attr: s.attr, held: b.held, adopted: time.Now()}
+		*b = base{attr: s.attr, held: b.held, adopted: time.Now(), unsure: s.stale}
 	case generation < b.generation():
 		return
 	default:

@@ -169,7 +169,13 @@ func (w *response) fail(r *http.Request, err error) {
 }
 
 // etag has the inode too: a file that is deleted and made again starts counting anew.
-func etag(info *client.Info) string { return fmt.Sprintf(`"%x-%d"`, info.Inode(), info.Generation()) }
+// etag sets a possibly stale answer apart: its save may be cut, and its generation used again.
+func etag(info *client.Info) string {
+	if info.Stale() {
+		return fmt.Sprintf(`"%x-%d-stale"`, info.Inode(), info.Generation())
+	}
+	return fmt.Sprintf(`"%x-%d"`, info.Inode(), info.Generation())
+}
 
 // flag says whether an answer may be stale, or fails if the client refuses those.
 func (x *exchange) flag(stale bool) error {

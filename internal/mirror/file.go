@@ -37,6 +37,9 @@ func (j *Job) symlink(ctx context.Context, from, to entry) error {
 			return nil
 		}
 	}
+	if err := to.sure(); err != nil {
+		return err
+	}
 	err = j.change("link", to, func() error {
 		if to.info != nil {
 			if err := to.dir.removeAll(ctx, to.name); err != nil {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/crew"
 )
 
@@ -61,8 +62,19 @@ func (j *Job) makeWay(ctx context.Context, from entry, to *entry) error {
 	if !j.Delete && to.info.Mode().Type() != fs.ModeSymlink {
 		return fmt.Errorf("%s is in the way, being another type of file than %s; remove it", to, from)
 	}
+	if err := to.sure(); err != nil {
+		return err
+	}
 	to.info = nil
 	return j.remove(ctx, *to)
+}
+
+// sure fails if the entry is possibly stale. Its name may then hold anything, even a whole tree.
+func (e entry) sure() error {
+	if info, ok := e.info.(*client.Info); ok && info.Stale() {
+		return fmt.Errorf("%s was not replaced: %w", e, client.ErrStale)
+	}
+	return nil
 }
 
 func (j *Job) directory(ctx context.Context, from, to entry) error {

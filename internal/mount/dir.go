@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -18,6 +19,14 @@ type dirStream struct {
 
 	mu     sync.Mutex
 	cursor cursor
+	stale  atomic.Bool
+}
+
+// note flags the directory, if an answer was, until this open of it has closed.
+func (s *dirStream) note(stale bool) {
+	if stale && !s.stale.Swap(true) {
+		s.node.staleOpens.Add(1)
+	}
 }
 
 // OpenDir checks the right to list. It reads no entries yet, since a program may
@@ -26,18 +35,25 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n, changes := fs.nodes.get(in.NodeId), fs.changes.now()
-	if _, status := c.retraceToRead(n); !status.Ok() {
+	stale, status := c.retraceToRead(n)
+	if !status.Ok() {
 		return status
 	}
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
 	if err == nil {
 		fs.recent.put(in.Pid, reply.Attr, changes)
-		out.Fh = fs.streams.add(&dirStream{node: n, grant: reply.Grant})
+		stream := &dirStream{node: n, grant: reply.Grant}
+		stream.note(stale || reply.Stale)
+		out.Fh = fs.streams.add(stream)
 	}
 	return fs.dirStatus(err)
 }
 
-func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.streams.remove(in.Fh) }
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	if stream := fs.streams.remove(in.Fh); stream != nil && stream.stale.Load() {
+		stream.node.staleOpens.Add(-1)
+	}
+}
 
 // FsyncDir commits the names of new files that are still open. Any other change to
 // a directory is safe when it returns.
@@ -65,6 +81,7 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	err := stream.cursor.list(max(in.Offset, dots)-dots,
 		func(after []byte) ([]*wire.Entry, bool, error) {
 			reply, err := c.readDir(stream.node, &wire.ReadDir{After: after, Held: stream.grant})
+			stream.note(reply.GetStale())
 			return reply.GetEntries(), reply.GetMore(), err
 		},
 		func(e *wire.Entry) bool {

@@ -28,6 +28,7 @@ type node struct {
 	pagesAsOf   atomic.Uint64 // the view's Moves when they were last dropped
 	mappedDirty atomic.Bool   // mapped pages of it have been written back
 	unlocking   atomic.Int32  // closed files whose locks are being let go
+	staleOpens  atomic.Int32  // of a directory: opens that have had a possibly stale answer
 }
 
 func (n *node) ref() *wire.Ref { return n.attr.Load().Ref() }

@@ -95,7 +95,7 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 		}
 		return []byte(strings.Join(names, ",")), nil
 	case staleXattr:
-		if reply.Stale || c.fs.engine.OpenStale(n.ino) {
+		if reply.Stale || c.fs.engine.OpenStale(n.ino) || n.staleOpens.Load() > 0 {
 			return []byte("1"), nil
 		}
 		return []byte("0"), nil

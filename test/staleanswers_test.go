@@ -1,0 +1,126 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/mirror"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// A cut-off lease holder shows saves that are later cut. Their generations are then given out again.
+func TestALockLeavesASaveThatWasCutBehind(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, south, mount := g.Client(gridtest.North), g.Client(gridtest.South), g.Mount(gridtest.North)
+	succeed(t, north.WriteFile(ctx, "f", []byte("the first"), 0o644))
+	held, err := os.OpenFile(mount+"/f", os.O_RDWR, 0)
+	succeed(t, err)
+	defer held.Close()
+	var doomed [2]*client.File
+	for i := range doomed {
+		doomed[i], err = north.OpenFile(ctx, "f", os.O_WRONLY, 0)
+		succeed(t, err)
+		_, err = doomed[i].Write([]byte("given up!"))
+		succeed(t, err)
+	}
+	g.Cut(gridtest.North, gridtest.South)
+	g.Cut(gridtest.North, gridtest.Witness)
+	var group sync.WaitGroup
+	for _, f := range doomed {
+		group.Go(func() { t.Log("a save in the cut:", f.Close()) })
+	}
+	group.Wait()
+	seen, err := os.ReadFile(mount + "/f")
+	t.Logf("the cut-off site shows %q (%v)", seen, err)
+	succeed(t, south.WriteFile(ctx, "f", []byte("confirmed"), 0o644))
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the lock", func() error { return unix.Flock(int(held.Fd()), unix.LOCK_EX) })
+	got := make([]byte, 9)
+	if _, err := held.ReadAt(got, 0); string(got) != "confirmed" {
+		t.Errorf("under the lock the file holds %q (%v)", got, err)
+	}
+}
+
+func TestAListingThatWasStaleStaysFlagged(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	succeed(t, errors.Join(north.Mkdir(ctx, "d", 0o755), north.WriteFile(ctx, "d/old", nil, 0o644)))
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, north.Rename(ctx, "d/old", "d/new"))
+	dir, err := os.Open(mount + "/d")
+	succeed(t, err)
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	succeed(t, err)
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the south to write", func() error { return os.WriteFile(mount+"/probe", nil, 0o644) })
+	flag := make([]byte, 1)
+	_, err = unix.Fgetxattr(int(dir.Fd()), "user.twinfs.stale", flag)
+	if succeed(t, err); fmt.Sprint(names) != "[new]" && string(flag) != "1" {
+		t.Errorf("the listing %v is not flagged", names)
+	}
+}
+
+func TestAStaleVersionMatchesNoLaterSave(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, south := g.Client(gridtest.North), g.Client(gridtest.South)
+	succeed(t, north.WriteFile(ctx, "f", []byte("the first"), 0o644))
+	doomed, err := north.Create(ctx, "f")
+	succeed(t, err)
+	_, err = doomed.Write([]byte("given up!"))
+	succeed(t, err)
+	g.Cut(gridtest.North, gridtest.South)
+	g.Cut(gridtest.North, gridtest.Witness)
+	if err := doomed.Close(); err == nil {
+		t.Fatal("a save in the cut was confirmed")
+	}
+	seen, err := north.Stat(ctx, "f")
+	succeed(t, errors.Join(err, south.WriteFile(ctx, "f", []byte("confirmed"), 0o644)))
+	err = south.Put(ctx, "f", strings.NewReader("unawares"), client.PutOptions{IfVersion: seen.Version()})
+	if !errors.Is(err, client.ErrChanged) {
+		t.Errorf("replacing a save that was never seen gave %v", err)
+	}
+}
+
+func TestACopyRemovesNothingOnTheStrengthOfAStaleListing(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, south, source := g.Client(gridtest.North), g.Client(gridtest.South), t.TempDir()
+	succeed(t, errors.Join(os.Symlink("new", source+"/data"), north.Mkdir(ctx, "d", 0o755), north.Symlink(ctx, "old", "d/data")))
+	job := mirror.New(south, mirror.Options{Recursive: true})
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, errors.Join(north.Remove(ctx, "d/data"), north.Mkdir(ctx, "d/data", 0o755), north.WriteFile(ctx, "d/data/f", []byte("precious"), 0o644)))
+	synced := make(chan error)
+	go func() { synced <- job.Sync(ctx, source, "twinfs:/d") }()
+	gridtest.Eventually(t, "a flagged answer", func() error {
+		if south.StaleAnswers() == 0 {
+			return errors.New("there is none")
+		}
+		return nil
+	})
+	time.Sleep(500 * time.Millisecond)
+	g.Heal()
+	result := <-synced
+	if _, err := north.ReadFile(ctx, "d/data/f"); err != nil {
+		t.Errorf("a sync without --delete gave %v, and then: %v", result, err)
+	}
+}

@@ -15,3 +15,9 @@ Reads of closed files must keep working from whichever site is up, and option 1 
 newest files, which are the ones that people look for first. Under option 2, a change that was refused
 with `EROFS` is in no journal, so it is never seen. Answers that are not flagged never rest on such
 records.
+
+**Later.** We had missed that the generation number of a save which is cut is given to the next save. A review reproduced two lost
+updates from that. A lock taken on a descriptor that had seen the cut save read it again, as current. And `If-Match` with its ETag replaced the
+different save of the same number. Now a view drops what a stale server showed at its next current answer, and a flagged version matches nothing.
+The same review found that `twinfs cp` could remove a tree that a flagged listing had called a link, and that a listing lost its flag when the cut healed.
+[test/staleanswers_test.go](../test/staleanswers_test.go) holds all four.

@@ -169,7 +169,7 @@ func (w *response) fail(r *http.Request, err error) {
 }
 
 // etag has the inode too: a file that is deleted and made again starts counting anew.
-// etag sets a possibly stale answer apart: its save may be cut, and its generation used again.
+// It sets a possibly stale answer apart: its save may be cut, and its generation used again.
 func etag(info *client.Info) string {
 	if info.Stale() {
 		return fmt.Sprintf(`"%x-%d-stale"`, info.Inode(), info.Generation())

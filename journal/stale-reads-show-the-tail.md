@@ -21,3 +21,7 @@ updates from that. A lock taken on a descriptor that had seen the cut save read 
 different save of the same number. Now a view drops what a stale server showed at its next current answer, and a flagged version matches nothing.
 The same review found that `twinfs cp` could remove a tree that a flagged listing had called a link, and that a listing lost its flag when the cut healed.
 [test/staleanswers_test.go](../test/staleanswers_test.go) holds all four.
+
+A forced promotion uses numbers again too, and there nothing was flagged. A mount that held such a file open gave the lost save to every later open.
+A view now also [starts afresh](../test/forsaken_test.go) when its generation comes with a lower layout version. Versions and ETags
+[cannot tell the two apart](../docs/recovery.md#after-a-forced-promotion).

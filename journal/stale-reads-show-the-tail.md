@@ -22,6 +22,7 @@ different save of the same number. Now a view drops what a stale server showed a
 The same review found that `twinfs cp` could remove a tree that a flagged listing had called a link, and that a listing lost its flag when the cut healed.
 [test/staleanswers_test.go](../test/staleanswers_test.go) holds all four.
 
-A forced promotion uses numbers again too, and there nothing was flagged. A mount that held such a file open gave the lost save to every later open.
-A view now also [starts afresh](../test/forsaken_test.go) when its generation comes with a lower layout version. Versions and ETags
-[cannot tell the two apart](../docs/recovery.md#after-a-forced-promotion).
+A forced promotion or a restore used numbers again too, and there nothing was flagged. A mount that held such a file open
+[gave the lost save](../test/forsaken_test.go) to every later open, and a lost version matched a new save. A first fix had the view notice a lower layout
+version, which left the versions wrong. Instead, the generations of older files now jump, as sessions and inodes already did. It costs one key's
+look-up for each save that is not a creation.

@@ -68,6 +68,8 @@ type Env struct {
 	Parted uint64
 	// NoInline refuses inline bytes with NeedsCopy: the stores could not take them.
 	NoInline bool
+	// LeastGeneration is the lowest number that a save may give a generation.
+	LeastGeneration uint64
 }
 
 // Contents sums up a file's contents. The namespace keeps it in the inode. The

@@ -29,7 +29,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	case len(s.uses) == 0 && s.size == c.Size:
 		return nil
 	}
-	next := Contents{Size: s.size, Stored: c.Stored, Generation: c.Generation + 1, Replaced: s.replaced}
+	next := Contents{Size: s.size, Stored: c.Stored, Generation: max(c.Generation+1, env.LeastGeneration), Replaced: s.replaced}
 	for _, u := range s.uses {
 		next.Stored += uint64(u.bytes)
 	}

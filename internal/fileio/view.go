@@ -94,9 +94,8 @@ func (v *view) adopt(s sighting) {
 	generation := s.attr.GetGeneration()
 	// A current answer to a later question cannot be older, unless an operator has
 	// promoted a stale site, or the base was never committed. Then it is from a history
-	// that was given up, whose generations the other numbers again.
-	another := b.unsure && !v.private || s.layout != nil && s.layout.Version < b.held
-	doubted := generation < b.generation() || generation == b.generation() && another
+	// that was given up.
+	doubted := generation < b.generation() || generation == b.generation() && b.unsure && !v.private
 	rewound := !s.stale && s.asked.After(b.adopted) && doubted
 	if rewound {
 		v.moves++
@@ -224,7 +223,7 @@ func (h *Handle) relocate(ctx context.Context, from int64, stay bool) error {
 	}
 	defer v.mu.Unlock()
 	if s.attr.GetGeneration() == v.base.generation() {
-		v.adopt(s.askedAt(time.Time{})) // no rewinding in mid-read
+		v.adopt(s)
 		return nil
 	}
 	if !known {

@@ -149,7 +149,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) 
 		}
 	}
 	if err != nil {
-		return nil, fs.status(err)
+		return nil, fs.status(beyondReach(err, f.Stale()))
 	}
 	return fuse.ReadResultData(buf[:n]), fuse.OK
 }

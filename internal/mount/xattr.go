@@ -79,9 +79,13 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 		c.fs.seeSyscall && c.systemCall().number == unix.SYS_FGETXATTR {
 		return strconv.AppendUint(nil, generation, 10), nil
 	}
+	flagged := c.fs.engine.OpenStale(n.ino) || n.staleOpens.Load() > 0
+	if flagged && name == staleXattr { // even if the file has since turned out not to exist
+		return []byte("1"), nil
+	}
 	reply, err := c.getAttr(n, name == sitesXattr)
 	if err != nil {
-		return nil, err
+		return nil, beyondReach(err, flagged)
 	}
 	switch name {
 	case generationXattr:
@@ -95,7 +99,7 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 		}
 		return []byte(strings.Join(names, ",")), nil
 	case staleXattr:
-		if reply.Stale || c.fs.engine.OpenStale(n.ino) || n.staleOpens.Load() > 0 {
+		if reply.Stale {
 			return []byte("1"), nil
 		}
 		return []byte("0"), nil

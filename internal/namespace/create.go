@@ -65,7 +65,7 @@ func (c *call) createExisting(n *inode, op *wire.Create) (result, error) {
 		res.show |= showLayout | showGrant
 	}
 	if op.Save != nil {
-		return res, c.applySave(n, op.Save, true, c.who.Root())
+		return res, c.saveAgain(n, op.Save, true, c.who.Root())
 	}
 	return res, nil
 }

@@ -72,7 +72,15 @@ func (c *call) save(op *wire.Save) (result, error) {
 	if writable || held != 0 || c.permits(n, mayRead) {
 		res.show |= showLayout
 	}
-	return res, c.applySave(n, op, writable, privileged)
+	return res, c.saveAgain(n, op, writable, privileged)
+}
+
+// saveAgain is applySave for a file that an earlier change made.
+func (c *call) saveAgain(n *inode, op *wire.Save, writable, privileged bool) (err error) {
+	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
+		return err
+	}
+	return c.applySave(n, op, writable, privileged)
 }
 
 // applySave edits a file and stores it. A privileged writer leaves setuid alone.

@@ -17,6 +17,7 @@ const (
 	adoptionTable = 'w' // project, directory: the last of its entries to have been adopted
 
 	counterTable = 'c' // the last session's number
+	skipTable    = 'g' // the session number to which SkipNumbers last jumped
 	sessionTable = 's' // session: its holder
 	holderTable  = 'h' // holder: how many sessions it has
 	floorTable   = 'f' // session: the highest floor that it has shown

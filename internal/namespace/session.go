@@ -27,7 +27,9 @@ const (
 	maxAge      = 2 * 366 * 24 * time.Hour
 	// sessionsPerSecond is more than a restored grid opens, on average, before it is restored again.
 	sessionsPerSecond = 16
-	sweepBatch        = 1024 // keys that one EndSession deletes
+	// generationsPerSession puts the generations of two histories as far apart as their sessions.
+	generationsPerSession = 1 << 16
+	sweepBatch            = 1024 // keys that one EndSession deletes
 )
 
 // A session is one client's run. It numbers inodes and changes, and owns locks.
@@ -121,15 +123,27 @@ func (c *call) closeSession() error {
 	}
 }
 
-// SkipNumbers jumps past the sessions, inodes, users and groups that a history which
-// was given up may have numbered. The jump grows with the age of the state, so that two
+// SkipNumbers jumps past the sessions, inodes, generations, users and groups that a history
+// which was given up may have numbered. The jump grows with the age of the state, so that two
 // restores of one backup land apart.
 func SkipNumbers(tx kv.Txn, age time.Duration) {
 	seconds := uint32(min(max(age, 0), maxAge) / time.Second)
 	if last, err := loadNumber(tx, []byte{counterTable}); err == nil {
-		storeNumber(tx, []byte{counterTable}, last+sessionSkip+sessionsPerSecond*uint64(seconds))
+		last += sessionSkip + sessionsPerSecond*uint64(seconds)
+		storeNumber(tx, []byte{counterTable}, last)
+		storeNumber(tx, []byte{skipTable}, last)
 	}
 	accounts.SkipNumbers(tx, seconds)
+}
+
+// leastGeneration returns the lowest number that a file's next generation may have. One
+// that a history which was given up had too must not be given that history's numbers again.
+func (c *call) leastGeneration(n *inode) (uint64, error) {
+	skipped, err := loadNumber(c.r, []byte{skipTable})
+	if wire.SessionOf(n.ino) > skipped {
+		return 0, err
+	}
+	return skipped * generationsPerSession, err
 }
 
 // Forsake prepares a history to go on after forced promotions that it knows nothing of,

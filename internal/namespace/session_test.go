@@ -180,3 +180,20 @@ func TestTwoRestoresOfOneBackupNumberApart(t *testing.T) {
 		}
 	}
 }
+
+func TestAGenerationOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
+	lost, kept := newGrid(t), newGrid(t)
+	save := func(c *client, path string) uint64 { return c.ok(c.appendOf(c.ref(path), nil, "more")).Attr.Generation }
+	lost.root.create("f", typeFile|0o644)
+	kept.root.create("f", typeFile|0o644)
+	kept.update(func(tx kv.Txn) error { Forsake(tx, 1, 0); return nil })
+	first := save(kept.root, "f")
+	if forsaken := save(lost.root, "f"); first < forsaken+1<<32 {
+		t.Errorf("generation %d is within reach of the other history, which is at %d", first, forsaken)
+	}
+	equal(t, "the generation after that", save(kept.root, "f"), first+1)
+
+	later := kept.connect(auth.RoleAdmin, "admin")
+	later.create("new", typeFile|0o644)
+	equal(t, "a new file's generation", save(later, "new"), 1)
+}

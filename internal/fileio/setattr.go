@@ -114,7 +114,8 @@ func (v *view) postpone(caller *wire.Caller, c *wire.AttrChange, u AttrUpdate) *
 // shutsOut reports whether a change takes a right from anyone but the owner. That
 // cannot wait: they could open the file elsewhere meanwhile, and read what is saved later.
 func shutsOut(c *wire.AttrChange, a *wire.Attr) bool {
-	return c.Mode != nil && a.Mode&^*c.Mode&0o077 != 0
+	groupMatters := a.Mode>>3&7 != a.Mode&7 || a.HasXattrs && a.Mode&0o070 != 0 // it may have an ACL
+	return c.Mode != nil && a.Mode&^*c.Mode&0o077 != 0 || c.Gid != nil && *c.Gid != a.Gid && groupMatters
 }
 
 // yetToFlush reports whether the handle's program is sure to have it open still. Being

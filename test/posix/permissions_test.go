@@ -3,6 +3,7 @@ package posix
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,6 +31,7 @@ func runPermissionTests(t *testing.T, mounts twins) {
 		{"search, chdir, exec and access are checked", searchAndExecute},
 		{"a FIFO is guarded", fifoIsGuarded},
 		{"an ACL holds at once on the other mount", aclHoldsAtOnce},
+		{"a new group holds at once on the other mount", newGroupHoldsAtOnce},
 		{"a write clears set-user-ID", writeClearsSetUserID},
 	})
 }
@@ -90,6 +92,21 @@ func aclHoldsAtOnce(t *testing.T, dir twins) {
 	shell(t, `setfacl -x u:1002 "$1/file"`, dir.there)
 	may(t, false, stranger, start, "cat file")
 	may(t, false, stranger, start, "getfacl -n file | grep user:1002")
+}
+
+// The old group must not open a new file while its maker has yet to close it.
+func newGroupHoldsAtOnce(t *testing.T, dir twins) {
+	runtime.LockOSThread() // only the opening thread's changes wait for the close
+	defer runtime.UnlockOSThread()
+	must(t, os.Chown(dir.here, 0, team))
+	must(t, os.Chmod(dir.here, os.ModeSetgid|0o755))
+	start := open(t, dir.there, os.O_RDONLY)
+	f, err := os.OpenFile(dir.join("file").here, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o640)
+	must(t, err)
+	defer f.Close()
+	may(t, true, member, start, "cat file")
+	must(t, f.Chown(-1, 0))
+	may(t, false, member, start, "cat file")
 }
 
 func writeClearsSetUserID(t *testing.T, dir twins) {

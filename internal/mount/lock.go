@@ -95,9 +95,15 @@ func (f *openFile) tryLock(c *call, lock *wire.Lock) error {
 }
 
 // lock sets a lock. Taking one brings the view up to date, and the kernel's pages
-// must follow it.
+// must follow it. Releasing one saves, which takes in what is still in those pages.
 func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool) error {
 	f.locked.Store(true)
+	if lock.Kind == wire.Lock_UNLOCK && f.node.paged.Load() && f.node.writers.Load() > 0 {
+		// The kernel writes a dirty page back before it drops it. Left for later, the
+		// page would be written over the next holder's save.
+		c.stepAside()
+		c.fs.kernel.DropPages(f.node.ino)
+	}
 	if err := f.Lock(ctx, lock, wait); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ var lockTests = []twinTest{
 	{"fcntl locks ranges, until any close", fcntlLocksRanges},
 	{"a counter under a lock loses nothing", counterUnderLockLosesNothing},
 	{"a lock brings a mapping up to date", lockRefreshesMapping},
+	{"an unlock saves what was stored in a mapping", unlockSavesMapping},
 	{"a signal ends the wait for a lock", signalEndsWaitForLock},
 }
 
@@ -109,6 +110,22 @@ func lockRefreshesMapping(t *testing.T, dir twins) {
 	if string(mapped) != "CONTENTS" {
 		t.Fatalf("the mapping went from %q to %q", before, mapped)
 	}
+}
+
+// A page left dirty would be missed by the next holder, and later be written over its save.
+func unlockSavesMapping(t *testing.T, dir twins) {
+	file := dir.join("file")
+	here, there := openBoth(t, file)
+	mapped := mapFile(t, here, 8, unix.PROT_READ|unix.PROT_WRITE)
+	must(t, flock(here, unix.LOCK_EX))
+	copy(mapped[4:], "ENTS")
+	must(t, flock(here, unix.LOCK_UN))
+	must(t, flock(there, unix.LOCK_EX))
+	write(t, there, "CONT")
+	must(t, flock(there, unix.LOCK_UN))
+	must(t, flock(here, unix.LOCK_EX))
+	must(t, flock(here, unix.LOCK_UN))
+	wantContents(t, file.there, "CONTENTS")
 }
 
 func signalEndsWaitForLock(t *testing.T, dir twins) {

@@ -56,7 +56,7 @@ func (f *openFile) savesAt(c *call, owner uint64) bool {
 	}
 	// With one writable open, any descriptor that can write is a copy of this one.
 	if state.truncated && len(state.writers) == 0 && !state.saved && f.node.writers.Load() == 1 {
-		if c.stepAside(); inTime(procPatience, func() bool { return closer.redirectsTo(f.node.ino) }) {
+		if c.stepAside(); inTime(procPatience, func() bool { return closer.redirectsTo(c.fs.dir, f.node.ino) }) {
 			return false // a shell's "> file": open, dup2, close
 		}
 	}

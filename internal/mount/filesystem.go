@@ -27,6 +27,7 @@ type fileSystem struct {
 	log    *slog.Logger
 
 	// Set before the first request.
+	dir        string // the mount point
 	kernel     *device.Device
 	direct     bool // reads and writes bypass the page cache
 	seeSyscall bool // it is safe to ask which system call a caller is in

@@ -91,6 +91,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}
+	fs.dir = dir
 	fs.adapt(kernel)
 	served := make(chan struct{})
 	go func() {

@@ -178,15 +178,26 @@ func (t thread) isApartFrom(other thread) bool {
 }
 
 // redirectsTo reports whether one of the descriptors that a shell uses is open
-// for writing on the inode. It redirects 0 to 9, and parks copies just above.
-func (t thread) redirectsTo(ino uint64) bool {
+// for writing on the inode, through the mount on dir: other mounts give it the same
+// number. A shell redirects 0 to 9, and parks copies just above.
+func (t thread) redirectsTo(dir string, ino uint64) bool {
 	want := strconv.FormatUint(ino, 10)
 	for fd := range 20 {
 		info := t.read("fdinfo/" + strconv.Itoa(fd))
 		flags, _ := strconv.ParseUint(field(info, "flags"), 8, 64)
-		if field(info, "ino") == want && flags&unix.O_ACCMODE != unix.O_RDONLY {
+		if field(info, "ino") == want && flags&unix.O_ACCMODE != unix.O_RDONLY &&
+			sameDevice(t.path("fd/"+strconv.Itoa(fd)), dir) {
 			return true
 		}
 	}
 	return false
+}
+
+// sameDevice reports whether two paths are surely on one file system. The kernel
+// knows that without asking either.
+func sameDevice(a, b string) bool {
+	var first, second unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, a, unix.AT_STATX_DONT_SYNC, 0, &first) == nil &&
+		unix.Statx(unix.AT_FDCWD, b, unix.AT_STATX_DONT_SYNC, 0, &second) == nil &&
+		first.Dev_major == second.Dev_major && first.Dev_minor == second.Dev_minor
 }

@@ -19,6 +19,7 @@ import (
 var closingTests = []twinTest{
 	{"O_TRUNC shows no empty file", truncatingOpenShowsNoEmptyFile},
 	{"a shell's redirection shows no empty file", redirectionShowsNoEmptyFile},
+	{"another mount's descriptor is not taken for a redirection", otherMountIsNoRedirection},
 	{"a child's exit publishes only its own writes", childPublishesOnlyItsOwnWrites},
 	{"O_SYNC saves each write", syncedWritesAreSaved},
 	{"a mapping is saved by msync and by its end", mappingIsSaved},
@@ -44,6 +45,22 @@ func redirectionShowsNoEmptyFile(t *testing.T, dir twins) {
 		wc -c <"$2"`, dir.join("file").both()...)
 	if got != "old\nnew\n0" {
 		t.Fatalf("the other mount saw %q", got)
+	}
+}
+
+// A file has one inode number on every mount. The child only keeps the file from
+// being released, which would save it too, though later than its close.
+func otherMountIsNoRedirection(t *testing.T, dir twins) {
+	got := shell(t, `
+		echo old >"$1"
+		exec 3>>"$2" 4>"$1"
+		sleep 60 >/dev/null 2>&1 &
+		exec 4>&-
+		wc -c <"$2"
+		kill $!
+		wait`, dir.join("file").both()...)
+	if got != "0" {
+		t.Fatalf("after a close, the other mount saw %s bytes of an emptied file", got)
 	}
 }
 

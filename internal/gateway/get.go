@@ -67,6 +67,11 @@ func (x *exchange) stat() error {
 }
 
 func (x *exchange) send(info *client.Info, contents io.ReaderAt) error {
+	// A time cannot show that a file is the same, but it can show that it is not.
+	since, undated := http.ParseTime(x.Header.Get("If-Unmodified-Since"))
+	if undated == nil && x.Header.Get("If-Match") == "" && info.ModTime().Unix() > since.Unix() {
+		return refuse(http.StatusPreconditionFailed, "the file has been modified since then")
+	}
 	x.describe(info)
 	x.w.Header().Set("Content-Type", "application/octet-stream")
 	x.w.Header().Set("Content-Disposition", "attachment")

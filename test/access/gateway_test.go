@@ -54,6 +54,8 @@ func testReading(t *testing.T, w *world) {
 	north.want(204, "PUT /wiki", "Wiktionary")
 	south.want(200, "GET /wiki", "", "If-Modified-Since: "+get.Header.Get("Last-Modified"))
 	south.want(200, "GET /wiki", "", "Range: bytes=4-", "If-Range: "+put.Header.Get("ETag"))
+	south.want(412, "GET /wiki", "", "Range: bytes=4-", "If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT")
+	south.want(206, "GET /wiki", "", "Range: bytes=4-", "If-Unmodified-Since: "+south.want(200, "HEAD /wiki", "").Header.Get("Last-Modified"))
 	north.want(204, "DELETE /wiki", "")
 	north.want(201, "PUT /wiki", "again, at generation 1")
 	south.want(200, "GET /wiki", "", "If-None-Match: "+put.Header.Get("ETag"))

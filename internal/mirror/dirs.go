@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"iter"
@@ -47,8 +48,13 @@ type gridDir struct{ *client.Dir }
 
 func (d gridDir) show(name string) string { return Scheme + path.Join(d.Path(), name) }
 
+// sub follows a symbolic link only in a path that the user wrote, which is absolute.
+// Another user may have put one in the place of a directory that was listed.
 func (d gridDir) sub(ctx context.Context, name string) (dir, error) {
 	sub, err := d.OpenDir(ctx, name)
+	if err == nil && !path.IsAbs(name) && sub.Path() != path.Join(d.Path(), name) {
+		return nil, fmt.Errorf("%s has become a symbolic link, and was left out", d.show(name))
+	}
 	return gridDir{sub}, err
 }
 

@@ -95,7 +95,8 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 	if err != nil || j.DryRun || ctx.Err() != nil {
 		return err
 	}
-	return j.finish(ctx, from, to)
+	// Through the directory itself, since its name may lead elsewhere by now.
+	return j.finish(ctx, from, entry{dir: dest, name: ".", info: to.info})
 }
 
 // enter makes sure that a directory exists and can be written.

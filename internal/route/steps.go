@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/leaseclock"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -51,7 +52,7 @@ func (r *Router) Step(ctx context.Context, caller *wire.Caller, op *wire.Lookup)
 	s.mu.RLock()
 	known, rest, recalls := s.known[key], s.known[anyName], s.recalls
 	s.mu.RUnlock()
-	asked := time.Now()
+	asked := leaseclock.Now()
 	if op.Lease && asked.Before(known.end) {
 		return &wire.Reply{Attr: known.attr, Resolved: 1}, nil
 	}

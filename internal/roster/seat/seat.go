@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/leaseclock"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/transport"
 )
@@ -50,7 +51,7 @@ func Take(grid *config.Grid, name, role string, log *slog.Logger) (*Holder, erro
 	rand.Read(random[:])
 	h := &Holder{
 		Node: node, Dialer: dialer, Log: log, Boot: binary.LittleEndian.Uint64(random[:]) | 1,
-		voters: grid.Voters(), started: time.Now(),
+		voters: grid.Voters(), started: leaseclock.Now(),
 	}
 	for seat, voter := range h.voters {
 		if voter.Name == name {
@@ -77,8 +78,8 @@ func (h *Holder) Close() error {
 	return nil
 }
 
-// Now reads the monotonic clock that leases are timed by. It is above zero.
-func (h *Holder) Now() time.Duration { return time.Since(h.started) + time.Second }
+// Now reads the clock that leases are timed by. It is above zero.
+func (h *Holder) Now() time.Duration { return leaseclock.Now().Sub(h.started) + time.Second }
 
 // Names returns the voters' names, by seat.
 func (h *Holder) Names() (names [roster.Voters]string) {

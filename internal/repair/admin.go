@@ -62,10 +62,10 @@ func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.Store
 	if change == nil {
 		return nil, wire.Errorf(wire.Invalid, "unknown action %d", req.Action)
 	}
-	// A store that is not draining may be given a copy at any moment.
-	inService := !before.Draining && before.Info.State != wire.StoreInfo_GONE
-	if req.Action == wire.ChangeStore_REMOVE && !req.Force && (before.Copies > 0 || inService) {
-		return nil, wire.Errorf(wire.NotPermitted, "store %s has not been drained", req.Name)
+	if req.Action == wire.ChangeStore_REMOVE && !req.Force {
+		if err := r.checkNeedless(ctx, before); err != nil {
+			return nil, err
+		}
 	}
 	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return change(tx, before.Info.Id) })
 	if err != nil {
@@ -75,6 +75,29 @@ func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.Store
 	after := reportOf(s)
 	after.Copies, after.MoreCopies = before.Copies, before.MoreCopies
 	return after, nil
+}
+
+// checkNeedless fails if a store's disk may hold something that is still wanted. Its
+// index does not tell all: that lacks the copies that were given up while it was
+// silent, and those of a history that was given up.
+func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) error {
+	name, site := store.Info.Name, int(store.Info.Site)
+	// A store that is not draining may be given a copy at any moment.
+	if inService := !store.Draining && store.Info.State != wire.StoreInfo_GONE; store.Copies > 0 || inService {
+		return wire.Errorf(wire.NotPermitted, "store %s has not been drained", name)
+	}
+	debts, err := view(ctx, r, catalog.Debts)
+	switch {
+	case err != nil:
+		return err
+	case debts.UnreachableFiles > 0:
+		return wire.Errorf(wire.Invalid, "some files have no known copy, and the disk of %s may hold one; "+
+			"start it and see `twinfs fsck`, or give them up with --force", name)
+	case wire.Sites(debts.KeptSites).Has(site):
+		return wire.Errorf(wire.Invalid, "the disk of %s may hold files that a promotion or a restore gave up; "+
+			"salvage them and run `twinfs node release %s`, or give them up with --force", name, r.sites[site])
+	}
+	return nil
 }
 
 func inspect(rd kv.Reader, name string) (*wire.StoreReport, error) {

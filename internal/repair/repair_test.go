@@ -269,6 +269,41 @@ func TestAStoreIsRemovedOnlyOnceItIsDrained(t *testing.T) {
 	})
 }
 
+func (g *rig) remove(store uint32, force bool) error {
+	_, err := g.repairer.obey(g.Context(), &wire.ChangeStore{Name: identity(store).Name, Action: wire.ChangeStore_REMOVE, Force: force})
+	return err
+}
+
+// The catalog forgets the copies of a store that it has given up, so that one looks drained.
+func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "data", north1, south1)
+		g.power(false, north1, south1)
+		time.Sleep(2 * goneAfter)
+		if err := g.remove(north1, false); !errors.Is(err, wire.Invalid) {
+			g.Fatalf("removing a store with one of the last copies: %v", err)
+		}
+		g.power(true, north1)
+		time.Sleep(aWhile)
+		if text, _ := g.read(file); text != "data" {
+			g.Errorf("read %q", text)
+		}
+		g.must(g.remove(south1, false))
+	})
+}
+
+func TestAStoreWhoseStraysAreKeptIsRemovedOnlyByForce(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { catalog.KeepStrays(tx, 1); return nil }))
+		g.changeStores(catalog.Drain, north1, south1)
+		if err := g.remove(south1, false); !errors.Is(err, wire.Invalid) {
+			g.Fatalf("removing a store that has not been released: %v", err)
+		}
+		g.must(g.remove(north1, false))
+		g.must(g.remove(south1, true))
+	})
+}
+
 func TestAppendsAreCompactedWhileTheyGoOn(t *testing.T) {
 	withRig(t, func(g *rig) {
 		var want strings.Builder

@@ -17,7 +17,7 @@ import (
 func TestAMountForgetsIdleFilesAndKeepsThoseInUse(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
-	const files, mostKept = 100_000, 80_000
+	const rounds, filesEach, mostKept = 20, 5000, 80_000
 	if !linuxIsAtLeast(t, 6, 18) {
 		t.Skip("this kernel cannot be asked to forget")
 	}
@@ -31,8 +31,11 @@ func TestAMountForgetsIdleFilesAndKeepsThoseInUse(t *testing.T) {
 	must(t, flock(heldFile, unix.LOCK_EX))
 	write(t, heldFile, "unsaved, ")
 
-	// One mount makes the files, and the other reads them.
-	g.Run("bench", "--files", strconv.Itoa(files), "--size", "16", "--workers", "256", "--limit", "1h", "--keep")
+	// One mount makes the files, and the other reads them. A command that took them all
+	// at once would be timed, by the limit that is meant for one that hangs.
+	for range rounds {
+		g.Run("bench", "--files", strconv.Itoa(filesEach), "--size", "16", "--workers", "256", "--limit", "1h", "--keep")
+	}
 	for _, mount := range []string{gridtest.North + "-mount", gridtest.South + "-mount"} {
 		gridtest.Eventually(t, mount+" to forget", func() error {
 			if kept := inodesKept(t, g, mount); kept > mostKept {

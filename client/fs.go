@@ -100,7 +100,7 @@ func (d *openDir) ReadDir(n int) (entries []fs.DirEntry, err error) {
 		if info == nil {
 			break
 		}
-		entries = append(entries, dirEntry{info, d})
+		entries = append(entries, dirEntry{info, info.IsDir() || info.nameOnly(), d})
 	}
 	if n > 0 && len(entries) == 0 {
 		return nil, io.EOF
@@ -110,12 +110,14 @@ func (d *openDir) ReadDir(n int) (entries []fs.DirEntry, err error) {
 
 type dirEntry struct {
 	fs.DirEntry
-	parent *openDir
+	doubtful bool
+	parent   *openDir
 }
 
-// Info asks again about a directory, whose times in a listing may lag.
+// Info asks again about a directory, whose times in a listing may lag, and about
+// an entry that came without attributes.
 func (e dirEntry) Info() (fs.FileInfo, error) {
-	if !e.IsDir() {
+	if !e.doubtful {
 		return e.DirEntry.Info()
 	}
 	return e.parent.fs.Lstat(path.Join(e.parent.name, e.Name()))

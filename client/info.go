@@ -106,13 +106,16 @@ func (at *place) info(ctx context.Context, name string) (*Info, error) {
 // ReadDir lists a directory in order of name, a page at a time, so its size does
 // not matter. An error is the last thing yielded. A name that is there from start
 // to end is seen exactly once, whatever else changes. The times of directories in
-// a listing may lag behind those that Stat gives.
+// a listing may lag behind those that Stat gives. A directory that may be read but
+// not searched is refused, since its entries have no attributes to show.
 func (d *Dir) ReadDir(ctx context.Context, name string) iter.Seq2[*Info, error] {
 	return func(yield func(*Info, error) bool) {
 		at, err := d.walk(ctx, name, true)
 		for l := (listing{at: at}); err == nil; {
 			var info *Info
-			if info, err = l.next(ctx); err == nil && (info == nil || !yield(info, nil)) {
+			if info, err = l.next(ctx); info != nil && info.nameOnly() {
+				err = wire.AccessDenied
+			} else if err == nil && (info == nil || !yield(info, nil)) {
 				return
 			}
 		}
@@ -120,6 +123,9 @@ func (d *Dir) ReadDir(ctx context.Context, name string) iter.Seq2[*Info, error] 
 		yield(nil, err)
 	}
 }
+
+// nameOnly reports whether an entry is from a directory that may not be searched.
+func (i *Info) nameOnly() bool { return i.attr.GetTicket() == 0 }
 
 // A listing is a position in a directory.
 type listing struct {

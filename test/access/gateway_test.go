@@ -21,6 +21,7 @@ func TestGateway(t *testing.T) {
 		"lets only one of two conditional writers win":       testConditions,
 		"keeps the old file when a PUT breaks off":           testInterruptedPut,
 		"applies the grid's permissions":                     testPermissions,
+		"invents no sizes for files that it cannot look up":  testUnsearchable,
 		"never loses a source to its own destination":        testCopyAndMove,
 		"never shows a stored file as a page":                testBrowsers,
 		"limits one user and not the others":                 testLimits,
@@ -137,6 +138,15 @@ func testPermissions(t *testing.T, w *world) {
 	eve.want(200, "GET /", "")
 	w.Run("credential", "revoke", "user/eve")
 	eve.want(401, "GET /", "")
+}
+
+func testUnsearchable(t *testing.T, w *world) {
+	ada, bob := w.visit(t, gridtest.North, "ada"), w.visit(t, gridtest.North, "bob")
+	ada.want(201, "MKCOL /names-only", "")
+	ada.want(201, "PUT /names-only/f", "not empty")
+	succeed(t, w.Client(gridtest.North).Chmod(t.Context(), "/names-only", 0o744))
+	ada.want(207, "PROPFIND /names-only", "", "Depth: 1")
+	bob.want(403, "PROPFIND /names-only", "", "Depth: 1")
 }
 
 func testCopyAndMove(t *testing.T, w *world) {

@@ -11,7 +11,7 @@ all three, the faults found:
 - [a repeated answer that showed another's later save](outcomes-in-buckets.md), so that two saves were mixed, or `If-Match` passed;
 - an open file that could no longer say that it was flagged.
 
-**Six readers each took one part of the code,** with the bugs found so far as their pattern: an answer that was true at one moment is acted on at another.
+**Seven readers each took one part of the code,** with the bugs found so far as their pattern: an answer that was true at one moment is acted on at another.
 Each wrote a test that failed before the fix, but for the one marked *reasoned*.
 
 | part | what could happen | needs |
@@ -22,14 +22,14 @@ Each wrote a test that failed before the fix, but for the one marked *reasoned*.
 | | a change of group waited for the close, and the old group could open the file meanwhile | no fault |
 | `cp`, `sync` | a link put in the place of a directory was followed | no fault |
 | the gateway | `If-Unmodified-Since` was ignored, so a resumed download could join two saves | no fault |
+| listings | entries of a directory that could not be searched were shown with size 0 | no fault |
 | flagged answers | [four ways](stale-reads-show-the-tail.md) in which one was later taken as current | a cut |
 | operators | a `promote` that had failed was obeyed when the server woke | a pause |
 | | generation numbers were used again | a forced promotion, or a restore |
 | | `node remove` took a store that had been silent for ten minutes for one that was drained | an outage |
 | leases | they did not count the time that a machine was suspended (*reasoned*) | a suspension |
 
-None was in the replicated core, which the simulation runs. Nearly all were where two parts meet: the kernel and the mount, a client and its
+None lost a save inside the replicated core, which the simulation runs, and which was only partly read again. Nearly all were where two parts meet: the kernel and the mount, a client and its
 last answer, an operator and a server. **Every reader found something, the last ones too,** so more such bugs should be expected.
-Not read in this way: `ledger/journal`, `fsck`, the packages inside `namespace`, and the workings of `node replace`, `mode` and `switchover`.
 
 One fix broke something else, and a reader caught that too: the fence against late changes failed saves on slow links.

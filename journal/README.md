@@ -64,6 +64,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [which-flush-is-the-close](which-flush-is-the-close.md): a shell's `>` must not publish an empty file.
 - [permissions-in-the-mount](permissions-in-the-mount.md): servers check permissions, and the kernel does not.
 - [what-a-mount-may-reuse](what-a-mount-may-reuse.md): three shortcuts that gave wrong answers.
+- [a-mount-that-aged](a-mount-that-aged.md): saves slowed as the kernel kept every inode, so the mount asks it to forget.
 
 ## The network, and scale
 

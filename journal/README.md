@@ -70,6 +70,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 
 - [pacing-the-link](pacing-the-link.md): a coordinator at each site, against each store pacing itself; no compression.
 - [tails-on-a-full-link](tails-on-a-full-link.md): why a few saves were slow while large uploads or repair filled the link.
+- [the-link-on-eight-cores](the-link-on-eight-cores.md): storms and catch-ups with and without pacing, over real packets and at 1% loss.
 - [connections](connections.md): noticing silence, and what made gRPC faster.
 - [a-crowd-of-idle-clients](a-crowd-of-idle-clients.md): ten thousand handshakes caused failovers.
 - [a-crowd-on-the-same-processors](a-crowd-on-the-same-processors.md): write buffers starved the lease; and a gate that was not kept.

@@ -167,6 +167,7 @@ func TestOpenFilesOutliveARestartOfAllServersWithOtherClocks(t *testing.T) {
 		writer, err := admin.Create(t.Context(), name)
 		g.check(err)
 		g.restart("", off, 2*off, off/2, -off)
+		g.awaitAnswer(g.Sites[0])
 		_, err = writer.Write(storedContents)
 		g.check(errors.Join(err, writer.Close()))
 		_, err = io.ReadAll(reader)
@@ -254,5 +255,6 @@ func TestWrongClocksDoNotEmptyTheTrash(t *testing.T) {
 	g.check(admin.SetTrash(ctx, "brief", 3*time.Second))
 	discard("brief/file")
 	g.restart("", 2*day, 2*day, 2*day, 0)
+	g.awaitAnswer(g.Sites[0])
 	expectKept("after a restart with three clocks ahead")
 }

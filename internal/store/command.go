@@ -10,7 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/store/depot"
+	"github.com/twinfs/twinfs/internal/store/disk"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -49,7 +49,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	}
 	// Any metadata server may look, even one that has not heard of the newest epoch.
 	if looks := len(cmd.Replicate)+len(cmd.Put)+len(cmd.Delete) == 0 && cmd.Compose == nil; cmd.Epoch != 0 || !looks {
-		if err := s.depot.Fence(cmd.Epoch); err != nil {
+		if err := s.disk.Fence(cmd.Epoch); err != nil {
 			return nil, err
 		}
 	}
@@ -57,7 +57,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	if cmd.Urgent {
 		memory = s.urgent
 	}
-	reply = &wire.StoreCommandReply{LastSerial: s.depot.LastSerial()}
+	reply = &wire.StoreCommandReply{LastSerial: s.disk.LastSerial()}
 	switch {
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)
@@ -70,11 +70,11 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	case len(cmd.Verify) > 0:
 		// Verifying says whether a copy is to be given up, so it does not queue behind repair.
 		reply.Results = eachItem(ctx, s.urgent, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (*wire.Receipt, error) {
-			return nil, s.depot.Verify(ctx, nameOf(cmd.Verify[i]))
+			return nil, s.disk.Verify(ctx, nameOf(cmd.Verify[i]))
 		})
 	case len(cmd.Delete) > 0:
 		reply.Results, err = s.delete(cmd)
-		reply.LastWrite = s.depot.LastWrite()
+		reply.LastWrite = s.disk.LastWrite()
 	case cmd.List != nil:
 		reply.Copies, reply.More, err = s.list(cmd.List)
 	}
@@ -117,7 +117,7 @@ func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd 
 
 // settle keeps blobs that have been riding in the journal.
 func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
-	results, sound := make([]*wire.Placed, len(items)), make([]depot.Small, 0, len(items))
+	results, sound := make([]*wire.Placed, len(items)), make([]disk.Small, 0, len(items))
 	for i, item := range items {
 		switch data := item.Blob.GetInline(); {
 		case len(data) > blobio.SmallBlob || uint64(len(data)) != item.Blob.GetSize():
@@ -125,15 +125,15 @@ func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
 		case wire.Checksum(0, data) != item.Blob.GetChecksum():
 			results[i] = placed(nil, errChecksum)
 		default:
-			sound = append(sound, depot.Small{Blob: blobOf(item.Ino, item.Blob.GetId()), Data: data, Checksum: item.Blob.GetChecksum()})
+			sound = append(sound, disk.Small{Blob: blobOf(item.Ino, item.Blob.GetId()), Data: data, Checksum: item.Blob.GetChecksum()})
 		}
 	}
-	copies, err := s.depot.PutAll(sound)
+	copies, err := s.disk.PutAll(sound)
 	for i := range results {
 		switch {
 		case results[i] != nil:
 		case len(copies) == 0:
-			results[i] = placed(s.receipt(depot.Copy{}, err))
+			results[i] = placed(s.receipt(disk.Copy{}, err))
 		default:
 			results[i], copies = placed(s.receipt(copies[0], nil)), copies[1:]
 		}
@@ -142,15 +142,15 @@ func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
 }
 
 func (s *server) delete(cmd *wire.StoreCommand) ([]*wire.Placed, error) {
-	names, results := make([]depot.Name, len(cmd.Delete)), make([]*wire.Placed, len(cmd.Delete))
+	names, results := make([]disk.Name, len(cmd.Delete)), make([]*wire.Placed, len(cmd.Delete))
 	for i, name := range cmd.Delete {
 		names[i], results[i] = nameOf(name), &wire.Placed{}
 	}
-	return results, s.depot.Delete(cmd.Epoch, names)
+	return results, s.disk.Delete(cmd.Epoch, names)
 }
 
 func (s *server) list(req *wire.ListCopies) ([]*wire.ListedCopy, bool, error) {
-	copies, more, err := s.depot.List(req.After, cmp.Or(req.Through, math.MaxUint64), int(min(cmp.Or(req.Limit, maxItems), maxItems)))
+	copies, more, err := s.disk.List(req.After, cmp.Or(req.Through, math.MaxUint64), int(min(cmp.Or(req.Limit, maxItems), maxItems)))
 	listed := make([]*wire.ListedCopy, len(copies))
 	for i, c := range copies {
 		name := &wire.CopyName{Ino: c.Ino, Blob: idOf(c.Blob), Serial: c.Serial}

@@ -22,10 +22,10 @@ func (s *server) compose(ctx context.Context, c *wire.ComposeBlob, repair bool) 
 	if err != nil {
 		return nil, err
 	}
-	if err := s.depot.Accepting(total); err != nil {
+	if err := s.disk.Accepting(total); err != nil {
 		return nil, err
 	}
-	w := s.depot.Create(blobOf(c.Ino, c.Id))
+	w := s.disk.Create(blobOf(c.Ino, c.Id))
 	defer w.Close()
 	buffer := make([]byte, min(total, composeBuffer))
 	pieces, used := c.Pieces, int64(0) // used is how much of the first piece is done
@@ -75,7 +75,7 @@ func (s *server) readPiece(ctx context.Context, from blobio.Range, p []byte) err
 		if held.Store != s.identity.Load().store {
 			continue
 		}
-		if r, err := s.depot.Reader(nameOf(&wire.CopyName{Ino: from.Ino, Blob: from.Blob.Id, Serial: held.Serial})); err == nil {
+		if r, err := s.disk.Reader(nameOf(&wire.CopyName{Ino: from.Ino, Blob: from.Blob.Id, Serial: held.Serial})); err == nil {
 			err = r.Fill(p, from.Offset)
 			if r.Close(); err == nil {
 				return nil

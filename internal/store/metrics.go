@@ -44,9 +44,9 @@ func (s *server) Ready() error {
 
 // Figures implements monitor.Subject.
 func (s *server) Figures(sheet monitor.Sheet) {
-	space := s.depot.Space()
+	space := s.disk.Space()
 	sheet.Gauge("twinfs_store_capacity_bytes", "What the store can hold.", float64(space.Capacity))
 	sheet.Gauge("twinfs_store_free_bytes", "Room for new copies.", float64(space.Free))
-	sheet.Gauge("twinfs_store_stalled_seconds", "How long the disk has kept an operation waiting.", s.depot.Stalled().Seconds())
-	sheet.Counter("twinfs_store_scrubbed_bytes_total", "Bytes that the scrub has verified.", float64(s.depot.Scrubbed()))
+	sheet.Gauge("twinfs_store_stalled_seconds", "How long the disk has kept an operation waiting.", s.disk.Stalled().Seconds())
+	sheet.Counter("twinfs_store_scrubbed_bytes_total", "Bytes that the scrub has verified.", float64(s.disk.Scrubbed()))
 }

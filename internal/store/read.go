@@ -38,7 +38,7 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 	if err := s.mayRead(ctx, peer, req); err != nil {
 		return err
 	}
-	r, err := s.depot.Reader(nameOf(req.Copy))
+	r, err := s.disk.Reader(nameOf(req.Copy))
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ import (
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/store/depot"
+	"github.com/twinfs/twinfs/internal/store/disk"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -102,14 +102,14 @@ type server struct {
 	wire.UnimplementedStoreServer
 	Options
 	seal   *auth.Seal
-	depot  *depot.Depot
+	disk   *disk.Disk
 	others *blobio.Client
 	clocks *gridclock.Asker
 	stores storelist.Copy
 	tasks  sync.WaitGroup
 
 	identity   atomic.Pointer[identity] // nil until the first registration
-	damage     chan depot.Name
+	damage     chan disk.Name
 	unreported unreported
 
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
@@ -139,19 +139,19 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		Options: o,
 		seal:    o.Dialer.Cred.Seal(),
 		clocks:  gridclock.NewAsker(o.Dialer),
-		damage:  make(chan depot.Name, damageQueue),
+		damage:  make(chan disk.Name, damageQueue),
 		limits:  newLimits(),
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
-	s.unreported.names, s.unreported.news = map[depot.Name]bool{}, wait.NewBell()
+	s.unreported.names, s.unreported.news = map[disk.Name]bool{}, wait.NewBell()
 	var err error
-	if s.depot, err = depot.Open(o.FS, o.Dir, depot.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
+	if s.disk, err = disk.Open(o.FS, o.Dir, disk.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
 		return err
 	}
 	s.loadCapacity()
 	s.others = blobio.New(blobio.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
-	return errors.Join(s.serve(ctx, l), s.others.Close(), s.depot.Close())
+	return errors.Join(s.serve(ctx, l), s.others.Close(), s.disk.Close())
 }
 
 func (s *server) serve(ctx context.Context, l net.Listener) error {
@@ -181,25 +181,25 @@ func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error)
 }
 
 func (s *server) checkDisk() error {
-	if stalled := s.depot.Stalled(); stalled > stallLimit {
+	if stalled := s.disk.Stalled(); stalled > stallLimit {
 		return wire.Errorf(wire.Damaged, "the disk has not answered for %v", stalled.Round(time.Second))
 	}
 	return nil
 }
 
-func blobOf(ino uint64, id *wire.BlobID) depot.Blob {
-	return depot.Blob{Ino: ino, Session: id.GetSession(), Number: id.GetNumber()}
+func blobOf(ino uint64, id *wire.BlobID) disk.Blob {
+	return disk.Blob{Ino: ino, Session: id.GetSession(), Number: id.GetNumber()}
 }
 
-func nameOf(n *wire.CopyName) depot.Name {
-	return depot.Name{Blob: blobOf(n.GetIno(), n.GetBlob()), Serial: n.GetSerial()}
+func nameOf(n *wire.CopyName) disk.Name {
+	return disk.Name{Blob: blobOf(n.GetIno(), n.GetBlob()), Serial: n.GetSerial()}
 }
 
-func idOf(b depot.Blob) *wire.BlobID { return &wire.BlobID{Session: b.Session, Number: b.Number} }
+func idOf(b disk.Blob) *wire.BlobID { return &wire.BlobID{Session: b.Session, Number: b.Number} }
 
-// receipt seals the outcome of a write to the depot, which takes copies only once
+// receipt seals the outcome of a write to the disk, which takes copies only once
 // the store has an identity.
-func (s *server) receipt(c depot.Copy, err error) (*wire.Receipt, error) {
+func (s *server) receipt(c disk.Copy, err error) (*wire.Receipt, error) {
 	writes[monitor.OutcomeOf(wire.FailureOf(err))].Inc()
 	if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/durable"
-	"github.com/twinfs/twinfs/internal/store/depot"
+	"github.com/twinfs/twinfs/internal/store/disk"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -28,12 +28,12 @@ const (
 // copies as sound, so they must not be forgotten at a restart.
 type unreported struct {
 	mu      sync.Mutex
-	names   map[depot.Name]bool
+	names   map[disk.Name]bool
 	changed bool
 	news    wait.Bell
 }
 
-func (u *unreported) add(name depot.Name) {
+func (u *unreported) add(name disk.Name) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if !u.names[name] && len(u.names) < damageQueue {
@@ -42,7 +42,7 @@ func (u *unreported) add(name depot.Name) {
 	}
 }
 
-func (u *unreported) remove(name depot.Name) {
+func (u *unreported) remove(name disk.Name) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	delete(u.names, name)
@@ -51,7 +51,7 @@ func (u *unreported) remove(name depot.Name) {
 }
 
 // take returns the names, if they have changed since the last call.
-func (u *unreported) take() (names []depot.Name, changed bool) {
+func (u *unreported) take() (names []disk.Name, changed bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if changed, u.changed = u.changed, false; changed {
@@ -60,7 +60,7 @@ func (u *unreported) take() (names []depot.Name, changed bool) {
 	return names, changed
 }
 
-func encodeNames(names []depot.Name) []byte {
+func encodeNames(names []disk.Name) []byte {
 	b := []byte{unreportedVersion}
 	for _, n := range names {
 		for _, field := range [...]uint64{n.Ino, n.Session, n.Number, n.Serial} {
@@ -71,14 +71,14 @@ func encodeNames(names []depot.Name) []byte {
 }
 
 // decodeNames returns nothing for a file that is damaged. The scrub makes up for that.
-func decodeNames(b []byte) (names []depot.Name) {
+func decodeNames(b []byte) (names []disk.Name) {
 	end := len(b) - 4
 	if end%nameBytes != 1 || b[0] != unreportedVersion || binary.BigEndian.Uint32(b[end:]) != wire.Checksum(0, b[:end]) {
 		return nil
 	}
 	for n := range slices.Chunk(b[1:end], nameBytes) {
 		field := func(i int) uint64 { return binary.BigEndian.Uint64(n[8*i:]) }
-		names = append(names, depot.Name{Blob: depot.Blob{Ino: field(0), Session: field(1), Number: field(2)}, Serial: field(3)})
+		names = append(names, disk.Name{Blob: disk.Blob{Ino: field(0), Session: field(1), Number: field(2)}, Serial: field(3)})
 	}
 	return names
 }

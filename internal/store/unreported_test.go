@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/store/depot"
+	"github.com/twinfs/twinfs/internal/store/disk"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -27,7 +27,7 @@ func TestDamageThatCouldNotBeReportedOutlastsARestart(t *testing.T) {
 }
 
 func FuzzDecodeNames(f *testing.F) {
-	f.Add(encodeNames([]depot.Name{{Blob: depot.Blob{Ino: 1, Session: 2, Number: 3}, Serial: 4}}))
+	f.Add(encodeNames([]disk.Name{{Blob: disk.Blob{Ino: 1, Session: 2, Number: 3}, Serial: 4}}))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if names := decodeNames(b); names != nil && !bytes.Equal(encodeNames(names), b) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/gridclock"
-	"github.com/twinfs/twinfs/internal/store/depot"
+	"github.com/twinfs/twinfs/internal/store/disk"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -55,7 +55,7 @@ func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepRepl
 		s.clocks.Learn(gridclock.Reading{Clock: answer.Clock, Now: answer.Now})
 	}
 	// Learning the epoch early shortens a deposed primary's reach.
-	if err := s.depot.Fence(reply.GetUpkeep().GetEpoch()); err != nil && wire.KindOf(err) != wire.OldEpoch {
+	if err := s.disk.Fence(reply.GetUpkeep().GetEpoch()); err != nil && wire.KindOf(err) != wire.OldEpoch {
 		s.Log.Warn("the epoch could not be recorded", "error", err)
 	}
 	return reply.GetUpkeep(), nil
@@ -76,16 +76,16 @@ func (s *server) stayRegistered(ctx context.Context) {
 // register begins a new life, and reports false if ctx ended first.
 func (s *server) register(ctx context.Context) bool {
 	// The primary gives up every serial above this one, so it must hold still.
-	last, boot := s.depot.Suspend(), rand.Uint64()
+	last, boot := s.disk.Suspend(), rand.Uint64()
 	for complaint := ""; ctx.Err() == nil; sleepAbout(ctx, retryEvery) {
-		space := s.depot.Space()
+		space := s.disk.Space()
 		reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{
-			Boot: boot, Address: s.Address, LastSerial: last, LastWrite: s.depot.LastWrite(),
+			Boot: boot, Address: s.Address, LastSerial: last, LastWrite: s.disk.LastWrite(),
 			Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		}}})
 		if err == nil {
 			s.identity.Store(&identity{reply.GetStore(), reply.GetLife()})
-			if err = s.depot.Begin(reply.GetLife()); err == nil {
+			if err = s.disk.Begin(reply.GetLife()); err == nil {
 				s.acknowledged.Store(true)
 				s.Log.Info("registered", "store", reply.GetStore(), "life", reply.GetLife())
 				return true
@@ -106,7 +106,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 		s.Log.Error("keeping silent, so that the copies here are made again elsewhere", "error", err)
 		return false
 	}
-	space := s.depot.Space()
+	space := s.disk.Space()
 	sent, received := transport.Crossed()
 	visitors := s.visitors.toAsk()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
@@ -124,7 +124,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 }
 
 // noteDamage drops what does not fit: the next read or scrub finds it again.
-func (s *server) noteDamage(name depot.Name) {
+func (s *server) noteDamage(name disk.Name) {
 	s.unreported.add(name)
 	select {
 	case s.damage <- name:
@@ -138,14 +138,14 @@ func (s *server) reportDamage(ctx context.Context) {
 	var reports errgroup.Group
 	reports.SetLimit(damageReports)
 	defer reports.Wait()
-	recent, since := map[depot.Name]bool{}, time.Now()
+	recent, since := map[disk.Name]bool{}, time.Now()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case name := <-s.damage:
 			if time.Since(since) > damageMemory {
-				recent, since = map[depot.Name]bool{}, time.Now()
+				recent, since = map[disk.Name]bool{}, time.Now()
 			}
 			if recent[name] {
 				continue
@@ -167,7 +167,7 @@ func (s *server) reportDamage(ctx context.Context) {
 }
 
 // reportOwn reports whether the primary heard.
-func (s *server) reportOwn(ctx context.Context, name depot.Name) bool {
+func (s *server) reportOwn(ctx context.Context, name disk.Name) bool {
 	id := s.identity.Load()
 	if id == nil {
 		return false
@@ -178,7 +178,7 @@ func (s *server) reportOwn(ctx context.Context, name depot.Name) bool {
 }
 
 // reportOther passes on what a fetch found. A store is believed about its own
-// copies, so only the depot's word on those is passed on.
+// copies, so only the disk's word on those is passed on.
 func (s *server) reportOther(ctx context.Context, report *wire.ReportCopy) {
 	if id := s.identity.Load(); id == nil || id.store == report.Copy.GetStore() {
 		return
@@ -191,7 +191,7 @@ func (s *server) reportOther(ctx context.Context, report *wire.ReportCopy) {
 func (s *server) tend(ctx context.Context) {
 	for wait.Sleep(ctx, wait.Lull(tendEvery)) {
 		s.loadCapacity()
-		if err := s.depot.Tend(ctx); err != nil && ctx.Err() == nil {
+		if err := s.disk.Tend(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Warn("dead space could not be reclaimed", "error", err)
 		}
 	}
@@ -207,13 +207,13 @@ func (s *server) loadCapacity() {
 			capacity = s.Capacity
 		}
 	}
-	s.depot.SetCapacity(capacity)
+	s.disk.SetCapacity(capacity)
 }
 
 func (s *server) scrub(ctx context.Context) {
 	tuning := s.Dialer.Grid.Tuning
 	for tuning.ScrubRate > 0 && sleepAbout(ctx, tuning.ScrubRest) {
-		if err := s.depot.Scrub(ctx, tuning.ScrubRate); err == nil {
+		if err := s.disk.Scrub(ctx, tuning.ScrubRate); err == nil {
 			scrubs.Inc()
 		} else if ctx.Err() == nil {
 			s.Log.Warn("the scrub stopped", "error", err)

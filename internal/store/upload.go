@@ -68,7 +68,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	if err := s.mayWrite(ctx, peer, h.Grant, h.Ino, h.Blob); err != nil {
 		return nil, err
 	}
-	if err := s.depot.Accepting(0); err != nil {
+	if err := s.disk.Accepting(0); err != nil {
 		return nil, err
 	}
 	h.User = userOf(peer, h)
@@ -113,7 +113,7 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 			defer onward.stream.Close()
 		}
 	}
-	w := s.depot.Create(blobOf(h.Ino, h.Blob))
+	w := s.disk.Create(blobOf(h.Ino, h.Blob))
 	defer w.Close()
 	for {
 		part, err := next()
@@ -186,10 +186,10 @@ func (w *faultWriter) Write(p []byte) (n int, err error) {
 // fetch makes a copy here of the whole of a blob.
 func (s *server) fetch(ctx context.Context, from blobio.Range) (*wire.Receipt, error) {
 	from.Length = int64(from.Blob.GetSize())
-	if err := s.depot.Accepting(from.Length); err != nil {
+	if err := s.disk.Accepting(from.Length); err != nil {
 		return nil, err
 	}
-	w := s.depot.Create(blobOf(from.Ino, from.Blob.GetId()))
+	w := s.disk.Create(blobOf(from.Ino, from.Blob.GetId()))
 	defer w.Close()
 	sink := &faultWriter{Writer: w}
 	if err := s.others.Copy(ctx, sink, from); sink.err != nil {

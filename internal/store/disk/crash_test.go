@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"errors"
@@ -18,13 +18,13 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// promises is what a depot has said about its copies.
+// promises is what a disk has said about its copies.
 type promises struct {
 	kept, deleted map[Copy]bool
 	last          uint64
 }
 
-// A crashRun works a depot from several goroutines, and takes its power away at
+// A crashRun works a disk from several goroutines, and takes its power away at
 // some disk operation.
 type crashRun struct {
 	*fixture

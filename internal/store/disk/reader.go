@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"context"
@@ -16,14 +16,14 @@ import (
 // A Reader reads one copy, and goes on doing so if it is moved or deleted.
 type Reader struct {
 	Copy
-	depot *Depot
+	disk  *Disk
 	file  vfs.File
 	start int64
 }
 
-// Reader opens a copy. It fails with NotFound or Damaged if the depot cannot
+// Reader opens a copy. It fails with NotFound or Damaged if the disk cannot
 // serve it. The caller must Close the Reader.
-func (d *Depot) Reader(name Name) (*Reader, error) {
+func (d *Disk) Reader(name Name) (*Reader, error) {
 	var tried place
 	for {
 		p, err := d.find(name)
@@ -39,7 +39,7 @@ func (d *Depot) Reader(name Name) (*Reader, error) {
 		}
 		file, err := d.fs.Open(path)
 		if err == nil {
-			return &Reader{Copy: p.Copy, depot: d, file: file, start: p.offset}, nil
+			return &Reader{Copy: p.Copy, disk: d, file: file, start: p.offset}, nil
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -47,7 +47,7 @@ func (d *Depot) Reader(name Name) (*Reader, error) {
 	}
 }
 
-func (d *Depot) damaged(name Name, why string) error {
+func (d *Disk) damaged(name Name, why string) error {
 	d.opts.OnDamage(name)
 	return wire.Errorf(wire.Damaged, "copy %#x of inode %d: %s", name.Serial, name.Ino, why)
 }
@@ -62,7 +62,7 @@ func (r *Reader) Fill(p []byte, offset int64) error {
 	if offset < 0 || offset > r.Size || int64(len(p)) > r.Size-offset {
 		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
 	}
-	defer r.depot.waits.end(r.depot.waits.begin())
+	defer r.disk.waits.end(r.disk.waits.begin())
 	for len(p) > 0 {
 		skip, n := offset%blockSize, len(p)
 		if offset+int64(n) < r.Size {
@@ -100,7 +100,7 @@ func (r *Reader) readBlocks(p []byte, offset int64) error {
 	for ; len(p) > 0; block++ {
 		n := min(len(p), blockSize)
 		if wire.Checksum(0, p[:n])^blockSalt(r.Blob, block) != order.Uint32(sums) {
-			return r.depot.damaged(r.Name, "a block fails its checksum")
+			return r.disk.damaged(r.Name, "a block fails its checksum")
 		}
 		p, sums = p[n:], sums[sumSize:]
 	}
@@ -115,9 +115,9 @@ func (r *Reader) readStored(p []byte, offset int64) error {
 	case n == len(p):
 		return nil
 	case errors.Is(err, io.EOF):
-		return r.depot.damaged(r.Name, "its file is cut short")
+		return r.disk.damaged(r.Name, "its file is cut short")
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
-		return r.depot.damaged(r.Name, err.Error())
+		return r.disk.damaged(r.Name, err.Error())
 	}
 	return err
 }
@@ -125,12 +125,12 @@ func (r *Reader) readStored(p []byte, offset int64) error {
 const verifyStep = 4 * blockSize
 
 // Verify reads and checks the whole of a copy.
-func (d *Depot) Verify(ctx context.Context, name Name) error {
+func (d *Disk) Verify(ctx context.Context, name Name) error {
 	return d.verify(name, func(int) error { return ctx.Err() })
 }
 
 // verify calls pace before it reads each piece.
-func (d *Depot) verify(name Name, pace func(bytes int) error) error {
+func (d *Disk) verify(name Name, pace func(bytes int) error) error {
 	r, err := d.Reader(name)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"time"
@@ -24,10 +24,10 @@ const (
 // arrives quickly goes past it, each segment being written while the next arrives.
 // No page is written both ways.
 type appender struct {
-	depot *Depot
-	path  string
-	file  vfs.File
-	size  int64
+	disk *Disk
+	path string
+	file vfs.File
+	size int64
 
 	started int64     // writeback has been started up to here
 	began   time.Time // when the present segment did
@@ -72,7 +72,7 @@ func (a *appender) writeCached(p []byte) error {
 func (a *appender) beginSegment() {
 	quick := time.Since(a.began) < quickSegment
 	if a.began = time.Now(); quick && a.size >= cachedBytes && a.openDirect() {
-		a.segment = a.depot.segments.take()
+		a.segment = a.disk.segments.take()
 	}
 }
 
@@ -80,7 +80,7 @@ func (a *appender) beginSegment() {
 func (a *appender) openDirect() bool {
 	if a.direct == nil && !a.noDirect {
 		var err error
-		if a.direct, err = a.depot.fs.OpenReadWrite(a.path, writeCategory); err == nil {
+		if a.direct, err = a.disk.fs.OpenReadWrite(a.path, writeCategory); err == nil {
 			_, err = unix.FcntlInt(a.direct.Fd(), unix.F_SETFL, unix.O_DIRECT)
 		}
 		a.noDirect = err != nil
@@ -93,7 +93,7 @@ func (a *appender) writeBehind(offset int64) error {
 	if err := a.catchUp(); err != nil {
 		return err
 	}
-	d, segment, done := a.depot, a.segment, make(chan error, 1)
+	d, segment, done := a.disk, a.segment, make(chan error, 1)
 	a.segment, a.behind = nil, done
 	go func() {
 		wait := d.waits.begin()
@@ -130,7 +130,7 @@ func (a *appender) sync() error {
 func (a *appender) close() {
 	_ = a.catchUp()
 	if a.segment != nil {
-		a.depot.segments.release(a.segment)
+		a.disk.segments.release(a.segment)
 	}
 	if a.direct != nil {
 		_ = a.direct.Close()

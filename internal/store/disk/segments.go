@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"sync"

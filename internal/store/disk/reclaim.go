@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"context"
@@ -26,7 +26,7 @@ type packUse struct {
 }
 
 // reclaim removes the empty packs, and empties one more if that is called for.
-func (d *Depot) reclaim(ctx context.Context) (more bool, err error) {
+func (d *Disk) reclaim(ctx context.Context) (more bool, err error) {
 	if err := d.removeEmptyPacks(ctx); err != nil {
 		return false, err
 	}
@@ -50,7 +50,7 @@ func (d *Depot) reclaim(ctx context.Context) (more bool, err error) {
 }
 
 // deadestPack returns zero if there is too little dead space to be worth the work.
-func (d *Depot) deadestPack() (deadest uint64) {
+func (d *Disk) deadestPack() (deadest uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var dead int64
@@ -74,7 +74,7 @@ func (d *Depot) deadestPack() (deadest uint64) {
 
 // emptyPack moves a closed pack's copies to the head of the log. They go as they
 // are stored, sums and all, so that damage is neither hidden nor spread.
-func (d *Depot) emptyPack(ctx context.Context, number uint64) error {
+func (d *Disk) emptyPack(ctx context.Context, number uint64) error {
 	for after := uint64(0); ctx.Err() == nil; {
 		j, size := &job{}, 0
 		from, to := key(keyMember, number, after+1), key(keyMember, number, math.MaxUint64)
@@ -100,7 +100,7 @@ func (d *Depot) emptyPack(ctx context.Context, number uint64) error {
 
 // readForMove returns no bytes for a copy that is gone or unreadable. One that is
 // unreadable has been reported, and keeps its pack until it is deleted.
-func (d *Depot) readForMove(serial uint64) (e entry, stored []byte, err error) {
+func (d *Disk) readForMove(serial uint64) (e entry, stored []byte, err error) {
 	p, found, err := lookup(d.index, serial)
 	if err != nil || !found {
 		return e, nil, err
@@ -117,7 +117,7 @@ func (d *Depot) readForMove(serial uint64) (e entry, stored []byte, err error) {
 	return entry{op: opMove, Copy: p.Copy}, stored, err
 }
 
-func (d *Depot) removeEmptyPacks(ctx context.Context) error {
+func (d *Disk) removeEmptyPacks(ctx context.Context) error {
 	var empty []uint64
 	d.mu.Lock()
 	for number, use := range d.packs {

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"errors"
@@ -13,7 +13,7 @@ const folderShift = 12 // a folder holds 4,096 consecutive file numbers
 
 // A Writer builds one copy of any size. Nothing of it counts before Commit.
 type Writer struct {
-	depot    *Depot
+	disk     *Disk
 	blob     Blob
 	size     int64
 	checksum uint32
@@ -27,8 +27,8 @@ type Writer struct {
 }
 
 // Create starts a copy. The caller must Close the Writer.
-func (d *Depot) Create(blob Blob) *Writer {
-	return &Writer{depot: d, blob: blob, sums: blockSums{blob: blob}}
+func (d *Disk) Create(blob Blob) *Writer {
+	return &Writer{disk: d, blob: blob, sums: blockSums{blob: blob}}
 }
 
 // Write adds bytes to the copy. After an error, only Close may be called.
@@ -42,11 +42,11 @@ func (w *Writer) Write(p []byte) (int, error) {
 		w.small = append(w.small, p...)
 		return len(p), nil
 	}
-	if err := w.depot.reserve(size - w.reserved); err != nil {
+	if err := w.disk.reserve(size - w.reserved); err != nil {
 		return 0, err
 	}
 	w.reserved = size
-	defer w.depot.waits.end(w.depot.waits.begin())
+	defer w.disk.waits.end(w.disk.waits.begin())
 	if w.file == nil {
 		if err := w.createFile(); err != nil {
 			return 0, err
@@ -60,7 +60,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 }
 
 func (w *Writer) createFile() error {
-	d := w.depot
+	d := w.disk
 	d.mu.Lock()
 	w.number = d.nextFile
 	d.nextFile++
@@ -75,7 +75,7 @@ func (w *Writer) createFile() error {
 	if err != nil {
 		return err
 	}
-	w.file = &appender{depot: d, path: path, file: file}
+	w.file = &appender{disk: d, path: path, file: file}
 	w.sums.write(w.small)
 	err = w.file.write(w.small)
 	w.small = nil
@@ -87,7 +87,7 @@ func (w *Writer) Sum() (int64, uint32) { return w.size, w.checksum }
 
 // Commit returns once the copy is durable.
 func (w *Writer) Commit() (Copy, error) {
-	d := w.depot
+	d := w.disk
 	if w.size <= MaxPacked {
 		return d.Put(w.blob, w.small, w.checksum)
 	}
@@ -111,9 +111,9 @@ func (w *Writer) Commit() (Copy, error) {
 
 // releaseNumber lets the file floor pass the file, which is now logged or removed.
 func (w *Writer) releaseNumber() {
-	w.depot.mu.Lock()
-	defer w.depot.mu.Unlock()
-	delete(w.depot.unlogged, w.number)
+	w.disk.mu.Lock()
+	defer w.disk.mu.Unlock()
+	delete(w.disk.unlogged, w.number)
 	w.number = 0
 }
 
@@ -124,28 +124,28 @@ func (w *Writer) Close() {
 		w.file = nil
 	}
 	if w.number != 0 {
-		if err := w.depot.removeFiles([]uint64{w.number}); err != nil {
-			w.depot.opts.Log.Warn("a partial copy stays until the next start", "error", err)
+		if err := w.disk.removeFiles([]uint64{w.number}); err != nil {
+			w.disk.opts.Log.Warn("a partial copy stays until the next start", "error", err)
 		} else {
 			w.releaseNumber()
 		}
 	}
-	w.depot.release(w.reserved)
+	w.disk.release(w.reserved)
 	w.reserved = 0
 }
 
-func (d *Depot) filesDir() string { return d.fs.PathJoin(d.dir, "blobs") }
+func (d *Disk) filesDir() string { return d.fs.PathJoin(d.dir, "blobs") }
 
-func (d *Depot) folderPath(folder uint64) string {
+func (d *Disk) folderPath(folder uint64) string {
 	return d.fs.PathJoin(d.filesDir(), fmt.Sprintf("%07x", folder))
 }
 
-func (d *Depot) filePath(number uint64) string {
+func (d *Disk) filePath(number uint64) string {
 	return d.fs.PathJoin(d.folderPath(number>>folderShift), fmt.Sprintf("%010x", number))
 }
 
 // makeFolder returns once the folder durably exists.
-func (d *Depot) makeFolder(folder uint64) error {
+func (d *Disk) makeFolder(folder uint64) error {
 	if d.folderMade.Load() == folder+1 {
 		return nil
 	}
@@ -160,7 +160,7 @@ func (d *Depot) makeFolder(folder uint64) error {
 }
 
 // removeFiles durably removes those of the files that exist.
-func (d *Depot) removeFiles(numbers []uint64) error {
+func (d *Disk) removeFiles(numbers []uint64) error {
 	folders := map[uint64]bool{}
 	for _, number := range numbers {
 		if err := d.fs.Remove(d.filePath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -180,8 +180,8 @@ func (d *Depot) removeFiles(numbers []uint64) error {
 }
 
 // removeUnloggedFiles clears away the uploads that a crash interrupted. It looks
-// only above the file floor, so its cost does not grow with the depot.
-func (d *Depot) removeUnloggedFiles() error {
+// only above the file floor, so its cost does not grow with the disk.
+func (d *Disk) removeUnloggedFiles() error {
 	d.nextFile = max(d.head.nextFile, 1)
 	folders, err := d.numbered(d.filesDir(), "")
 	if err != nil {

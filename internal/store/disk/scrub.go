@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 
 // Scrub verifies every copy once, at about the given rate, and tells OnDamage of
 // the bad ones. A pass that was interrupted goes on from where it had got to.
-func (d *Depot) Scrub(ctx context.Context, bytesPerSecond int64) error {
+func (d *Disk) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), verifyStep)
 	pace := func(bytes int) error {
 		d.scrubbed.Add(int64(bytes))
@@ -52,5 +52,5 @@ func (d *Depot) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	}
 }
 
-// Scrubbed returns how many bytes scrubs have read since the depot was opened.
-func (d *Depot) Scrubbed() int64 { return d.scrubbed.Load() }
+// Scrubbed returns how many bytes scrubs have read since the disk was opened.
+func (d *Disk) Scrubbed() int64 { return d.scrubbed.Load() }

@@ -1,4 +1,4 @@
-// Package depot is a store's disk: immutable copies of blobs, named by serial,
+// Package disk is a store's disk: immutable copies of blobs, named by serial,
 // with a checksum for every block.
 //
 // The packs are the log. Every change is an entry in a frame appended to the
@@ -16,7 +16,7 @@
 //     longer needs it for replay.
 //
 // Lock order: fence, logMu, mu. Only logMu and fence are held across disk writes.
-package depot
+package disk
 
 import (
 	"context"
@@ -56,7 +56,7 @@ type Copy struct {
 	Checksum uint32
 }
 
-// Options configures a Depot.
+// Options configures a Disk.
 type Options struct {
 	Log *slog.Logger
 	// OnDamage hears of each copy that a read finds damaged. It must not block.
@@ -66,8 +66,8 @@ type Options struct {
 	PackBytes int64
 }
 
-// A Depot is safe for concurrent use, but Close must come after all other calls.
-type Depot struct {
+// A Disk is safe for concurrent use, but Close must come after all other calls.
+type Disk struct {
 	fs    vfs.FS
 	dir   string
 	opts  Options
@@ -103,16 +103,16 @@ type Depot struct {
 	flushed uint64     // the frame number at the last flush of the index
 }
 
-// Open recovers the depot in dir, or makes an empty one. It serves reads and
+// Open recovers the disk in dir, or makes an empty one. It serves reads and
 // deletions at once, and takes new copies after Begin.
-func Open(fs vfs.FS, dir string, o Options) (*Depot, error) {
+func Open(fs vfs.FS, dir string, o Options) (*Disk, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
 	if o.OnDamage == nil {
 		o.OnDamage = func(Name) {}
 	}
-	d := &Depot{
+	d := &Disk{
 		fs: fs, dir: dir, opts: o,
 		jobs:     make(chan *job, 1024),
 		stopped:  make(chan struct{}),
@@ -130,7 +130,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Depot, error) {
 }
 
 // Close releases the disk. It adds nothing to what is already durable.
-func (d *Depot) Close() error {
+func (d *Disk) Close() error {
 	close(d.jobs)
 	<-d.stopped
 	d.closePack()
@@ -139,7 +139,7 @@ func (d *Depot) Close() error {
 
 // Suspend refuses new copies until Begin, and returns the highest serial that
 // was ever made durable.
-func (d *Depot) Suspend() uint64 {
+func (d *Disk) Suspend() uint64 {
 	d.logMu.Lock()
 	defer d.logMu.Unlock()
 	d.serial = 0
@@ -148,7 +148,7 @@ func (d *Depot) Suspend() uint64 {
 }
 
 // Begin starts a new life, whose serials are above all earlier ones.
-func (d *Depot) Begin(life uint64) error {
+func (d *Disk) Begin(life uint64) error {
 	d.logMu.Lock()
 	defer d.logMu.Unlock()
 	if last := d.LastSerial() >> wire.LifeShift; life <= last || life >= 1<<(64-wire.LifeShift) {
@@ -161,7 +161,7 @@ func (d *Depot) Begin(life uint64) error {
 
 // Accepting returns the error with which a copy of this size would fail just now,
 // so that its bytes need not be sent in vain.
-func (d *Depot) Accepting(size int64) error {
+func (d *Disk) Accepting(size int64) error {
 	if !d.living.Load() {
 		return errSuspended
 	}
@@ -175,13 +175,13 @@ func (d *Depot) Accepting(size int64) error {
 }
 
 // LastSerial returns the highest serial that was ever made durable.
-func (d *Depot) LastSerial() uint64 { return d.checkpoint().lastSerial }
+func (d *Disk) LastSerial() uint64 { return d.checkpoint().lastSerial }
 
 // LastWrite returns how many writes were ever made durable. Only a disk that is put
 // back from a backup, or damaged, makes it fall.
-func (d *Depot) LastWrite() uint64 { return d.checkpoint().frame }
+func (d *Disk) LastWrite() uint64 { return d.checkpoint().frame }
 
-func (d *Depot) checkpoint() checkpoint {
+func (d *Disk) checkpoint() checkpoint {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.head
@@ -195,7 +195,7 @@ type Small struct {
 }
 
 // Put keeps a small copy, and returns once it is durable.
-func (d *Depot) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
+func (d *Disk) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
 	copies, err := d.PutAll([]Small{{blob, data, checksum}})
 	if err != nil {
 		return Copy{}, err
@@ -205,7 +205,7 @@ func (d *Depot) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
 
 // PutAll keeps small copies with as few syncs as it can. If it fails, it returns
 // the first ones, which are durable.
-func (d *Depot) PutAll(all []Small) (copies []Copy, err error) {
+func (d *Disk) PutAll(all []Small) (copies []Copy, err error) {
 	for len(copies) < len(all) {
 		j, size := new(job), int64(0)
 		for _, s := range all[len(copies):] {
@@ -233,7 +233,7 @@ func (d *Depot) PutAll(all []Small) (copies []Copy, err error) {
 
 // Fence durably raises the highest epoch seen, or fails with OldEpoch. When it
 // returns, no deletion ordered in an earlier epoch is still under way.
-func (d *Depot) Fence(epoch uint64) error {
+func (d *Disk) Fence(epoch uint64) error {
 	if epoch > d.checkpoint().epoch {
 		d.fence.Lock()
 		defer d.fence.Unlock()
@@ -244,7 +244,7 @@ func (d *Depot) Fence(epoch uint64) error {
 	return d.checkEpoch(epoch)
 }
 
-func (d *Depot) checkEpoch(epoch uint64) error {
+func (d *Disk) checkEpoch(epoch uint64) error {
 	if seen := d.checkpoint().epoch; epoch < seen {
 		return wire.Errorf(wire.OldEpoch, "epoch %d has given way to %d", epoch, seen)
 	}
@@ -253,7 +253,7 @@ func (d *Depot) checkEpoch(epoch uint64) error {
 
 // Delete durably removes those of the copies that exist, unless a later epoch
 // has been seen.
-func (d *Depot) Delete(epoch uint64, names []Name) error {
+func (d *Disk) Delete(epoch uint64, names []Name) error {
 	if len(names) > maxJobEntries {
 		return wire.Errorf(wire.TooLarge, "%d deletions at once", len(names))
 	}
@@ -289,7 +289,7 @@ func (d *Depot) Delete(epoch uint64, names []Name) error {
 
 // Tend does one round of housekeeping: it measures the free space, bounds what a
 // restart must replay, and reclaims dead space. Call it about once a second.
-func (d *Depot) Tend(ctx context.Context) error {
+func (d *Disk) Tend(ctx context.Context) error {
 	d.tendMu.Lock()
 	defer d.tendMu.Unlock()
 	for ctx.Err() == nil {

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"context"
@@ -35,7 +35,7 @@ func key(kind byte, numbers ...uint64) []byte {
 	return b
 }
 
-func (d *Depot) openIndex() (err error) {
+func (d *Disk) openIndex() (err error) {
 	o := &pebble.Options{
 		FS:                 d.fs,
 		DisableWAL:         true,
@@ -67,7 +67,7 @@ func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(
 func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 
 // flushIndex makes all that has been applied so far durable in the index.
-func (d *Depot) flushIndex(ctx context.Context) error {
+func (d *Disk) flushIndex(ctx context.Context) error {
 	if err := d.checkRoom(); err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func lookup(r pebble.Reader, serial uint64) (p place, found bool, err error) {
 	return p, true, err
 }
 
-func (d *Depot) find(name Name) (place, error) {
+func (d *Disk) find(name Name) (place, error) {
 	p, found, err := lookup(d.index, name.Serial)
 	if err == nil && (!found || p.Name != name) {
 		err = wire.Errorf(wire.NotFound, "no copy %#x of inode %d", name.Serial, name.Ino)
@@ -118,7 +118,7 @@ func (d *Depot) find(name Name) (place, error) {
 }
 
 // scan visits the keys from lo up to hi, with the number that ends each.
-func (d *Depot) scan(lo, hi []byte, visit func(number uint64, value []byte) (more bool, err error)) error {
+func (d *Disk) scan(lo, hi []byte, visit func(number uint64, value []byte) (more bool, err error)) error {
 	it, err := d.index.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
 		return err
@@ -135,7 +135,7 @@ func (d *Depot) scan(lo, hi []byte, visit func(number uint64, value []byte) (mor
 
 // List returns, in order, up to limit of the copies with serials above after and
 // no higher than through.
-func (d *Depot) List(after, through uint64, limit int) (copies []Copy, more bool, err error) {
+func (d *Disk) List(after, through uint64, limit int) (copies []Copy, more bool, err error) {
 	through = min(through, math.MaxUint64-1)
 	if after >= through {
 		return nil, false, nil
@@ -160,7 +160,7 @@ type update struct {
 }
 
 // apply brings the index up to the end of the durable frame at offset in pack.
-func (d *Depot) apply(pack uint64, offset int64, h header, entries []entry) error {
+func (d *Disk) apply(pack uint64, offset int64, h header, entries []entry) error {
 	u := update{batch: d.index.NewIndexedBatch(), head: d.checkpoint(), live: map[uint64]int64{}}
 	defer u.batch.Close()
 	u.head.marks, u.head.pack, u.head.offset = h.marks, pack, uint64(offset+h.length())

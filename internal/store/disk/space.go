@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"math"
@@ -37,21 +37,21 @@ type space struct {
 // room returns what is left on the disk, the reserve included.
 func (s *space) room() int64 { return s.free + s.reserve }
 
-// Space is how much a depot can hold.
+// Space is how much a disk can hold.
 type Space struct {
 	Capacity, Free int64
 	Full           bool
 }
 
 // SetCapacity limits the sum of the copies' sizes. Zero leaves only the disk's limit.
-func (d *Depot) SetCapacity(bytes int64) {
+func (d *Disk) SetCapacity(bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.space.capacity = bytes
 }
 
 // Space reports on the space for new copies.
-func (d *Depot) Space() Space {
+func (d *Disk) Space() Space {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := Space{Capacity: d.space.total, Free: d.freeLocked()}
@@ -62,7 +62,7 @@ func (d *Depot) Space() Space {
 	return s
 }
 
-func (d *Depot) freeLocked() int64 {
+func (d *Disk) freeLocked() int64 {
 	free := d.space.free
 	if d.space.capacity > 0 {
 		free = min(free, d.space.capacity-int64(d.head.used)-d.space.pending)
@@ -70,7 +70,7 @@ func (d *Depot) freeLocked() int64 {
 	return max(free, 0)
 }
 
-func (d *Depot) reserve(bytes int64) error {
+func (d *Disk) reserve(bytes int64) error {
 	if d.tryReserve(bytes) {
 		return nil
 	}
@@ -81,7 +81,7 @@ func (d *Depot) reserve(bytes int64) error {
 	return errFull
 }
 
-func (d *Depot) tryReserve(bytes int64) bool {
+func (d *Disk) tryReserve(bytes int64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if bytes > d.freeLocked() {
@@ -92,14 +92,14 @@ func (d *Depot) tryReserve(bytes int64) bool {
 	return true
 }
 
-func (d *Depot) release(bytes int64) {
+func (d *Disk) release(bytes int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.space.pending -= bytes
 }
 
 // measure looks at the disk's free space, and takes or gives up the ballast.
-func (d *Depot) measure() {
+func (d *Disk) measure() {
 	total, free, reserve := int64(unbounded), int64(unbounded), int64(maxReserve)
 	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil {
 		total = int64(usage.TotalBytes)
@@ -116,7 +116,7 @@ func (d *Depot) measure() {
 	d.space.total, d.space.free, d.space.reserve = total, free, reserve
 }
 
-func (d *Depot) checkRoom() error {
+func (d *Disk) checkRoom() error {
 	d.measure()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -126,10 +126,10 @@ func (d *Depot) checkRoom() error {
 	return nil
 }
 
-func (d *Depot) ballastPath() string { return d.fs.PathJoin(d.dir, "ballast") }
+func (d *Disk) ballastPath() string { return d.fs.PathJoin(d.dir, "ballast") }
 
 // takeBallast is best effort: not every file system can preallocate.
-func (d *Depot) takeBallast() {
+func (d *Disk) takeBallast() {
 	if _, err := d.fs.Stat(d.ballastPath()); err == nil {
 		return
 	}
@@ -139,4 +139,4 @@ func (d *Depot) takeBallast() {
 	}
 }
 
-func (d *Depot) dropBallast() bool { return d.fs.Remove(d.ballastPath()) == nil }
+func (d *Disk) dropBallast() bool { return d.fs.Remove(d.ballastPath()) == nil }

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"bytes"
@@ -18,9 +18,9 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// A fixture is a depot on a disk in memory, which can fail and lose power.
+// A fixture is a disk on a disk in memory, which can fail and lose power.
 type fixture struct {
-	*Depot
+	*Disk
 	t       *testing.T
 	mem     *vfs.MemFS
 	life    uint64
@@ -46,7 +46,7 @@ func (f *fixture) open(mem *vfs.MemFS) {
 	}))
 	d, err := Open(faulty, "/data", Options{PackBytes: 256 << 10, OnDamage: func(n Name) { f.damaged.Store(n, true) }})
 	f.check(err)
-	f.Depot, f.mem = d, mem
+	f.Disk, f.mem = d, mem
 	f.life++
 	f.check(d.Begin(f.life))
 }
@@ -369,7 +369,7 @@ func TestAFrameWithTornDataNeverCounts(t *testing.T) {
 	f.flip(torn, 5000) // as if its header had reached the disk and this page had not
 	f.losePower()
 	if copies := f.all(); len(copies) != 1 || copies[0] != whole || f.LastSerial() != whole.Serial {
-		t.Errorf("the depot holds %v", copies)
+		t.Errorf("the disk holds %v", copies)
 	}
 }
 
@@ -393,7 +393,7 @@ func TestReclaimingNeverTakesTheLastOfTheDisk(t *testing.T) {
 // A disk in memory cannot be written directly, so this uses a real one.
 func TestLongCopiesReadBackWhicheverWayTheyWent(t *testing.T) {
 	d, err := Open(vfs.Default, t.TempDir(), Options{})
-	f := &fixture{Depot: d, t: t}
+	f := &fixture{Disk: d, t: t}
 	f.check(err)
 	defer func() { f.check(d.Close()) }()
 	f.check(d.Begin(1))

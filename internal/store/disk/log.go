@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"errors"
@@ -48,7 +48,7 @@ type activePack struct {
 var errSuspended = wire.Errorf(wire.Unreachable, "the store is not registered")
 
 // submit returns once the job is durable and in the index.
-func (d *Depot) submit(j *job) error {
+func (d *Disk) submit(j *job) error {
 	j.done = make(chan error, 1)
 	d.jobs <- j
 	return <-j.done
@@ -56,7 +56,7 @@ func (d *Depot) submit(j *job) error {
 
 // commitGroups commits, as one group, whatever arrived during the last sync. It
 // never waits for a group to fill.
-func (d *Depot) commitGroups() {
+func (d *Disk) commitGroups() {
 	defer close(d.stopped)
 	for first := range d.jobs {
 		group := []*job{first}
@@ -68,7 +68,7 @@ func (d *Depot) commitGroups() {
 	}
 }
 
-func (d *Depot) commit(group []*job) {
+func (d *Disk) commit(group []*job) {
 	defer d.waits.end(d.waits.begin())
 	d.logMu.Lock()
 	defer d.logMu.Unlock()
@@ -103,7 +103,7 @@ func (d *Depot) commit(group []*job) {
 	}
 }
 
-func (d *Depot) nextMarks() marks {
+func (d *Disk) nextMarks() marks {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	m := d.head.marks
@@ -118,7 +118,7 @@ func (d *Depot) nextMarks() marks {
 // log appends one frame, syncs it and applies it. After any failure the pack is
 // left for good, since a later sync of it would prove nothing. The next frame
 // then has the same number as the failed one, which replay allows for.
-func (d *Depot) log(m marks, entries []entry, data [][]byte) error {
+func (d *Disk) log(m marks, entries []entry, data [][]byte) error {
 	if d.active == nil {
 		if err := d.openPack(); err != nil {
 			return fmt.Errorf("start a pack: %w", err)
@@ -143,7 +143,7 @@ func (d *Depot) log(m marks, entries []entry, data [][]byte) error {
 	return nil
 }
 
-func (d *Depot) encodeFrame(m marks, entries []entry, data [][]byte) header {
+func (d *Disk) encodeFrame(m marks, entries []entry, data [][]byte) header {
 	h := header{marks: m, entries: uint32(len(entries))}
 	b := append(d.buffer[:0], make([]byte, headerSize)...)
 	for i := range entries {
@@ -159,15 +159,15 @@ func (d *Depot) encodeFrame(m marks, entries []entry, data [][]byte) header {
 	return h
 }
 
-func (d *Depot) packDir() string { return d.fs.PathJoin(d.dir, "packs") }
+func (d *Disk) packDir() string { return d.fs.PathJoin(d.dir, "packs") }
 
-func (d *Depot) packPath(number uint64) string {
+func (d *Disk) packPath(number uint64) string {
 	return d.fs.PathJoin(d.packDir(), fmt.Sprintf("%010x%s", number, packSuffix))
 }
 
 const packSuffix = ".pack"
 
-func (d *Depot) openPack() error {
+func (d *Disk) openPack() error {
 	d.mu.Lock()
 	d.newest++
 	number := d.newest
@@ -185,7 +185,7 @@ func (d *Depot) openPack() error {
 	return err
 }
 
-func (d *Depot) closePack() {
+func (d *Disk) closePack() {
 	if d.active != nil {
 		_ = d.active.Close() // all that counts was synced
 		d.active = nil

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"encoding/binary"
@@ -24,7 +24,7 @@ const (
 
 var order = binary.BigEndian
 
-// marks is the depot's state, apart from its copies, as of the end of a frame.
+// marks is the disk's state, apart from its copies, as of the end of a frame.
 type marks struct {
 	frame      uint64 // frames are numbered in sequence, across packs
 	lastSerial uint64

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"bytes"
@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzFrame(f *testing.F) {
-	var d Depot
+	var d Disk
 	d.encodeFrame(marks{frame: 1}, []entry{{op: opPack, Copy: Copy{Size: 1}}, {op: opFile, file: 3}}, [][]byte{[]byte("x1234")})
 	f.Add(d.buffer)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"context"
@@ -19,7 +19,7 @@ import (
 
 const recoveryFlushLimit = time.Minute
 
-func (d *Depot) recover() error {
+func (d *Disk) recover() error {
 	for _, dir := range []string{d.packDir(), d.filesDir()} {
 		if err := d.fs.MkdirAll(dir, 0o700); err != nil {
 			return err
@@ -61,7 +61,7 @@ func (d *Depot) recover() error {
 }
 
 // numbered returns the numbers in a folder's names that end in suffix.
-func (d *Depot) numbered(dir, suffix string) ([]uint64, error) {
+func (d *Disk) numbered(dir, suffix string) ([]uint64, error) {
 	names, err := d.fs.List(dir)
 	var numbers []uint64
 	for _, name := range names {
@@ -73,7 +73,7 @@ func (d *Depot) numbered(dir, suffix string) ([]uint64, error) {
 	return numbers, err
 }
 
-func (d *Depot) loadPacks() error {
+func (d *Disk) loadPacks() error {
 	numbers, err := d.numbered(d.packDir(), packSuffix)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (d *Depot) loadPacks() error {
 // replay applies the frames after the checkpoint, as far as they run without a
 // gap. After a crash that is all that were synced. After rot it may be fewer, and
 // then the lower last serial tells the primary exactly which copies are lost.
-func (d *Depot) replay() error {
+func (d *Disk) replay() error {
 	start := d.head
 	for _, number := range slices.Sorted(maps.Keys(d.packs)) {
 		var offset int64
@@ -121,7 +121,7 @@ func (d *Depot) replay() error {
 	return nil
 }
 
-func (d *Depot) replayPack(number uint64, offset int64) (gap bool, err error) {
+func (d *Disk) replayPack(number uint64, offset int64) (gap bool, err error) {
 	file, err := d.fs.OpenReadWrite(d.packPath(number), writeCategory)
 	if err != nil {
 		return false, err
@@ -133,7 +133,7 @@ func (d *Depot) replayPack(number uint64, offset int64) (gap bool, err error) {
 	}
 	next, err := readFrame(file, offset)
 	for f := next; f != nil && err == nil; f = next {
-		repeated := offset == 0 && f.frame == d.head.frame // see Depot.log
+		repeated := offset == 0 && f.frame == d.head.frame // see Disk.log
 		if f.frame != d.head.frame+1 && !repeated {
 			return true, nil
 		}

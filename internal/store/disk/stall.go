@@ -1,4 +1,4 @@
-package depot
+package disk
 
 import (
 	"container/list"
@@ -25,7 +25,7 @@ func (w *diskWaits) end(start *list.Element) {
 }
 
 // Stalled returns the longest that any read or write has now been waiting for the disk.
-func (d *Depot) Stalled() time.Duration {
+func (d *Disk) Stalled() time.Duration {
 	d.waits.mu.Lock()
 	defer d.waits.mu.Unlock()
 	if oldest := d.waits.starts.Front(); oldest != nil {

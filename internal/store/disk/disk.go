@@ -54,6 +54,8 @@ type Copy struct {
 	Name
 	Size     int64
 	Checksum uint32
+	// Damaged is set by List if the copy was found missing, cut short or rotten.
+	Damaged bool
 }
 
 // Options configures a Disk.
@@ -72,6 +74,10 @@ type Disk struct {
 	dir   string
 	opts  Options
 	index *pebble.DB
+	id    uint64
+
+	findings atomic.Uint64
+	bad      sync.Map // the serials of damaged copies
 
 	jobs    chan *job
 	stopped chan struct{} // closed when the committer has returned

@@ -145,6 +145,7 @@ func (d *Disk) List(after, through uint64, limit int) (copies []Copy, more bool,
 			return false, nil
 		}
 		p, err := decodePlace(serial, value)
+		_, p.Damaged = d.bad.Load(serial)
 		copies = append(copies, p.Copy)
 		return true, err
 	})

@@ -27,7 +27,7 @@ func (j *job) add(s Small) {
 	} else {
 		sums.write(s.Data)
 	}
-	j.entries = append(j.entries, entry{op: opPack, Copy: Copy{Name{Blob: s.Blob}, int64(len(s.Data)), s.Checksum}})
+	j.entries = append(j.entries, entry{op: opPack, Copy: Copy{Name: Name{Blob: s.Blob}, Size: int64(len(s.Data)), Checksum: s.Checksum}})
 	j.data = append(j.data, s.Data, sums.finish())
 }
 

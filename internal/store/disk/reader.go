@@ -48,6 +48,9 @@ func (d *Disk) Reader(name Name) (*Reader, error) {
 }
 
 func (d *Disk) damaged(name Name, why string) error {
+	if _, known := d.bad.Swap(name.Serial, true); !known {
+		d.findings.Add(1)
+	}
 	d.opts.OnDamage(name)
 	return wire.Errorf(wire.Damaged, "copy %#x of inode %d: %s", name.Serial, name.Ino, why)
 }

@@ -32,6 +32,9 @@ func (d *Disk) recover() error {
 	if err := d.checkRoom(); err != nil {
 		return err
 	}
+	if err := d.loadIdentity(); err != nil {
+		return err
+	}
 	if err := d.openIndex(); err != nil {
 		return err
 	}

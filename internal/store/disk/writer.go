@@ -101,7 +101,7 @@ func (w *Writer) Commit() (Copy, error) {
 	if err := durable.SyncDirVia(d.fs.OpenDir, d.folderPath(w.number>>folderShift)); err != nil {
 		return Copy{}, err
 	}
-	j := &job{entries: []entry{{op: opFile, Copy: Copy{Name{Blob: w.blob}, w.size, w.checksum}, file: w.number}}}
+	j := &job{entries: []entry{{op: opFile, Copy: Copy{Name: Name{Blob: w.blob}, Size: w.size, Checksum: w.checksum}, file: w.number}}}
 	if err := d.submit(j); err != nil {
 		return Copy{}, err
 	}

@@ -45,7 +45,7 @@ func (d *Dir) Open(ctx context.Context, name string) (*File, error) {
 // if need be. A new name shows at once; for one that shows only when the file is
 // whole, see Put. An existing file keeps its old contents until Sync or Close.
 func (d *Dir) Create(ctx context.Context, name string) (*File, error) {
-	return d.OpenFile(ctx, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, defaultMode)
+	return d.OpenFile(ctx, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
 }
 
 // OpenFile opens a file as [os.OpenFile] does. It knows the access modes,

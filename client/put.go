@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
 	"io/fs"
@@ -13,12 +12,13 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const defaultMode fs.FileMode = 0o644
+// usualUmask limits a new file for which no permissions were asked.
+const usualUmask = 0o022
 
 // PutOptions are what Put saves along with the contents.
 type PutOptions struct {
-	// Mode, unless zero, becomes the file's permissions. Otherwise a new file gets
-	// 0644, and an existing one keeps its own.
+	// Mode, unless zero, becomes the file's permissions. Otherwise it has those of the file
+	// that it replaces, or else what its directory's default ACL gives, or else 0644.
 	Mode fs.FileMode
 	// ModTime, unless zero, becomes its modification time.
 	ModTime time.Time
@@ -32,6 +32,12 @@ type PutOptions struct {
 // Put saves all that r yields as the file at name, in one step: until it is whole
 // and safe, readers see the old file or none. An error from r, or the end of ctx,
 // aborts it and changes nothing, unless the error is ErrUnknownOutcome.
+//
+// The file is a new one, which takes the name as it would by a rename. So the caller
+// must be allowed to remove what has the name at that moment, and its other names and its
+// readers keep the old contents. The caller must also be allowed to write to the old
+// file, and to read it unless they own it. The new one gets its owner, group,
+// permissions, ACL and extended attributes, and the next generation.
 //
 // It is also the fastest way to save a file, taking one commit where Create and
 // Close take two.
@@ -50,13 +56,12 @@ func (d *Dir) PutStat(ctx context.Context, name string, r io.Reader, o PutOption
 	if o.Mode != 0 {
 		change.Mode = new(permissionBits(o.Mode))
 	}
-	o.Mode = cmp.Or(o.Mode, defaultMode)
-	return d.put(ctx, name, r, o, change)
+	return d.put(ctx, name, r, o, &wire.Create{Mode: 0o666, Umask: usualUmask, Change: change})
 }
 
 // WriteFile saves data as Put does. A new file gets perm.
 func (d *Dir) WriteFile(ctx context.Context, name string, data []byte, perm fs.FileMode) error {
-	_, err := d.put(ctx, name, bytes.NewReader(data), PutOptions{Mode: perm}, nil)
+	_, err := d.put(ctx, name, bytes.NewReader(data), PutOptions{}, &wire.Create{Mode: permissionBits(perm)})
 	return err
 }
 
@@ -64,14 +69,18 @@ type copyBuffer [128 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 
-func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, change *wire.AttrChange) (_ *Info, err error) {
+func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, create *wire.Create) (_ *Info, err error) {
 	defer d.describe(ctx, &err, "save", name)
 	dir, last, err := d.fileEntry(ctx, name, !o.Exclusive)
 	if err != nil {
 		return nil, err
 	}
 	c := d.client
-	put, err := c.engine.Put(ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(o.Mode)}, o.Exclusive)
+	create.Dir, create.Name = dir.ref, last
+	if !o.Exclusive {
+		create.Replace = wire.Create_OVERWRITE
+	}
+	put, err := c.engine.Put(ctx, c.caller, create)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +89,7 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 		return nil, err
 	}
 	put.Expect = o.IfVersion.expectedAt(dir, last)
-	attr, err := put.Commit(ctx, change)
+	attr, err := put.Commit(ctx)
 	if err != nil {
 		return nil, saveOutcome(ctx, err)
 	}

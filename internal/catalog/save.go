@@ -26,7 +26,8 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		return s.err
 	case err != nil:
 		return err
-	case len(s.uses) == 0 && s.size == c.Size:
+	// An empty file that replaces another still needs a generation above that one's.
+	case len(s.uses) == 0 && s.size == c.Size && (c.Generation > 0 || env.LeastGeneration == 0):
 		return nil
 	}
 	next := Contents{Size: s.size, Stored: c.Stored, Generation: max(c.Generation+1, env.LeastGeneration), Replaced: s.replaced}

@@ -23,9 +23,10 @@ const (
 // first save carries it.
 type birth struct {
 	NewFile
-	handle    *Handle
-	exclusive bool
-	*early    // nil for a Put, whose file must not appear before its contents
+	handle   *Handle
+	put      *wire.Create // of a Put
+	replaces *wire.Ref    // the file that a Put found under its name, whose room it may count on
+	*early                // nil for a Put, whose file must not appear before its contents
 }
 
 // early is the state of a creation that the program has been told is done. It is
@@ -46,6 +47,7 @@ type early struct {
 func (b *birth) request(ino uint64, body *wire.Save) *wire.Create {
 	create := b.NewFile.request(b.handle.flags)
 	create.Ino, create.Exclusive, create.Save = ino, true, body
+	create.Replace, create.Change, create.Xattrs = b.put.GetReplace(), b.put.GetChange(), b.put.GetXattrs()
 	return create
 }
 

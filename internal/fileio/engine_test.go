@@ -301,10 +301,18 @@ func narrowingChmod(t *testing.T, g *grid, here, there *Engine) {
 	}
 }
 
+func putOf(n NewFile, exclusive bool) *wire.Create {
+	create := &wire.Create{Dir: n.Dir, Name: n.Name, Mode: n.Mode}
+	if !exclusive {
+		create.Replace = wire.Create_OVERWRITE
+	}
+	return create
+}
+
 func puts(t *testing.T, g *grid, here, there *Engine) {
 	ctx, name := t.Context(), g.newName()
 	begin := func(e *Engine, contents string, exclusive bool) *Put {
-		p, err := e.Put(ctx, alice, name, exclusive)
+		p, err := e.Put(ctx, alice, putOf(name, exclusive))
 		check(t, err)
 		check(t, p.Write(ctx, []byte(contents)))
 		return p
@@ -312,23 +320,40 @@ func puts(t *testing.T, g *grid, here, there *Engine) {
 	winner, loser, exclusive := begin(here, "the winner", false), begin(there, "loser", false), begin(there, "x", true)
 	_, err := here.lookUpRegular(ctx, alice, name)
 	wantKind(t, err, wire.NotFound)
-	attr, err := winner.Commit(ctx, nil)
+	attr, err := winner.Commit(ctx)
 	check(t, err)
 	h, err := here.Open(ctx, alice, attr.Ref(), Flags{Read: true})
 	check(t, err)
 	wantContents(t, h, []byte("the winner"))
 
-	_, err = exclusive.Commit(ctx, nil)
+	_, err = exclusive.Commit(ctx)
 	wantKind(t, err, wire.Exists)
-	_, err = loser.Commit(ctx, nil)
+	_, err = loser.Commit(ctx)
 	check(t, err)
 	begin(here, "abandoned", false).Abort()
-	wantSaved(t, here, h, []byte("loser"))
+	wantSaved(t, here, h, []byte("the winner"))
+	named, err := here.lookUpRegular(ctx, alice, name)
+	check(t, err)
+	h, err = here.Open(ctx, alice, named, Flags{Read: true})
+	check(t, err)
+	wantContents(t, h, []byte("loser"))
+
+	sparse := begin(here, "a", false)
+	check(t, sparse.Skip(2))
+	check(t, sparse.Write(ctx, []byte("b")))
+	check(t, sparse.Skip(1))
+	attr, err = sparse.Commit(ctx)
+	check(t, err)
+	h, err = there.Open(ctx, alice, attr.Ref(), Flags{Read: true})
+	check(t, err)
+	if wantContents(t, h, []byte("a\x00\x00b\x00")); attr.Stored != 2 {
+		t.Errorf("%d bytes are stored, so the holes were filled", attr.Stored)
+	}
 }
 
 func abandonedPut(t *testing.T, g *grid, here, there *Engine) {
 	ctx, name := t.Context(), g.newName()
-	first, err := here.Put(ctx, alice, name, false)
+	first, err := here.Put(ctx, alice, putOf(name, false))
 	check(t, err)
 	check(t, first.Write(ctx, []byte("abandoned")))
 	v := first.handle.view
@@ -338,18 +363,20 @@ func abandonedPut(t *testing.T, g *grid, here, there *Engine) {
 	defer release()
 	ended, cancel := context.WithCancel(ctx)
 	cancel()
-	_, err = first.Commit(ended, nil)
+	_, err = first.Commit(ended)
 	wantKind(t, err, wire.Interrupted)
 
-	second, err := here.Put(ctx, alice, name, false)
+	second, err := here.Put(ctx, alice, putOf(name, false))
 	check(t, err)
 	check(t, second.Write(ctx, []byte("later")))
-	attr, err := second.Commit(ctx, nil)
+	_, err = second.Commit(ctx)
 	check(t, err)
 	release()
 	check(t, await(ctx, abandoned.done))
 
-	h, err := there.Open(ctx, alice, attr.Ref(), Flags{Read: true})
+	named, err := there.lookUpRegular(ctx, alice, name)
+	check(t, err)
+	h, err := there.Open(ctx, alice, named, Flags{Read: true})
 	check(t, err)
 	wantContents(t, h, []byte("later"))
 }
@@ -389,7 +416,7 @@ func sessionLoss(t *testing.T, g *grid, here, there *Engine) {
 	check(t, locked.Lock(ctx, exclusiveLock(), false))
 	check(t, locked.WriteAt(ctx, []byte("after!"), 0))
 	check(t, plain.WriteAt(ctx, big, 0))
-	put, err := here.Put(ctx, alice, g.newName(), true)
+	put, err := here.Put(ctx, alice, putOf(g.newName(), true))
 	check(t, err)
 	check(t, put.Write(ctx, big))
 
@@ -399,7 +426,7 @@ func sessionLoss(t *testing.T, g *grid, here, there *Engine) {
 
 	check(t, plain.Flush(ctx))
 	wantSaved(t, there, plain, big)
-	_, err = put.Commit(ctx, nil)
+	_, err = put.Commit(ctx)
 	check(t, err)
 	for range 2 {
 		wantKind(t, locked.Flush(ctx), wire.Unknown)

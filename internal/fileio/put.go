@@ -8,48 +8,61 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// Put writes the whole of a file's new contents. The name appears, or its
-// contents are replaced, in one step at Commit. One goroutine uses a Put.
+// Put writes the whole of a new file. It takes its name, with its contents and
+// attributes, in one step at Commit. One goroutine uses a Put.
 type Put struct {
-	handle *Handle
-	size   int64
+	handle  *Handle
+	size    int64
+	written int64 // where the last bytes that are not a hole end
 
-	// Expect, if set before Commit, is the condition on which the contents are saved.
+	// Expect, if set before Commit, is the condition on which the file is saved.
 	Expect *wire.Expect
 }
 
-// Put begins new contents for a name. Unless exclusive is set, a regular file
-// that has the name keeps its inode, owner and mode, and gets the contents.
-func (e *Engine) Put(ctx context.Context, caller *wire.Caller, n NewFile, exclusive bool) (*Put, error) {
+// Put begins a new regular file. Of the creation it uses Dir, Name, Mode, Umask,
+// Replace, Change and Xattrs. Unless Replace says otherwise, the name must be free.
+func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Create) (*Put, error) {
 	session, err := e.router.Session(ctx)
 	if err != nil {
 		return nil, err
 	}
-	flags := Flags{Write: true, Truncate: true, Private: true}
-	if !exclusive {
-		file, err := e.lookUpRegular(ctx, caller, n)
-		if err == nil {
-			h, err := e.Open(ctx, caller, file, flags)
-			if err != nil {
-				return nil, err
-			}
-			return &Put{handle: h}, nil
-		}
-		if !errors.Is(err, wire.NotFound) {
-			return nil, err
-		}
+	old, err := e.toReplace(ctx, caller, create)
+	if err != nil {
+		return nil, err
 	}
 	v := e.acquire(session.NewIno(), true)
-	h := &Handle{view: v, access: newAccess(e.router, caller, false), flags: flags}
+	h := &Handle{view: v, access: newAccess(e.router, caller, false), flags: Flags{Write: true, Truncate: true, Private: true}}
+	n := NewFile{Dir: create.Dir, Name: create.Name, Mode: create.Mode, Umask: create.Umask}
 	v.mu.Lock()
-	v.birth = &birth{NewFile: n, handle: h, exclusive: exclusive}
+	v.birth = &birth{NewFile: n, handle: h, put: create, replaces: old}
 	v.mu.Unlock()
-	// The name may yet turn out to have a file.
+	// Even an empty file is saved with an edit, which is what gives it a generation.
 	if err := h.Truncate(ctx, 0); err != nil {
 		h.Discard()
 		return nil, err
 	}
 	return &Put{handle: h}, nil
+}
+
+// toReplace returns the regular file that a creation would replace now, if any, and
+// refuses what is bound to fail before it is uploaded. The commit has the last word.
+func (e *Engine) toReplace(ctx context.Context, caller *wire.Caller, create *wire.Create) (*wire.Ref, error) {
+	if create.Replace == wire.Create_NEVER {
+		return nil, nil
+	}
+	old, err := e.lookUpRegular(ctx, caller, NewFile{Dir: create.Dir, Name: create.Name})
+	switch {
+	case errors.Is(err, wire.NotFound), errors.Is(err, wire.Exists) && create.Replace == wire.Create_UNLINK:
+		return nil, nil
+	case err != nil || create.Replace == wire.Create_UNLINK:
+		return old, err
+	}
+	const write = 2 // W_OK
+	access := &wire.Request_Access{Access: &wire.Access{File: old, Mask: write}}
+	if _, err := e.router.DoBeforeChange(ctx, &wire.Request{Caller: caller, Op: access}); errors.Is(err, wire.AccessDenied) {
+		return nil, err
+	}
+	return old, nil
 }
 
 func (e *Engine) lookUpRegular(ctx context.Context, caller *wire.Caller, n NewFile) (*wire.Ref, error) {
@@ -67,66 +80,56 @@ func (e *Engine) lookUpRegular(ctx context.Context, caller *wire.Caller, n NewFi
 	return nil, wire.Errorf(wire.Exists, "the name belongs to something other than a regular file")
 }
 
-func (h *Handle) mayAdopt() bool {
-	v := h.view
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return h.birth != nil || v.birth != nil && !v.birth.exclusive
-}
-
-// adoptExisting turns a save that was to create a file into one for the file
-// that took the name first. If that has gone again, the creation stands.
-func (h *Handle) adoptExisting(ctx context.Context) error {
-	if h.birth != nil {
-		return h.birth.await(ctx)
-	}
-	v, e, caller := h.view, h.view.engine, h.access.caller
-	file, err := e.lookUpRegular(ctx, caller, v.birth.NewFile)
-	if errors.Is(err, wire.NotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	open := &wire.Open{File: file, Read: h.flags.Read, Write: true}
-	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
-	if err != nil {
-		return err
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.born(reply)
-	v.adopt(sightingOf(reply, 0))
-	return nil
-}
-
 // Write adds to the contents.
 func (p *Put) Write(ctx context.Context, data []byte) error {
-	v := p.handle.view
-	v.mu.Lock()
-	full := v.open != nil && v.open.full(v.engine.limits)
-	v.mu.Unlock()
-	if full { // a handle would save what it has, and go on
-		return wire.Errorf(wire.TooLarge, "too much for one atomic save")
+	if err := p.checkRoom(); err != nil || len(data) == 0 {
+		return err
 	}
 	if err := p.handle.WriteAt(ctx, data, p.size); err != nil {
 		return err
 	}
 	p.size += int64(len(data))
+	p.written = p.size
 	return nil
 }
 
-// Commit saves the contents, with change applied if it is not nil, and ends the
-// Put. The generation and size that it returns are those that it saved, whatever has
-// been saved since. If ctx ends first the outcome is unknown.
-func (p *Put) Commit(ctx context.Context, change *wire.AttrChange) (*wire.Attr, error) {
+// checkRoom refuses an edit for which a handle would save what it has, and go on.
+func (p *Put) checkRoom() error {
+	v := p.handle.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.open != nil && v.open.full(v.engine.limits) {
+		return wire.Errorf(wire.TooLarge, "too much for one atomic save")
+	}
+	return nil
+}
+
+// Skip adds a hole to the contents.
+func (p *Put) Skip(length int64) error {
+	if err := checkRange(p.size, length); err != nil {
+		return err
+	}
+	p.size += length
+	return nil
+}
+
+// Commit saves the file and ends the Put. The generation and size that it returns are
+// those that it saved, whatever has been saved since. If ctx ends first the outcome is unknown.
+func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
 	h, v := p.handle, p.handle.view
 	defer h.Discard()
+	if p.written < p.size { // it ends in a hole
+		if err := p.checkRoom(); err != nil {
+			return nil, err
+		}
+		if err := h.Extend(ctx, p.size); err != nil {
+			return nil, err
+		}
+	}
 	v.mu.Lock()
 	err := h.refusal()
 	if err == nil {
-		d := v.draftFor(h)
-		d.change, d.expect = change, p.Expect
+		v.draftFor(h).expect = p.Expect
 	}
 	v.mu.Unlock()
 	if err != nil {

@@ -1,6 +1,7 @@
 package fileio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -25,7 +26,7 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 	v.mu.Lock()
 	d, query := v.open, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: h.access.ref()}
 	if v.birth != nil {
-		query.File = v.birth.Dir
+		query.File = cmp.Or(v.birth.replaces, v.birth.Dir)
 	}
 	if d != nil && len(d.layers) > 0 {
 		query.Bytes = uint64(d.layers[len(d.layers)-1].stored())

@@ -180,8 +180,8 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 			}
 		case errors.Is(err, wire.Gone) && s.creates && s.author.birth != nil: // the birth will say what has
 			return nil, cmp.Or(s.author.birth.await(ctx), err)
-		case errors.Is(err, wire.Exists) && s.author.mayAdopt():
-			if err := s.author.adoptExisting(ctx); err != nil {
+		case errors.Is(err, wire.Exists) && s.author.birth != nil:
+			if err := s.author.birth.await(ctx); err != nil {
 				return nil, err
 			}
 		default:

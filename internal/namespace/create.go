@@ -17,18 +17,27 @@ func (c *call) create(op *wire.Create) (result, error) {
 	if kind == 0 {
 		kind = typeFile
 	}
-	if p.file != nil {
-		if op.Exclusive || kind != typeFile {
-			return result{}, wire.Exists
-		}
+	switch {
+	case p.file == nil:
+		err = c.require(p.dir, mayWrite|mayExec)
+	case op.Replace != wire.Create_NEVER:
+		err = c.mayReplace(p, kind, op.Replace)
+	case op.Exclusive || kind != typeFile:
+		err = wire.Exists
+	default:
 		return c.createExisting(p.file, op)
 	}
-	if err := c.require(p.dir, mayWrite|mayExec); err != nil {
+	if err != nil {
 		return result{}, err
 	}
 	n, err := c.newInode(p.dir, kind, op)
 	if err != nil {
 		return result{}, err
+	}
+	if p.file != nil {
+		if err := c.replace(p, n, op.Replace); err != nil {
+			return result{}, err
+		}
 	}
 	if err := c.attach(n, p.dir, p.name); err != nil {
 		return result{}, err
@@ -43,10 +52,36 @@ func (c *call) create(op *wire.Create) (result, error) {
 		}
 	}
 	if op.Save != nil {
-		return res, c.applySave(n, op.Save, true, c.who.Root())
+		if err := c.applySave(n, op.Save, true, c.who.Root()); err != nil {
+			return result{}, err
+		}
+	}
+	if err := c.setFirstAttrs(n, op.Change); err != nil {
+		return result{}, err
+	}
+	if err := c.setFirstXattrs(n, op.Xattrs); err != nil {
+		return result{}, err
 	}
 	n.store(c.tx)
 	return res, nil
+}
+
+// setFirstAttrs changes the attributes of an inode that is being made. Its maker
+// chooses its times, even if it has inherited another owner.
+func (c *call) setFirstAttrs(n *inode, change *wire.AttrChange) error {
+	if change == nil {
+		return nil
+	}
+	access := &wire.AttrChange{Mode: change.Mode, Uid: change.Uid, Gid: change.Gid}
+	if err := c.mayChangeAttr(n, access, true); err != nil {
+		return err
+	}
+	if err := c.changeAttr(n, access); err != nil {
+		return err
+	}
+	n.atime = c.chooseTime(n.atime, change.Atime, change.AtimeNow)
+	n.mtime = c.chooseTime(n.mtime, change.Mtime, change.MtimeNow)
+	return nil
 }
 
 // createExisting opens the file that already has the name.

@@ -195,6 +195,8 @@ func (c *call) taken(dir *wire.Ref, name []byte) bool {
 func (c *call) createInScope(op *wire.Create) bool {
 	r := c.reachOfName(op.GetDir().GetIno(), op.GetName())
 	switch {
+	case op.GetReplace() != wire.Create_NEVER && c.taken(op.Dir, op.Name):
+		return r.at&auth.Modify != 0
 	case op.GetMode()&typeMask == typeDir:
 		return r.within&auth.Create != 0 || r.within != 0 && c.taken(op.Dir, op.Name)
 	case op.GetExclusive() || !c.taken(op.GetDir(), op.GetName()):

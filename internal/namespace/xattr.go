@@ -15,9 +15,13 @@ const (
 	MaxXattrValue = 64 << 10
 	MaxXattrBytes = 128 << 10 // all of one inode's names and values
 	maxXattrList  = 60 << 10  // all its names, so that with the ACLs' they fit Linux's 64 KiB
+	// MaxFirstXattrs is how many a creation may bring. It bounds the cost of sorting them in.
+	MaxFirstXattrs = 1024
 )
 
 const capabilityXattr = "security.capability"
+
+var errXattrTooLarge = wire.Errorf(wire.TooLarge, "an attribute may have %d KiB", MaxXattrValue>>10)
 
 type xattr struct{ name, value []byte }
 
@@ -162,7 +166,7 @@ func (c *call) setXattr(op *wire.SetXattr) error {
 	switch {
 	case err != nil:
 	case len(op.Value) > MaxXattrValue:
-		err = wire.Errorf(wire.TooLarge, "an attribute may have %d KiB", MaxXattrValue>>10)
+		err = errXattrTooLarge
 	case n.aclNamed(op.Name) != nil:
 		err = c.setACL(n, op)
 	default:
@@ -186,17 +190,59 @@ func (c *call) setPlainXattr(n *inode, op *wire.SetXattr) error {
 	if err != nil {
 		return err
 	}
-	switch i, found := x.find(op.Name); {
+	switch _, found := x.find(op.Name); {
 	case !found && (op.Remove || op.MustReplace):
 		return wire.NoAttribute
-	case !found:
-		x = slices.Insert(x, i, xattr{op.Name, op.Value})
-	case op.Remove:
-		x = slices.Delete(x, i, i+1)
-	case op.MustCreate:
+	case found && op.MustCreate && !op.Remove:
 		return wire.Exists
-	default:
-		x[i].value = op.Value
+	}
+	return c.storeXattrs(n, x.with(op))
+}
+
+// with sets or removes one attribute, in place.
+func (x xattrs) with(op *wire.SetXattr) xattrs {
+	i, found := x.find(op.Name)
+	if found {
+		x = slices.Delete(x, i, i+1)
+	}
+	if op.Remove {
+		return x
+	}
+	return slices.Insert(x, i, xattr{op.Name, op.Value})
+}
+
+// setFirstXattrs sets the attributes and ACLs of an inode that is being made. Its
+// maker need not be able to write to it afterwards.
+func (c *call) setFirstXattrs(n *inode, ops []*wire.SetXattr) error {
+	switch {
+	case len(ops) == 0:
+		return nil
+	case len(ops) > MaxFirstXattrs:
+		return wire.Errorf(wire.TooLarge, "a new file may bring %d extended attributes", MaxFirstXattrs)
+	}
+	x, err := c.loadXattrs(n)
+	if err != nil {
+		return err
+	}
+	writable := &inode{mode: n.kind() | 0o600, uid: c.who.UID}
+	for _, op := range ops {
+		switch {
+		case op == nil:
+			err = wire.Invalid
+		case len(op.Value) > MaxXattrValue:
+			err = errXattrTooLarge
+		case n.aclNamed(op.Name) != nil:
+			err = c.setACL(n, op)
+		default:
+			err = c.mayUseXattr(writable, string(op.Name), mayWrite)
+			x = x.with(op)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(x) == 0 && !n.hasXattrs {
+		return nil // deleting a key that is not there would leave a tombstone
 	}
 	return c.storeXattrs(n, x)
 }

@@ -73,6 +73,60 @@ func (Standing_Role) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{2, 0}
 }
 
+// Replace says how the new inode takes a name that is in use. It overrides exclusive.
+// Whatever is not a directory can lose its name so, as it would to a rename. The
+// new file's generation is higher than the old one's.
+type Create_Replace int32
+
+const (
+	Create_NEVER Create_Replace = 0
+	// For regular files, and a caller who may write the old one. The new file has its
+	// owner, group, mode, ACL and extended attributes, as if it had been written to.
+	Create_OVERWRITE Create_Replace = 1
+	Create_UNLINK    Create_Replace = 2 // the new inode has nothing of the old one's
+)
+
+// Enum value maps for Create_Replace.
+var (
+	Create_Replace_name = map[int32]string{
+		0: "NEVER",
+		1: "OVERWRITE",
+		2: "UNLINK",
+	}
+	Create_Replace_value = map[string]int32{
+		"NEVER":     0,
+		"OVERWRITE": 1,
+		"UNLINK":    2,
+	}
+)
+
+func (x Create_Replace) Enum() *Create_Replace {
+	p := new(Create_Replace)
+	*p = x
+	return p
+}
+
+func (x Create_Replace) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Create_Replace) Descriptor() protoreflect.EnumDescriptor {
+	return file_meta_proto_enumTypes[1].Descriptor()
+}
+
+func (Create_Replace) Type() protoreflect.EnumType {
+	return &file_meta_proto_enumTypes[1]
+}
+
+func (x Create_Replace) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Create_Replace.Descriptor instead.
+func (Create_Replace) EnumDescriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{22, 0}
+}
+
 type Edit_Kind int32
 
 const (
@@ -117,11 +171,11 @@ func (x Edit_Kind) String() string {
 }
 
 func (Edit_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[1].Descriptor()
+	return file_meta_proto_enumTypes[2].Descriptor()
 }
 
 func (Edit_Kind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[1]
+	return &file_meta_proto_enumTypes[2]
 }
 
 func (x Edit_Kind) Number() protoreflect.EnumNumber {
@@ -166,11 +220,11 @@ func (x Lock_Kind) String() string {
 }
 
 func (Lock_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[2].Descriptor()
+	return file_meta_proto_enumTypes[3].Descriptor()
 }
 
 func (Lock_Kind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[2]
+	return &file_meta_proto_enumTypes[3]
 }
 
 func (x Lock_Kind) Number() protoreflect.EnumNumber {
@@ -2306,8 +2360,12 @@ type Create struct {
 	Write     bool                   `protobuf:"varint,10,opt,name=write,proto3" json:"write,omitempty"`
 	// If set, it is applied in the same transaction to the file that the name then
 	// has. Its file and grant are not used.
-	Save          *Save `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
-	Joinable      bool  `protobuf:"varint,20,opt,name=joinable,proto3" json:"joinable,omitempty"` // the program asked for neither O_EXCL nor O_TRUNC
+	Save    *Save          `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
+	Replace Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
+	// For a new inode, in this order, after the save. Nobody sees it without them.
+	Change        *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
+	Xattrs        []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"`      // only their name, value and remove are used
+	Joinable      bool        `protobuf:"varint,20,opt,name=joinable,proto3" json:"joinable,omitempty"` // the program asked for neither O_EXCL nor O_TRUNC
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2415,6 +2473,27 @@ func (x *Create) GetWrite() bool {
 func (x *Create) GetSave() *Save {
 	if x != nil {
 		return x.Save
+	}
+	return nil
+}
+
+func (x *Create) GetReplace() Create_Replace {
+	if x != nil {
+		return x.Replace
+	}
+	return Create_NEVER
+}
+
+func (x *Create) GetChange() *AttrChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Create) GetXattrs() []*SetXattr {
+	if x != nil {
+		return x.Xattrs
 	}
 	return nil
 }
@@ -3717,7 +3796,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\"\xaf\x02\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\"\xf1\x03\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -3730,8 +3809,16 @@ const file_meta_proto_rawDesc = "" +
 	"\x04read\x18\t \x01(\bR\x04read\x12\x14\n" +
 	"\x05write\x18\n" +
 	" \x01(\bR\x05write\x12#\n" +
-	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x12\x1a\n" +
-	"\bjoinable\x18\x14 \x01(\bR\bjoinable\"?\n" +
+	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x123\n" +
+	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
+	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
+	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12\x1a\n" +
+	"\bjoinable\x18\x14 \x01(\bR\bjoinable\"/\n" +
+	"\aReplace\x12\t\n" +
+	"\x05NEVER\x10\x00\x12\r\n" +
+	"\tOVERWRITE\x10\x01\x12\n" +
+	"\n" +
+	"\x06UNLINK\x10\x02\"?\n" +
 	"\aReserve\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"`\n" +
@@ -3849,176 +3936,180 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
-	(Edit_Kind)(0),        // 1: twinfs.v1.Edit.Kind
-	(Lock_Kind)(0),        // 2: twinfs.v1.Lock.Kind
-	(*Requests)(nil),      // 3: twinfs.v1.Requests
-	(*Replies)(nil),       // 4: twinfs.v1.Replies
-	(*Standing)(nil),      // 5: twinfs.v1.Standing
-	(*Request)(nil),       // 6: twinfs.v1.Request
-	(*Expect)(nil),        // 7: twinfs.v1.Expect
-	(*Reply)(nil),         // 8: twinfs.v1.Reply
-	(*Made)(nil),          // 9: twinfs.v1.Made
-	(*Lookup)(nil),        // 10: twinfs.v1.Lookup
-	(*Vacancy)(nil),       // 11: twinfs.v1.Vacancy
-	(*GetAttr)(nil),       // 12: twinfs.v1.GetAttr
-	(*Access)(nil),        // 13: twinfs.v1.Access
-	(*ReadDir)(nil),       // 14: twinfs.v1.ReadDir
-	(*Entry)(nil),         // 15: twinfs.v1.Entry
-	(*ReadLink)(nil),      // 16: twinfs.v1.ReadLink
-	(*Open)(nil),          // 17: twinfs.v1.Open
-	(*GetXattr)(nil),      // 18: twinfs.v1.GetXattr
-	(*ListXattr)(nil),     // 19: twinfs.v1.ListXattr
-	(*ListStores)(nil),    // 20: twinfs.v1.ListStores
-	(*OpenSession)(nil),   // 21: twinfs.v1.OpenSession
-	(*CloseSession)(nil),  // 22: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 23: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 24: twinfs.v1.Hold
-	(*Create)(nil),        // 25: twinfs.v1.Create
-	(*Reserve)(nil),       // 26: twinfs.v1.Reserve
-	(*Link)(nil),          // 27: twinfs.v1.Link
-	(*Remove)(nil),        // 28: twinfs.v1.Remove
-	(*Rename)(nil),        // 29: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 30: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 31: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 32: twinfs.v1.SetXattr
-	(*Save)(nil),          // 33: twinfs.v1.Save
-	(*Upload)(nil),        // 34: twinfs.v1.Upload
-	(*Edit)(nil),          // 35: twinfs.v1.Edit
-	(*Lock)(nil),          // 36: twinfs.v1.Lock
-	(*TestLock)(nil),      // 37: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 38: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 39: twinfs.v1.Switchover
-	(*Confine)(nil),       // 40: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 41: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 42: twinfs.v1.Promote
-	(*Position)(nil),      // 43: twinfs.v1.Position
-	(*Caller)(nil),        // 44: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 45: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 46: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 47: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 48: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 49: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 50: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 51: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 52: twinfs.v1.Ref
-	(*Failure)(nil),       // 53: twinfs.v1.Failure
-	(*Attr)(nil),          // 54: twinfs.v1.Attr
-	(*Layout)(nil),        // 55: twinfs.v1.Layout
-	(*Grant)(nil),         // 56: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 57: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 58: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 59: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 60: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 61: twinfs.v1.TrashPage
-	(*Status)(nil),        // 62: twinfs.v1.Status
-	(*BlobID)(nil),        // 63: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 64: twinfs.v1.Receipt
+	(Create_Replace)(0),   // 1: twinfs.v1.Create.Replace
+	(Edit_Kind)(0),        // 2: twinfs.v1.Edit.Kind
+	(Lock_Kind)(0),        // 3: twinfs.v1.Lock.Kind
+	(*Requests)(nil),      // 4: twinfs.v1.Requests
+	(*Replies)(nil),       // 5: twinfs.v1.Replies
+	(*Standing)(nil),      // 6: twinfs.v1.Standing
+	(*Request)(nil),       // 7: twinfs.v1.Request
+	(*Expect)(nil),        // 8: twinfs.v1.Expect
+	(*Reply)(nil),         // 9: twinfs.v1.Reply
+	(*Made)(nil),          // 10: twinfs.v1.Made
+	(*Lookup)(nil),        // 11: twinfs.v1.Lookup
+	(*Vacancy)(nil),       // 12: twinfs.v1.Vacancy
+	(*GetAttr)(nil),       // 13: twinfs.v1.GetAttr
+	(*Access)(nil),        // 14: twinfs.v1.Access
+	(*ReadDir)(nil),       // 15: twinfs.v1.ReadDir
+	(*Entry)(nil),         // 16: twinfs.v1.Entry
+	(*ReadLink)(nil),      // 17: twinfs.v1.ReadLink
+	(*Open)(nil),          // 18: twinfs.v1.Open
+	(*GetXattr)(nil),      // 19: twinfs.v1.GetXattr
+	(*ListXattr)(nil),     // 20: twinfs.v1.ListXattr
+	(*ListStores)(nil),    // 21: twinfs.v1.ListStores
+	(*OpenSession)(nil),   // 22: twinfs.v1.OpenSession
+	(*CloseSession)(nil),  // 23: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),     // 24: twinfs.v1.KeepAlive
+	(*Hold)(nil),          // 25: twinfs.v1.Hold
+	(*Create)(nil),        // 26: twinfs.v1.Create
+	(*Reserve)(nil),       // 27: twinfs.v1.Reserve
+	(*Link)(nil),          // 28: twinfs.v1.Link
+	(*Remove)(nil),        // 29: twinfs.v1.Remove
+	(*Rename)(nil),        // 30: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 31: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 32: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 33: twinfs.v1.SetXattr
+	(*Save)(nil),          // 34: twinfs.v1.Save
+	(*Upload)(nil),        // 35: twinfs.v1.Upload
+	(*Edit)(nil),          // 36: twinfs.v1.Edit
+	(*Lock)(nil),          // 37: twinfs.v1.Lock
+	(*TestLock)(nil),      // 38: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 39: twinfs.v1.SetLock
+	(*Switchover)(nil),    // 40: twinfs.v1.Switchover
+	(*Confine)(nil),       // 41: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 42: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 43: twinfs.v1.Promote
+	(*Position)(nil),      // 44: twinfs.v1.Position
+	(*Caller)(nil),        // 45: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 46: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 47: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 48: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 49: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 50: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 51: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 52: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 53: twinfs.v1.Ref
+	(*Failure)(nil),       // 54: twinfs.v1.Failure
+	(*Attr)(nil),          // 55: twinfs.v1.Attr
+	(*Layout)(nil),        // 56: twinfs.v1.Layout
+	(*Grant)(nil),         // 57: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 58: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 59: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 60: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 61: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 62: twinfs.v1.TrashPage
+	(*Status)(nil),        // 63: twinfs.v1.Status
+	(*BlobID)(nil),        // 64: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 65: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
-	6,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	8,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
-	5,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
+	7,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
+	9,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	6,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	43, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	44, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	7,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	10, // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	12, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	13, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	14, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	16, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	17, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	18, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	19, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	37, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	20, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	45, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	46, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	47, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	21, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	22, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	25, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	27, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	28, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	29, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	31, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	32, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	33, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	38, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	48, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	49, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	50, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	26, // 33: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	23, // 34: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	51, // 35: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	39, // 36: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	40, // 37: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	41, // 38: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	42, // 39: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	52, // 40: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	53, // 41: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	54, // 42: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	55, // 43: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	56, // 44: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15, // 45: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	36, // 46: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	57, // 47: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	58, // 48: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	59, // 49: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	60, // 50: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	61, // 51: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	62, // 52: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	11, // 53: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	9,  // 54: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	52, // 55: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	44, // 56: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	52, // 57: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	52, // 58: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	52, // 59: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	56, // 60: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	54, // 61: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	52, // 62: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	52, // 63: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	56, // 64: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	52, // 65: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	52, // 66: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	24, // 67: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	52, // 68: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	33, // 69: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	52, // 70: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	52, // 71: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	52, // 72: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	52, // 73: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	52, // 74: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	52, // 75: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	52, // 76: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	30, // 77: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	52, // 78: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	52, // 79: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	56, // 80: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	34, // 81: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	35, // 82: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	30, // 83: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	63, // 84: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	64, // 85: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	1,  // 86: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	2,  // 87: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	52, // 88: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	36, // 89: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	52, // 90: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	36, // 91: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	56, // 92: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	3,  // 93: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	4,  // 94: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	94, // [94:95] is the sub-list for method output_type
-	93, // [93:94] is the sub-list for method input_type
-	93, // [93:93] is the sub-list for extension type_name
-	93, // [93:93] is the sub-list for extension extendee
-	0,  // [0:93] is the sub-list for field type_name
+	44, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	45, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	8,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	11, // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	13, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	14, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	15, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	17, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	18, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	19, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	20, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	38, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	21, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	46, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	47, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	48, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	22, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	26, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	28, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	29, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	30, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	32, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	33, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	34, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	39, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	49, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	50, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	51, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	27, // 33: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	24, // 34: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	52, // 35: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	40, // 36: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	41, // 37: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	42, // 38: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	43, // 39: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	53, // 40: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	54, // 41: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	55, // 42: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	56, // 43: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	57, // 44: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	16, // 45: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	37, // 46: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	58, // 47: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	59, // 48: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	60, // 49: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	61, // 50: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	62, // 51: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	63, // 52: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	12, // 53: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	10, // 54: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	53, // 55: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	45, // 56: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	53, // 57: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	53, // 58: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	53, // 59: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	57, // 60: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	55, // 61: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	53, // 62: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	53, // 63: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	57, // 64: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	53, // 65: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	53, // 66: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25, // 67: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	53, // 68: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	34, // 69: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,  // 70: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	31, // 71: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	33, // 72: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	53, // 73: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	53, // 74: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	53, // 75: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	53, // 76: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	53, // 77: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	53, // 78: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	53, // 79: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	31, // 80: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	53, // 81: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	53, // 82: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	57, // 83: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	35, // 84: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	36, // 85: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	31, // 86: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	64, // 87: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	65, // 88: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,  // 89: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,  // 90: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	53, // 91: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	37, // 92: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	53, // 93: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	37, // 94: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	57, // 95: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,  // 96: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,  // 97: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	97, // [97:98] is the sub-list for method output_type
+	96, // [96:97] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4073,7 +4164,7 @@ func file_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,

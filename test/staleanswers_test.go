@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/mirror"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -105,7 +105,7 @@ func TestACopyRemovesNothingOnTheStrengthOfAStaleListing(t *testing.T) {
 	g, ctx := gridtest.Start(t), t.Context()
 	north, south, source := g.Client(gridtest.North), g.Client(gridtest.South), t.TempDir()
 	succeed(t, errors.Join(os.Symlink("new", source+"/data"), north.Mkdir(ctx, "d", 0o755), north.Symlink(ctx, "old", "d/data")))
-	job := mirror.New(south, mirror.Options{Recursive: true})
+	job := treecopy.New(south, treecopy.Options{Recursive: true})
 	g.Cut(gridtest.South, gridtest.North)
 	g.Cut(gridtest.South, gridtest.Witness)
 	succeed(t, errors.Join(north.Remove(ctx, "d/data"), north.Mkdir(ctx, "d/data", 0o755), north.WriteFile(ctx, "d/data/f", []byte("precious"), 0o644)))

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/mirror"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -20,7 +20,7 @@ func TestACopyIsNotLedAsideByALinkSwappedForItsDirectory(t *testing.T) {
 		shared, private := "/shared-"+moment, "/private-"+moment
 		succeed(t, errors.Join(c.Mkdir(ctx, shared, 0o777), c.Mkdir(ctx, private, 0o700)))
 		swapped := false
-		result := mirror.New(c, mirror.Options{Recursive: true, Changed: func(change mirror.Change) {
+		result := treecopy.New(c, treecopy.Options{Recursive: true, Changed: func(change treecopy.Change) {
 			if change.Action == moment && !swapped {
 				swapped = errors.Join(c.Rename(ctx, shared+"/data", shared+"/aside"), c.Symlink(ctx, private, shared+"/data")) == nil
 			}

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/mirror"
 )
 
 func init() {
@@ -37,7 +37,7 @@ that an earlier run made or began.`,
 	t := newTransfer(cmd)
 	cmd.Flags().BoolVarP(&t.Recursive, "recursive", "r", false, "copy directories and all that is in them")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return t.run(ctx, c, args, func(j *mirror.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
+		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
 	})
 }
 
@@ -65,13 +65,13 @@ With --delete it refuses stale answers, since an old listing would delete new fi
 		return nil
 	}
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		return t.run(ctx, c, args, func(j *mirror.Job) error { return j.Sync(ctx, args[0], args[1]) })
+		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Sync(ctx, args[0], args[1]) })
 	})
 }
 
 // A transfer is how cp and sync show their work.
 type transfer struct {
-	mirror.Options
+	treecopy.Options
 	cmd           *cobra.Command
 	verbose, json bool
 }
@@ -83,7 +83,7 @@ func newTransfer(cmd *cobra.Command) *transfer {
 	return t
 }
 
-func (t *transfer) run(ctx context.Context, c *client.Client, args []string, work func(*mirror.Job) error) error {
+func (t *transfer) run(ctx context.Context, c *client.Client, args []string, work func(*treecopy.Job) error) error {
 	sources, dest := args[:len(args)-1], args[len(args)-1]
 	for _, source := range sources {
 		if !onGrid(source) && !onGrid(dest) {
@@ -93,11 +93,11 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 	out := t.cmd.OutOrStdout()
 	switch listed := t.verbose || t.DryRun; {
 	case listed && t.json:
-		t.Changed = func(c mirror.Change) { writeJSON(out, c) }
+		t.Changed = func(c treecopy.Change) { writeJSON(out, c) }
 	case listed:
-		t.Changed = func(c mirror.Change) { fmt.Fprintf(out, "%-6s %s\n", c.Action, human.Printable(c.Path)) }
+		t.Changed = func(c treecopy.Change) { fmt.Fprintf(out, "%-6s %s\n", c.Action, human.Printable(c.Path)) }
 	}
-	job, start, hide := mirror.New(c, t.Options), time.Now(), func() {}
+	job, start, hide := treecopy.New(c, t.Options), time.Now(), func() {}
 	if t.Changed == nil && term.IsTerminal(int(os.Stderr.Fd())) {
 		hide = job.ShowProgress(ctx, os.Stderr, sources)
 	}
@@ -109,7 +109,7 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 	totals, took := job.Totals(), time.Since(start)
 	if t.json {
 		return writeJSON(out, struct {
-			mirror.Totals
+			treecopy.Totals
 			Seconds float64 `json:"seconds"`
 			DryRun  bool    `json:"dry_run"`
 			Stale   bool    `json:"stale"`

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/mirror"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -19,10 +19,10 @@ import (
 
 // gridPath accepts both /path and twinfs:/path.
 func gridPath(written string) string {
-	return "/" + strings.TrimLeft(strings.TrimPrefix(written, mirror.Scheme), "/")
+	return "/" + strings.TrimLeft(strings.TrimPrefix(written, treecopy.Scheme), "/")
 }
 
-func onGrid(written string) bool { return strings.HasPrefix(written, mirror.Scheme) }
+func onGrid(written string) bool { return strings.HasPrefix(written, treecopy.Scheme) }
 
 func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {
 	grid, err := a.grid()

@@ -1,4 +1,4 @@
-// Package mirror makes one tree of files like another, where either may be local
+// Package treecopy makes one tree of files like another, where either may be local
 // or on the grid. It is the engine of `twinfs cp` and `twinfs sync`.
 //
 // It may be stopped at any moment, even by SIGKILL, and run again:
@@ -13,7 +13,7 @@
 //
 // Owners, extended attributes and the set-user-ID and set-group-ID bits of files
 // are not copied. Hard links become separate files.
-package mirror
+package treecopy
 
 import (
 	"context"

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -72,7 +73,7 @@ func startWrongly(t *testing.T, g *gridtest.Grid, node config.Node, other *testg
 	squatter.Close()
 
 	foreign, _ := other.Node(node.Name)
-	claim, err := config.ClaimDataDir(foreign.Data, other.ID, node.Name)
+	claim, err := config.ClaimDataDir(vfs.Default, foreign.Data, other.ID, node.Name)
 	succeed(t, err)
 	claim.Close()
 	for words, paths := range map[string][2]string{

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -21,6 +22,8 @@ type labVerbs struct {
 	app *app
 	dir string
 }
+
+const manyTargets = 1000
 
 type labAction func(ctx context.Context, r *lab.Remote, args []string) error
 
@@ -48,14 +51,15 @@ which means only its servers. Each command returns once it has taken effect.`,
 		v.onTargets(lab.Wipe, "Kill them and lose their data; they keep their names and credentials"),
 		v.onDisks("save-disk", "Copy a target's disks, pausing it meanwhile", (*lab.Remote).SaveDisk),
 		v.onDisks("rollback", "Kill a target and put its saved disks back", (*lab.Remote).Rollback),
-		v.cut(), v.link(), v.ps(), v.load(),
+		v.disk(), v.cut(), v.link(), v.ps(), v.load(),
 		v.verb("heal", "End every cut", 0, 0, func(ctx context.Context, r *lab.Remote, _ []string) error { return r.Heal(ctx) }),
 	)
 	return cmd
 }
 
 // sampleArgs turns a verb's usage into an example.
-var sampleArgs = strings.NewReplacer("TARGET...", "northgate-meta1 southmere", "TARGET [LABEL]", "witness monday", "A B", "northgate southmere")
+var sampleArgs = strings.NewReplacer("TARGET...", "northgate-meta1 southmere", "TARGET [LABEL]", "witness monday", "A B", "northgate southmere",
+	"NODE [OTHER]", "southmere-store1", "NODE [FILE [OFFSET]]", "witness roster 20")
 
 func (v *labVerbs) verb(use, short string, minArgs, maxArgs int, act labAction) *cobra.Command {
 	return &cobra.Command{
@@ -64,7 +68,7 @@ func (v *labVerbs) verb(use, short string, minArgs, maxArgs int, act labAction) 
 		Example: "  twinfs lab " + sampleArgs.Replace(use),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) < minArgs || len(args) > maxArgs {
-				return fmt.Errorf("wrong number of arguments; use `twinfs lab %s`", use)
+				return fmt.Errorf("wrong number of arguments; use `%s %s`", cmd.Parent().CommandPath(), use)
 			}
 			if v.dir == "" {
 				grid, err := v.app.grid()
@@ -79,8 +83,7 @@ func (v *labVerbs) verb(use, short string, minArgs, maxArgs int, act labAction) 
 }
 
 func (v *labVerbs) onTargets(action lab.Action, short string) *cobra.Command {
-	const many = 1000
-	return v.verb(string(action)+" TARGET...", short, 1, many, func(ctx context.Context, r *lab.Remote, args []string) error {
+	return v.verb(string(action)+" TARGET...", short, 1, manyTargets, func(ctx context.Context, r *lab.Remote, args []string) error {
 		return r.Do(ctx, action, args...)
 	})
 }
@@ -172,12 +175,12 @@ func printPaths(w io.Writer, state *lab.State) {
 }
 
 func printProcesses(w io.Writer, state *lab.State) {
-	fmt.Fprintln(w, "NAME\tSITE\tSTATE\tPID\tMETRICS")
+	fmt.Fprintln(w, "NAME\tSITE\tSTATE\tPID\tMETRICS\tDISK")
 	for _, p := range state.Processes {
 		pid := "-"
 		if p.PID != 0 {
 			pid = fmt.Sprint(p.PID)
 		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", p.Name, p.Site, p.State, pid, p.Metrics)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", p.Name, p.Site, p.State, pid, p.Metrics, cmp.Or(p.Disk, "-"))
 	}
 }

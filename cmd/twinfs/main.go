@@ -16,11 +16,14 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/lab"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/procs"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/token/login"
 	"github.com/twinfs/twinfs/internal/transport"
 )
@@ -165,12 +168,13 @@ func (a *app) credentialPath(grid *config.Grid) string {
 }
 
 // nodeCommand returns the command that runs a server until it is signalled.
-func (a *app) nodeCommand(role, short string, run func(context.Context, *config.Grid, string, *slog.Logger) error) *cobra.Command {
+func (a *app) nodeCommand(role, short string, run func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error) *cobra.Command {
 	use := role + " NAME"
 	if role == config.RoleWitness {
 		use = role
 	}
-	return &cobra.Command{
+	var faults string
+	cmd := &cobra.Command{
 		Use:   use,
 		Short: short,
 		Args:  argCount(0, 1),
@@ -186,16 +190,27 @@ func (a *app) nodeCommand(role, short string, run func(context.Context, *config.
 				return fmt.Errorf("which node? Give its name from %s", grid.Path())
 			}
 			log := a.log.With("node", name)
+			fs := vfs.Default
 			if node, ok := grid.Node(name); ok {
+				if faults != "" {
+					faultSwitch, err := faultfs.Share(faults)
+					if err != nil {
+						return err
+					}
+					fs = faultfs.Wrap(fs, node.Data, faultSwitch)
+				}
 				defer observe(grid.Credential(name), node.Metrics, log)()
-				defer audit.Start(node.Data, log)()
+				defer audit.Start(fs, node.Data, log)()
 			}
 			defer suitRuntime(grid, name, role)()
-			err = run(cmd.Context(), grid, name, log)
+			err = run(cmd.Context(), grid, name, fs, log)
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil
 			}
 			return err
 		},
 	}
+	cmd.Flags().StringVar(&faults, lab.DiskFaultsFlag, "", "the `file` through which a lab breaks the disk")
+	cmd.Flags().MarkHidden(lab.DiskFaultsFlag)
+	return cmd
 }

@@ -48,7 +48,7 @@ func Load(ctx context.Context, grid *config.Grid, files int) error {
 func withLedgers(grid *config.Grid, use func(dirs []string) error) error {
 	var dirs []string
 	for _, node := range grid.Metas() {
-		claim, err := config.ClaimDataDir(node.Data, grid.ID, node.Name)
+		claim, err := config.ClaimDataDir(vfs.Default, node.Data, grid.ID, node.Name)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func sample() string {
@@ -98,13 +100,13 @@ func TestMistakesAreExplained(t *testing.T) {
 func TestDataFolderServesOneNodeOfOneGrid(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "nodes", "n1")
 	claim := func(grid, node string) error {
-		lock, err := ClaimDataDir(dir, grid, node)
+		lock, err := ClaimDataDir(vfs.Default, dir, grid, node)
 		if err == nil {
 			lock.Close()
 		}
 		return err
 	}
-	lock, err := ClaimDataDir(dir, "g1", "n1")
+	lock, err := ClaimDataDir(vfs.Default, dir, "g1", "n1")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -117,7 +119,19 @@ func TestDataFolderServesOneNodeOfOneGrid(t *testing.T) {
 	wantError(t, claim("g1", "n2"), "belongs to n1")
 
 	path, good := filepath.Join(dir, StampFile), stamp{"g1", "n1"}.encode()
-	os.WriteFile(path, []byte(strings.Replace(good, "disk 1", "disk 2", 1)), 0o644)
+	// Either stamp mends the other.
+	for _, name := range []string{StampFile, stampCopy} {
+		for _, text := range []string{"", strings.Replace(good, "disk 1", "disk 0", 1)} {
+			os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644)
+			wantError(t, claim("g1", "n2"), "belongs to n1")
+			err := claim("g1", "n1")
+			if mended, _ := os.ReadFile(filepath.Join(dir, name)); err != nil || string(mended) != good {
+				t.Errorf("with %q in %s: %v, and then it held %q", text, name, err, mended)
+			}
+		}
+	}
+	os.Remove(filepath.Join(dir, stampCopy))
+	os.WriteFile(path, []byte(withChecksum("twinfs disk 2\n")), 0o644)
 	wantError(t, claim("g1", "n1"), "disk format 2")
 	os.WriteFile(path, []byte(strings.Replace(good, "n1", "n2", 1)), 0o644)
 	wantError(t, claim("g1", "n2"), "damaged")

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -18,6 +18,10 @@ import (
 const (
 	// StampFile says whose a data folder is. It is the first file made there.
 	StampFile = "OWNER"
+	// stampCopy says the same, so that damage to one small file does not cost a whole disk.
+	stampCopy = "OWNER.copy"
+	// ProbeFile is what a node writes and reads back, to see that its disk works.
+	ProbeFile = "probe"
 
 	diskVersion = 1
 
@@ -26,14 +30,20 @@ const (
 	lockPatience = time.Second
 )
 
-// ErrInUse says that another process has locked a folder.
-var ErrInUse = errors.New("in use by another process")
+var (
+	// ErrInUse says that another process has locked a folder.
+	ErrInUse = errors.New("in use by another process")
+	// ErrForeignDisk says that a data folder cannot be shown to be the node's own.
+	ErrForeignDisk = errors.New("not this node's disk")
+
+	errStampDamaged = fmt.Errorf("its %s file is damaged; empty the folder, and the node will catch up from the others", StampFile)
+)
 
 // ClaimDataDir takes a node's data folder for this process until the result is
 // closed. It makes and stamps a missing or empty folder, and refuses one that
 // is in use, is another node's, or holds files that twinfs did not put there.
-func ClaimDataDir(dir, gridID, nodeName string) (io.Closer, error) {
-	lock, err := LockDir(dir)
+func ClaimDataDir(disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) {
+	lock, err := lockDir(disk, dir)
 	if errors.Is(err, ErrInUse) {
 		return nil, fmt.Errorf("data folder %s is %w; is %s already running?", dir, err, nodeName)
 	} else if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
@@ -41,7 +51,7 @@ func ClaimDataDir(dir, gridID, nodeName string) (io.Closer, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
-	if err := checkStamp(dir, stamp{gridID, nodeName}); err != nil {
+	if err := checkStamp(disk, dir, stamp{gridID, nodeName}); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
@@ -50,13 +60,21 @@ func ClaimDataDir(dir, gridID, nodeName string) (io.Closer, error) {
 
 // LockDir makes a folder if it is missing, and locks it until the result is
 // closed or the process ends.
-func LockDir(dir string) (io.Closer, error) {
-	if err := durable.MkdirAll(dir, 0o700); err != nil {
+func LockDir(dir string) (io.Closer, error) { return lockDir(vfs.Default, dir) }
+
+func lockDir(disk vfs.FS, dir string) (io.Closer, error) {
+	if err := durable.MkdirAllOn(disk, dir, 0o700); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if info, err := disk.Stat(dir); err == nil && !info.IsDir() {
+		return nil, &fs.PathError{Op: "open", Path: dir, Err: syscall.ENOTDIR}
+	}
+	f, err := disk.OpenDir(dir)
 	if err != nil {
 		return nil, err
+	}
+	if f.Fd() == vfs.InvalidFd {
+		return f, nil // it is in this process's memory, out of any other's reach
 	}
 	for deadline := time.Now().Add(lockPatience); ; time.Sleep(20 * time.Millisecond) {
 		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
@@ -73,7 +91,7 @@ func LockDir(dir string) (io.Closer, error) {
 	}
 }
 
-type dirLock struct{ dir *os.File }
+type dirLock struct{ dir vfs.File }
 
 // Close unlocks first, since a child that has yet to finish its exec has a copy of the
 // descriptor, which would keep the lock.
@@ -81,38 +99,63 @@ func (l dirLock) Close() error {
 	return errors.Join(syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN), l.dir.Close())
 }
 
-func checkStamp(dir string, want stamp) error {
-	text, err := os.ReadFile(filepath.Join(dir, StampFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return stampEmpty(dir, want)
-	} else if err != nil {
-		return err
+// checkStamp makes sure that the folder is the node's, and then that both its stamps say so.
+func checkStamp(disk vfs.FS, dir string, want stamp) error {
+	var lacking []string
+	var damage error
+	for _, name := range []string{StampFile, stampCopy} {
+		text, err := durable.ReadFile(disk, disk.PathJoin(dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			lacking = append(lacking, name)
+			continue
+		} else if err != nil {
+			return err
+		}
+		switch err := want.check(string(text)); {
+		case errors.Is(err, errStampDamaged):
+			lacking, damage = append(lacking, name), err
+		case err != nil:
+			return fmt.Errorf("%w: %w", ErrForeignDisk, err)
+		}
 	}
-	got, err := decodeStamp(string(text))
-	switch {
-	case err != nil:
-		return err
-	case got.grid != want.grid:
-		return fmt.Errorf("it belongs to another grid (%s, not %s); give %s its own folder or an empty one",
-			got.grid, want.grid, want.node)
-	case got.node != want.node:
-		return fmt.Errorf("it belongs to %s; give %s its own folder or an empty one", got.node, want.node)
+	if len(lacking) == 2 {
+		if damage != nil {
+			return fmt.Errorf("%w: %w", ErrForeignDisk, damage)
+		}
+		if err := checkEmpty(disk, dir, want.node); err != nil {
+			return err
+		}
+	}
+	for _, name := range lacking {
+		if err := durable.Replace(disk, disk.PathJoin(dir, name), []byte(want.encode())); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func stampEmpty(dir string, s stamp) error {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	for _, e := range entries {
-		if e.Name() != "lost+found" && !strings.HasPrefix(e.Name(), durable.TempPrefix) {
-			return fmt.Errorf("it holds %q but no %s file, so it is not a whole twinfs disk; give %s an empty folder",
-				e.Name(), StampFile, s.node)
+func checkEmpty(disk vfs.FS, dir, node string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if name != "lost+found" && name != ProbeFile && !strings.HasPrefix(name, durable.TempPrefix) {
+			return fmt.Errorf("%w: it holds %q but no %s file; give %s an empty folder", ErrForeignDisk, name, StampFile, node)
 		}
 	}
-	return durable.WriteFile(filepath.Join(dir, StampFile), []byte(s.encode()), 0o644)
+	return err
+}
+
+// check says why a stamp's text is not this stamp, if it is not.
+func (s stamp) check(text string) error {
+	got, err := decodeStamp(text)
+	switch {
+	case err != nil:
+		return err
+	case got.grid != s.grid:
+		return fmt.Errorf("it belongs to another grid (%s, not %s); give %s its own folder or an empty one", got.grid, s.grid, s.node)
+	case got.node != s.node:
+		return fmt.Errorf("it belongs to %s; give %s its own folder or an empty one", got.node, s.node)
+	}
+	return nil
 }
 
 type stamp struct{ grid, node string }
@@ -120,12 +163,19 @@ type stamp struct{ grid, node string }
 const stampFormat = "twinfs disk %d\ngrid %s\nnode %s\n"
 
 func (s stamp) encode() string {
-	body := fmt.Sprintf(stampFormat, diskVersion, s.grid, s.node)
+	return withChecksum(fmt.Sprintf(stampFormat, diskVersion, s.grid, s.node))
+}
+
+func withChecksum(body string) string {
 	return fmt.Sprintf("%scrc32c %08x\n", body, wire.Checksum(0, []byte(body)))
 }
 
+// decodeStamp looks at the checksum first, since a flipped bit can pass for another format.
 func decodeStamp(text string) (stamp, error) {
 	var s stamp
+	if body := text[:max(strings.LastIndex(text, "crc32c "), 0)]; withChecksum(body) != text {
+		return s, errStampDamaged
+	}
 	var version int
 	n, err := fmt.Sscanf(text, stampFormat, &version, &s.grid, &s.node)
 	if n > 0 && version != diskVersion {
@@ -133,7 +183,7 @@ func decodeStamp(text string) (stamp, error) {
 			version, diskVersion)
 	}
 	if err != nil || s.encode() != text {
-		return s, fmt.Errorf("its %s file is damaged; empty the folder, and the node will catch up from the others", StampFile)
+		return s, errStampDamaged
 	}
 	return s, nil
 }

@@ -3,10 +3,14 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // TempPrefix starts the name of a file that a crash in WriteFile may leave.
@@ -33,19 +37,56 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 	return SyncDir(dir)
 }
 
+// Replace is WriteFile on a node's disk. Two callers must not replace the same file at once.
+func Replace(disk vfs.FS, path string, data []byte) error {
+	dir := disk.PathDir(path)
+	temp := disk.PathJoin(dir, TempPrefix+disk.PathBase(path))
+	f, err := disk.Create(temp, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(bytes.Clone(data)); err == nil { // a vfs.File may change what it is given
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = disk.Rename(temp, path)
+	}
+	if err != nil {
+		disk.Remove(temp)
+		return err
+	}
+	return SyncDirVia(disk.OpenDir, dir)
+}
+
+// ReadFile returns the contents of a small file on a node's disk.
+func ReadFile(disk vfs.FS, path string) ([]byte, error) {
+	f, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
+}
+
 // MkdirAll makes a directory and its missing parents, and syncs their names.
-func MkdirAll(dir string, perm fs.FileMode) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+func MkdirAll(dir string, perm fs.FileMode) error { return MkdirAllOn(vfs.Default, dir, perm) }
+
+// MkdirAllOn is MkdirAll on a node's disk.
+func MkdirAllOn(disk vfs.FS, dir string, perm fs.FileMode) error {
+	if _, err := disk.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parent := filepath.Dir(dir)
-	if err := MkdirAll(parent, 0o755); err != nil {
+	parent := disk.PathDir(dir)
+	if parent == dir {
+		return nil // the root of a file system in memory
+	}
+	if err := MkdirAllOn(disk, parent, 0o755); err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, perm); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := disk.MkdirAll(dir, perm); err != nil {
 		return err
 	}
-	return SyncDir(parent)
+	return SyncDirVia(disk.OpenDir, parent)
 }
 
 // SyncDir makes the names in a directory durable.

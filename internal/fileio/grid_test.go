@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/meta"
 	"github.com/twinfs/twinfs/internal/provision/testgrid"
@@ -33,14 +35,14 @@ type grid struct {
 
 func startGrid(t *testing.T) *grid {
 	g := &grid{Grid: testgrid.New(t)}
-	run := map[string]func(context.Context, *config.Grid, string, *slog.Logger) error{
+	run := map[string]func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error{
 		config.RoleMeta: meta.Run, config.RoleStore: store.Run, config.RoleWitness: witness.Run,
 	}
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for _, node := range g.Nodes {
 		servers.Go(func() {
-			if err := run[node.Role](t.Context(), g.Grid.Grid, node.Name, slog.New(slog.DiscardHandler)); err != nil && t.Context().Err() == nil {
+			if err := run[node.Role](t.Context(), g.Grid.Grid, node.Name, vfs.Default, slog.New(slog.DiscardHandler)); err != nil && t.Context().Err() == nil {
 				t.Errorf("%s: %v", node.Name, err)
 			}
 		})

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/lab/link"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 )
 
 const (
@@ -42,6 +43,10 @@ const (
 	setLink  Action = "set-link"
 	saveDisk Action = "save-disk"
 	rollback Action = "rollback"
+
+	breakDisk Action = "break-disk"
+	fillDisk  Action = "fill-disk"
+	swapDisk  Action = "swap-disk"
 )
 
 // order is a request on the control socket. The reply is the State afterwards.
@@ -52,6 +57,8 @@ type order struct {
 	From, To string
 	OneWay   bool
 	Link     link.Conditions
+	Fault    faultfs.Fault
+	Leave    int64
 }
 
 // State is a lab's own view of its grid, as opposed to what the nodes believe.
@@ -70,6 +77,8 @@ type ProcessState struct {
 	PID   int    `json:"pid,omitempty"`
 	// Metrics is the URL under which it serves /metrics, /healthz, /readyz and /debug/pprof/.
 	Metrics string `json:"metrics"`
+	// Disk is what the lab has done to its disk: failed, filled, read-only or hung.
+	Disk string `json:"disk,omitempty"`
 }
 
 func (l *lab) state() *State {

@@ -88,6 +88,12 @@ func (l *lab) inflict(o order) (started map[*process]*life, err error) {
 		err = l.saveDisks(targets, o.Label)
 	case rollback:
 		err = l.rollBack(targets, o.Label)
+	case breakDisk:
+		err = breakDisks(targets, o.Fault)
+	case fillDisk:
+		err = fillDisks(targets, o.Leave)
+	case swapDisk:
+		err = l.swapDisks(targets)
 	case cut:
 		err = l.cut(o.From, o.To, o.OneWay)
 	case heal:

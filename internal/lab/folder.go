@@ -20,6 +20,8 @@ const (
 	mountsDir = "mnt"
 	logsDir   = "logs"
 	savedDir  = "saved"
+	sparesDir = "spares"
+	faultsDir = "faults"
 )
 
 // claim locks a grid's folder, clears the mounts that a killed lab left in it,

@@ -9,6 +9,8 @@
 //	mnt/NAME     a mount
 //	logs/        each process's output
 //	saved/       copies of disks, by label
+//	spares/      disks that have been swapped out
+//	faults/      each disk's faultfs.Switch, shared with its node
 //	lab.sock     the control socket
 //
 // One lab at a time holds a folder. No child outlives the lab, and the lab
@@ -38,6 +40,7 @@ import (
 	"github.com/twinfs/twinfs/internal/lab/link"
 	"github.com/twinfs/twinfs/internal/provision/ports"
 	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/transport"
 )
 
@@ -145,6 +148,9 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 			p = l.newProcess(n.Name, n.Site, n.Role)
 		}
 		p.node, p.metrics = n, n.Metrics
+		if err := l.attachDisk(p); err != nil {
+			return nil, err
+		}
 		l.servers = append(l.servers, p)
 	}
 	for _, w := range grid.Gateways {
@@ -229,6 +235,9 @@ func (l *lab) stop() {
 	defer l.faults.Unlock()
 	l.stopped = true
 	l.link.Heal()
+	for _, p := range l.servers {
+		p.disk.Set(faultfs.None)
+	}
 	signalAll(l.servers, syscall.SIGCONT)
 	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir))
 	// No site is a majority, so with every path cut the last servers to stop

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 )
 
 const (
@@ -29,10 +30,11 @@ const (
 // process is a server, a mount or a gateway, through all its starts.
 type process struct {
 	name, site string
-	node       config.Node // of a server
-	mountPoint string      // of a mount
-	web        string      // of a gateway: its address
-	metrics    string      // its HTTP address
+	node       config.Node     // of a server
+	disk       *faultfs.Switch // likewise
+	mountPoint string          // of a mount
+	web        string          // of a gateway: its address
+	metrics    string          // its HTTP address
 	args       []string
 	logPath    string
 	crashed    func(error) // told of an exit that nobody asked for
@@ -86,6 +88,9 @@ func (p *process) state() ProcessState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics}
+	if p.isServer() {
+		s.Disk = p.disk.String()
+	}
 	switch {
 	case p.life == nil:
 	case !p.life.ended() && p.life.paused:

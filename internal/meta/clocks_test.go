@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
@@ -82,10 +84,10 @@ func (g *skewedGrid) restart(prefix string, off ...time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var servers sync.WaitGroup
 	g.stop = func() { cancel(); servers.Wait() }
-	start := func(node config.Node, run func(context.Context, *config.Grid, string, *slog.Logger) error) {
+	start := func(node config.Node, run func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error) {
 		if strings.HasPrefix(node.Name, prefix) {
 			servers.Go(func() {
-				if err := run(ctx, g.Grid.Grid, node.Name, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
+				if err := run(ctx, g.Grid.Grid, node.Name, vfs.Default, slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
 					g.t.Errorf("%s: %v", node.Name, err)
 				}
 			})
@@ -95,8 +97,8 @@ func (g *skewedGrid) restart(prefix string, off ...time.Duration) {
 		start(node, store.Run)
 	}
 	for i, node := range g.Metas() {
-		start(node, func(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
-			return run(ctx, grid, name, log, func() time.Time { return time.Now().Add(time.Duration(g.off[i].Load())) })
+		start(node, func(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
+			return run(ctx, grid, name, fs, log, func() time.Time { return time.Now().Add(time.Duration(g.off[i].Load())) })
 		})
 	}
 	start(g.Voters()[4], witness.Run)

@@ -23,7 +23,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -91,13 +90,13 @@ type server struct {
 
 // Run serves until ctx ends or the disk fails. A primary hands over before it
 // returns.
-func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
-	return run(ctx, grid, name, log, time.Now)
+func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
+	return run(ctx, grid, name, fs, log, time.Now)
 }
 
-func run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger, wall func() time.Time) error {
+func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger, wall func() time.Time) error {
 	for {
-		holder, err := seat.Take(grid, name, config.RoleMeta, log)
+		holder, err := seat.Take(grid, name, config.RoleMeta, fs, log)
 		if err != nil {
 			return err
 		}
@@ -122,7 +121,7 @@ func run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger, 
 func setAside(holder *seat.Holder, why string, cause error) error {
 	kept := filepath.Join(holder.Node.Data, why+"-"+time.Now().UTC().Format("20060102T150405.000"))
 	holder.Log.Error("setting the ledger aside, to fetch the namespace from the other servers", "kept", kept, "error", cause)
-	if err := os.Rename(filepath.Join(holder.Node.Data, LedgerDir), kept); err != nil {
+	if err := holder.FS.Rename(filepath.Join(holder.Node.Data, LedgerDir), kept); err != nil {
 		return fmt.Errorf("set the ledger aside after %w: %w", cause, err)
 	}
 	return nil
@@ -140,7 +139,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	if err != nil {
 		return err
 	}
-	s.ledger, err = ledger.Open(vfs.Default, filepath.Join(holder.Node.Data, LedgerDir), ledger.Options{
+	s.ledger, err = ledger.Open(holder.FS, filepath.Join(holder.Node.Data, LedgerDir), ledger.Options{
 		CacheBytes: grid.Tuning.Cache(), JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
 		OnSynced: func() { s.step((*replica.Replica).Synced) }, OnError: s.fail,
 	})

@@ -32,7 +32,7 @@ func TestARestartedFollowerLeasesNoDelegationThatItsJournalEnds(t *testing.T) {
 	}
 	defer l.Close()
 	grid := testgrid.New(t)
-	holder, err := seat.Take(grid.Grid, grid.Metas()[0].Name, config.RoleMeta, slog.New(slog.DiscardHandler))
+	holder, err := seat.Take(grid.Grid, grid.Metas()[0].Name, config.RoleMeta, vfs.Default, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

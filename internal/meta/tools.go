@@ -20,7 +20,7 @@ import (
 func (s *server) registerTools() {
 	standing := func() *wire.Standing { return s.describe(s.standing.Load()) }
 	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, Standing: standing})
-	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, Dir: s.holder.Node.Data})
+	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, FS: s.holder.FS, Dir: s.holder.Node.Data})
 	wire.RegisterBackupServer(s.holder.Server, &backup.Service{Ledger: s.ledger, Admit: s.admitTool})
 }
 

@@ -74,12 +74,12 @@ type Options struct {
 }
 
 // Run serves as the named store until ctx ends.
-func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
+func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
 	node, dialer, err := transport.NodeDialer(grid, name, config.RoleStore)
 	if err != nil {
 		return err
 	}
-	claim, err := config.ClaimDataDir(node.Data, grid.ID, name)
+	claim, err := config.ClaimDataDir(fs, node.Data, grid.ID, name)
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) 
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
 	return Serve(ctx, l, Options{
-		Dialer: dialer, Meta: router, Dir: node.Data, Address: node.Address,
+		Dialer: dialer, Meta: router, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, Log: log,
 	})
 }

@@ -73,6 +73,61 @@ func (StoreInfo_State) EnumDescriptor() ([]byte, []int) {
 	return file_types_proto_rawDescGZIP(), []int{11, 0}
 }
 
+type DiskFault_Kind int32
+
+const (
+	DiskFault_FAILING   DiskFault_Kind = 0 // it gives errors, or other bytes than were written
+	DiskFault_FULL      DiskFault_Kind = 1
+	DiskFault_READ_ONLY DiskFault_Kind = 2
+	DiskFault_HUNG      DiskFault_Kind = 3
+	DiskFault_FOREIGN   DiskFault_Kind = 4 // it is another node's, or holds files that twinfs did not put there
+)
+
+// Enum value maps for DiskFault_Kind.
+var (
+	DiskFault_Kind_name = map[int32]string{
+		0: "FAILING",
+		1: "FULL",
+		2: "READ_ONLY",
+		3: "HUNG",
+		4: "FOREIGN",
+	}
+	DiskFault_Kind_value = map[string]int32{
+		"FAILING":   0,
+		"FULL":      1,
+		"READ_ONLY": 2,
+		"HUNG":      3,
+		"FOREIGN":   4,
+	}
+)
+
+func (x DiskFault_Kind) Enum() *DiskFault_Kind {
+	p := new(DiskFault_Kind)
+	*p = x
+	return p
+}
+
+func (x DiskFault_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DiskFault_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_types_proto_enumTypes[1].Descriptor()
+}
+
+func (DiskFault_Kind) Type() protoreflect.EnumType {
+	return &file_types_proto_enumTypes[1]
+}
+
+func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DiskFault_Kind.Descriptor instead.
+func (DiskFault_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{14, 0}
+}
+
 // Failure is an Error as it crosses the network.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,6 +1234,59 @@ func (x *Record) GetChanges() []byte {
 	return nil
 }
 
+// DiskFault is what a node finds wrong with its own disk.
+type DiskFault struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          DiskFault_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.DiskFault_Kind" json:"kind,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskFault) Reset() {
+	*x = DiskFault{}
+	mi := &file_types_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskFault) ProtoMessage() {}
+
+func (x *DiskFault) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskFault.ProtoReflect.Descriptor instead.
+func (*DiskFault) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DiskFault) GetKind() DiskFault_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return DiskFault_FAILING
+}
+
+func (x *DiskFault) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 var File_types_proto protoreflect.FileDescriptor
 
 const file_types_proto_rawDesc = "" +
@@ -1280,7 +1388,16 @@ const file_types_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\fR\achangesB(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"\achanges\x18\x03 \x01(\fR\achanges\"\x97\x01\n" +
+	"\tDiskFault\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.twinfs.v1.DiskFault.KindR\x04kind\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"C\n" +
+	"\x04Kind\x12\v\n" +
+	"\aFAILING\x10\x00\x12\b\n" +
+	"\x04FULL\x10\x01\x12\r\n" +
+	"\tREAD_ONLY\x10\x02\x12\b\n" +
+	"\x04HUNG\x10\x03\x12\v\n" +
+	"\aFOREIGN\x10\x04B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -1294,38 +1411,41 @@ func file_types_proto_rawDescGZIP() []byte {
 	return file_types_proto_rawDescData
 }
 
-var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_types_proto_goTypes = []any{
 	(StoreInfo_State)(0), // 0: twinfs.v1.StoreInfo.State
-	(*Failure)(nil),      // 1: twinfs.v1.Failure
-	(*Ref)(nil),          // 2: twinfs.v1.Ref
-	(*Caller)(nil),       // 3: twinfs.v1.Caller
-	(*Attr)(nil),         // 4: twinfs.v1.Attr
-	(*BlobID)(nil),       // 5: twinfs.v1.BlobID
-	(*Copy)(nil),         // 6: twinfs.v1.Copy
-	(*Blob)(nil),         // 7: twinfs.v1.Blob
-	(*Extent)(nil),       // 8: twinfs.v1.Extent
-	(*Layout)(nil),       // 9: twinfs.v1.Layout
-	(*Receipt)(nil),      // 10: twinfs.v1.Receipt
-	(*Grant)(nil),        // 11: twinfs.v1.Grant
-	(*StoreInfo)(nil),    // 12: twinfs.v1.StoreInfo
-	(*Position)(nil),     // 13: twinfs.v1.Position
-	(*Record)(nil),       // 14: twinfs.v1.Record
+	(DiskFault_Kind)(0),  // 1: twinfs.v1.DiskFault.Kind
+	(*Failure)(nil),      // 2: twinfs.v1.Failure
+	(*Ref)(nil),          // 3: twinfs.v1.Ref
+	(*Caller)(nil),       // 4: twinfs.v1.Caller
+	(*Attr)(nil),         // 5: twinfs.v1.Attr
+	(*BlobID)(nil),       // 6: twinfs.v1.BlobID
+	(*Copy)(nil),         // 7: twinfs.v1.Copy
+	(*Blob)(nil),         // 8: twinfs.v1.Blob
+	(*Extent)(nil),       // 9: twinfs.v1.Extent
+	(*Layout)(nil),       // 10: twinfs.v1.Layout
+	(*Receipt)(nil),      // 11: twinfs.v1.Receipt
+	(*Grant)(nil),        // 12: twinfs.v1.Grant
+	(*StoreInfo)(nil),    // 13: twinfs.v1.StoreInfo
+	(*Position)(nil),     // 14: twinfs.v1.Position
+	(*Record)(nil),       // 15: twinfs.v1.Record
+	(*DiskFault)(nil),    // 16: twinfs.v1.DiskFault
 }
 var file_types_proto_depIdxs = []int32{
-	5, // 0: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
-	6, // 1: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
-	8, // 2: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
-	7, // 3: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
-	5, // 4: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
-	6, // 5: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
+	6, // 0: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
+	7, // 1: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
+	9, // 2: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
+	8, // 3: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
+	6, // 4: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
+	7, // 5: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
 	0, // 6: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1, // 7: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1338,8 +1458,8 @@ func file_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   14,
+			NumEnums:      2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -344,6 +344,7 @@ type StoreHeartbeat struct {
 	LinkSent      uint64     `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
 	LinkReceived  uint64     `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
 	Visitors      []*Visitor `protobuf:"bytes,20,rep,name=visitors,proto3" json:"visitors,omitempty"` // the reply's revoked lists those to refuse
+	Disk          *DiskFault `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`         // absent while the disk is sound
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +424,13 @@ func (x *StoreHeartbeat) GetLinkReceived() uint64 {
 func (x *StoreHeartbeat) GetVisitors() []*Visitor {
 	if x != nil {
 		return x.Visitors
+	}
+	return nil
+}
+
+func (x *StoreHeartbeat) GetDisk() *DiskFault {
+	if x != nil {
+		return x.Disk
 	}
 	return nil
 }
@@ -1044,7 +1052,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x1d\n" +
 	"\n" +
-	"last_write\x18\a \x01(\x04R\tlastWrite\"\xda\x01\n" +
+	"last_write\x18\a \x01(\x04R\tlastWrite\"\x84\x02\n" +
 	"\x0eStoreHeartbeat\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1053,7 +1061,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\tlink_sent\x18\n" +
 	" \x01(\x04R\blinkSent\x12#\n" +
 	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12.\n" +
-	"\bvisitors\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\bvisitors\"l\n" +
+	"\bvisitors\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\bvisitors\x12(\n" +
+	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\"l\n" +
 	"\aVisitor\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1140,9 +1149,10 @@ var file_upkeep_proto_goTypes = []any{
 	(*UpkeepReply)(nil),     // 10: twinfs.v1.UpkeepReply
 	(*Debts)(nil),           // 11: twinfs.v1.Debts
 	(*LinkPolicy)(nil),      // 12: twinfs.v1.LinkPolicy
-	(*BlobID)(nil),          // 13: twinfs.v1.BlobID
-	(*Copy)(nil),            // 14: twinfs.v1.Copy
-	(*StoreInfo)(nil),       // 15: twinfs.v1.StoreInfo
+	(*DiskFault)(nil),       // 13: twinfs.v1.DiskFault
+	(*BlobID)(nil),          // 14: twinfs.v1.BlobID
+	(*Copy)(nil),            // 15: twinfs.v1.Copy
+	(*StoreInfo)(nil),       // 16: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1153,18 +1163,19 @@ var file_upkeep_proto_depIdxs = []int32{
 	8,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
 	12, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
 	4,  // 7: twinfs.v1.StoreHeartbeat.visitors:type_name -> twinfs.v1.Visitor
-	13, // 8: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	14, // 9: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 10: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	15, // 11: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	9,  // 12: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	11, // 13: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
-	4,  // 14: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 8: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
+	14, // 9: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	15, // 10: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 11: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	16, // 12: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	9,  // 13: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	11, // 14: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
+	4,  // 15: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }

@@ -137,6 +137,7 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.Full = m.Full
 	r.LinkSent = m.LinkSent
 	r.LinkReceived = m.LinkReceived
+	r.Disk = m.Disk.CloneVT()
 	if rhs := m.Visitors; rhs != nil {
 		tmpContainer := make([]*Visitor, len(rhs))
 		for k, v := range rhs {
@@ -610,6 +611,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 				return false
 			}
 		}
+	}
+	if !this.Disk.EqualVT(that.Disk) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1200,6 +1204,18 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Disk != nil {
+		size, err := m.Disk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Visitors) > 0 {
 		for iNdEx := len(m.Visitors) - 1; iNdEx >= 0; iNdEx-- {
@@ -1946,6 +1962,10 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Disk != nil {
+		l = m.Disk.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2858,6 +2878,42 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Visitors = append(m.Visitors, &Visitor{})
 			if err := m.Visitors[len(m.Visitors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disk == nil {
+				m.Disk = &DiskFault{}
+			}
+			if err := m.Disk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -19,8 +21,8 @@ import (
 )
 
 // Run serves until ctx ends or the disk fails.
-func Run(ctx context.Context, grid *config.Grid, name string, log *slog.Logger) error {
-	holder, err := seat.Take(grid, name, config.RoleWitness, log)
+func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
+	holder, err := seat.Take(grid, name, config.RoleWitness, fs, log)
 	if err != nil {
 		return err
 	}

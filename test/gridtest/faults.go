@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 )
 
 // Kill kills nodes, mounts or sites' servers, and returns when they are gone.
@@ -64,6 +65,31 @@ func (g *Grid) SaveDisk(target, label string) {
 func (g *Grid) Rollback(target, label string) {
 	g.t.Helper()
 	g.check(g.Lab.Rollback(context.Background(), target, label))
+}
+
+// BreakDisk gives the targets' disks a fault, until MendDisk.
+func (g *Grid) BreakDisk(fault faultfs.Fault, targets ...string) {
+	g.t.Helper()
+	g.check(g.Lab.BreakDisk(context.Background(), fault, targets...))
+}
+
+// FillDisk leaves so many bytes free on each of the targets' disks, until MendDisk.
+func (g *Grid) FillDisk(leave int64, targets ...string) {
+	g.t.Helper()
+	g.check(g.Lab.FillDisk(context.Background(), leave, targets...))
+}
+
+// MendDisk undoes BreakDisk and FillDisk.
+func (g *Grid) MendDisk(targets ...string) {
+	g.t.Helper()
+	g.BreakDisk(faultfs.None, targets...)
+}
+
+// SwapDisk kills two nodes and exchanges their disks, or one, whose disk it exchanges
+// with a spare. It does not start them.
+func (g *Grid) SwapDisk(nodes ...string) {
+	g.t.Helper()
+	g.check(g.Lab.SwapDisk(context.Background(), nodes...))
 }
 
 // State returns the state of the grid's processes and link.

@@ -16,12 +16,13 @@ import (
 	"encoding/json"
 	"hash/maphash"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
@@ -62,6 +63,7 @@ type Entry struct {
 
 // A book is one of the files.
 type book struct {
+	fs          vfs.FS
 	event, path string
 	queue       chan Entry
 	skipped     atomic.Uint64
@@ -77,10 +79,10 @@ var current atomic.Pointer[record]
 
 // Start keeps the process's record in dir until stop is called. It touches dir only
 // when there is something to write.
-func Start(dir string, log *slog.Logger) (stop func()) {
+func Start(fs vfs.FS, dir string, log *slog.Logger) (stop func()) {
 	r := &record{
-		acts:     &book{event: "act", path: filepath.Join(dir, ActsFile), queue: make(chan Entry, actQueue)},
-		refusals: &book{event: "refusal", path: filepath.Join(dir, RefusalsFile), queue: make(chan Entry, rations*rationBurst)},
+		acts:     &book{fs: fs, event: "act", path: filepath.Join(dir, ActsFile), queue: make(chan Entry, actQueue)},
+		refusals: &book{fs: fs, event: "refusal", path: filepath.Join(dir, RefusalsFile), queue: make(chan Entry, rations*rationBurst)},
 		seed:     maphash.MakeSeed(),
 	}
 	for i := range r.rations {
@@ -163,7 +165,7 @@ func (b *book) write(first Entry) error {
 			break
 		}
 	}
-	if err := appendTo(b.path, lines); err != nil {
+	if err := appendTo(b.fs, b.path, lines); err != nil {
 		b.skipped.Add(first.Skipped)
 		b.skip(count)
 		return err
@@ -173,18 +175,28 @@ func (b *book) write(first Entry) error {
 }
 
 // appendTo opens the file each time, so an operator may move it away at any moment.
-func appendTo(path string, lines []byte) error {
-	if info, err := os.Stat(path); err == nil && info.Size()+int64(len(lines)) > fileBytes {
-		if err := os.Rename(path, path+".old"); err != nil {
+func appendTo(fs vfs.FS, path string, lines []byte) error {
+	if info, err := fs.Stat(path); err == nil && info.Size()+int64(len(lines)) > fileBytes {
+		if err := fs.Rename(path, path+".old"); err != nil {
 			return err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if _, err := file.Write(lines); err != nil {
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		// A vfs.FS takes no mode, and an operator may have made the folder readable to all.
+		if err := syscall.Fchmod(int(fd), 0o600); err != nil {
+			return err
+		}
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(lines, info.Size()); err != nil {
 		return err
 	}
 	return file.Sync()

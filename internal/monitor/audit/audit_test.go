@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func read(t *testing.T, path string) (entries []Entry) {
@@ -31,7 +33,7 @@ func TestAFloodOfRefusalsIsCountedAndHidesNoAct(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flood = 10_000
 		dir := t.TempDir()
-		stop := Start(dir, slog.Default())
+		stop := Start(vfs.Default, dir, slog.Default())
 		refuse := func() { Refusal("user/mallory", func() string { return "promote\nforged line" }, errors.New("no")) }
 		for range flood {
 			refuse()
@@ -60,7 +62,7 @@ func TestAFullFileIsSetAside(t *testing.T) {
 	if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, fileBytes-10)); err != nil {
 		t.Fatal(err)
 	}
-	stop := Start(dir, slog.Default())
+	stop := Start(vfs.Default, dir, slog.Default())
 	Act("admin/admin", strings.Repeat("long ", fieldBytes), nil)
 	stop()
 	if _, err := os.Stat(path + ".old"); err != nil {

@@ -42,7 +42,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in 
 	if r.label.Grid != grid.ID {
 		return nil, fmt.Errorf("the backup is of another grid (%s, not %s); use that grid's cluster.toml and credentials", r.label.Grid, grid.ID)
 	}
-	holder, err := seat.Take(grid, name, config.RoleMeta, log)
+	holder, err := seat.Take(grid, name, config.RoleMeta, vfs.Default, log)
 	if err != nil {
 		return nil, err
 	}

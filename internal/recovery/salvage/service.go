@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +30,7 @@ type Service struct {
 	Ledger *ledger.Ledger
 	Dialer *transport.Dialer
 	Admit  func(context.Context) error
+	FS     vfs.FS
 	Dir    string // the server's data folder
 
 	busy sync.Mutex // a ledger can be open only once
@@ -41,14 +41,17 @@ func (s *Service) enter(ctx context.Context) (folders []string, err error) {
 	if err := s.Admit(ctx); err != nil {
 		return nil, err
 	}
-	if folders, err = fs.Glob(os.DirFS(s.Dir), Diverged+"-*"); err == nil && !s.busy.TryLock() {
+	folders, err = s.FS.List(s.Dir)
+	folders = slices.DeleteFunc(folders, func(name string) bool { return !strings.HasPrefix(name, Diverged+"-") })
+	slices.Sort(folders)
+	if err == nil && !s.busy.TryLock() {
 		err = wire.Errorf(wire.OverLimit, "another salvage is under way")
 	}
 	return folders, err
 }
 
 func (s *Service) open(folder string) (*ledger.Ledger, *wire.Diverged, error) {
-	old, err := ledger.OpenReadOnly(vfs.Default, filepath.Join(s.Dir, folder))
+	old, err := ledger.OpenReadOnly(s.FS, filepath.Join(s.Dir, folder))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/twinfs/twinfs/internal/durable"
@@ -24,7 +23,7 @@ func (h *Holder) rosterPath() string { return filepath.Join(h.Node.Data, RosterF
 // LoadRoster returns the saved log, or nil if there is none. A damaged one counts
 // as none: the other voters know all that it held.
 func (h *Holder) LoadRoster() (*wire.RosterLog, error) {
-	data, err := os.ReadFile(h.rosterPath())
+	data, err := durable.ReadFile(h.FS, h.rosterPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
@@ -41,7 +40,7 @@ func (h *Holder) LoadRoster() (*wire.RosterLog, error) {
 func (h *Holder) SaveRoster(log *wire.RosterLog) error {
 	data, err := encodeRoster(log)
 	if err == nil {
-		err = durable.WriteFile(h.rosterPath(), data, 0o600)
+		err = durable.Replace(h.FS, h.rosterPath(), data)
 	}
 	if err != nil {
 		return fmt.Errorf("save the roster: %w", err)

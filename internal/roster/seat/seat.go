@@ -15,6 +15,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/config"
@@ -27,6 +28,7 @@ import (
 type Holder struct {
 	Seat   roster.Seat
 	Node   config.Node
+	FS     vfs.FS
 	Dialer *transport.Dialer
 	Log    *slog.Logger
 	// Boot tells this process from every other that has held the seat.
@@ -42,7 +44,7 @@ type Holder struct {
 }
 
 // Take claims the named voter's data folder and port.
-func Take(grid *config.Grid, name, role string, log *slog.Logger) (*Holder, error) {
+func Take(grid *config.Grid, name, role string, fs vfs.FS, log *slog.Logger) (*Holder, error) {
 	node, dialer, err := transport.NodeDialer(grid, name, role)
 	if err != nil {
 		return nil, err
@@ -50,7 +52,7 @@ func Take(grid *config.Grid, name, role string, log *slog.Logger) (*Holder, erro
 	var random [8]byte
 	rand.Read(random[:])
 	h := &Holder{
-		Node: node, Dialer: dialer, Log: log, Boot: binary.LittleEndian.Uint64(random[:]) | 1,
+		Node: node, FS: fs, Dialer: dialer, Log: log, Boot: binary.LittleEndian.Uint64(random[:]) | 1,
 		voters: grid.Voters(), started: leaseclock.Now(),
 	}
 	for seat, voter := range h.voters {
@@ -59,7 +61,7 @@ func Take(grid *config.Grid, name, role string, log *slog.Logger) (*Holder, erro
 		}
 		h.lanes[seat].gossip, h.lanes[seat].journal = make(lane, gossipQueue), make(lane, journalQueue)
 	}
-	if h.claim, err = config.ClaimDataDir(node.Data, grid.ID, name); err != nil {
+	if h.claim, err = config.ClaimDataDir(fs, node.Data, grid.ID, name); err != nil {
 		return nil, err
 	}
 	if h.listener, err = transport.Listen(node); err != nil {

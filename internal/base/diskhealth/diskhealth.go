@@ -1,0 +1,191 @@
+// Package diskhealth is how any node finds out, and says, that its disk is failing,
+// full, read-only or hung.
+//
+// A node learns of a fault from its own I/O, which it passes to Note, and from a probe
+// that writes, syncs and reads a small file each second, so that an idle node learns too.
+// What the node does about a fault is its own affair.
+//
+// Invariants:
+//   - A fault is cleared only by a probe that began after it was noted.
+//   - Fault never waits for the disk.
+package diskhealth
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	// ProbeEvery is the pause between probes.
+	ProbeEvery = time.Second
+	// HangLimit is how long a probe may take. A disk that is merely busy stays well within it.
+	HangLimit = 10 * time.Second
+
+	probeBytes = 4 << 10
+)
+
+// Classify turns an error from a disk into a fault, and nil into nil.
+func Classify(err error) *wire.DiskFault {
+	if err == nil {
+		return nil
+	}
+	kind := wire.DiskFault_FAILING
+	switch {
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		kind = wire.DiskFault_FULL
+	case errors.Is(err, syscall.EROFS):
+		kind = wire.DiskFault_READ_ONLY
+	case errors.Is(err, config.ErrForeignDisk):
+		kind = wire.DiskFault_FOREIGN
+	}
+	return wire.NewDiskFault(kind, err.Error())
+}
+
+// Err words a fault as the reason why a node is not ready. It is nil for no fault.
+func Err(fault *wire.DiskFault) error {
+	if fault == nil {
+		return nil
+	}
+	return fmt.Errorf("its disk is %s: %s", fault.Kind.Word(), fault.Reason)
+}
+
+// Figures reports a node's fault, or that it has none.
+func Figures(sheet monitor.Sheet, fault *wire.DiskFault) {
+	for number := range wire.DiskFault_Kind_name {
+		kind := wire.DiskFault_Kind(number)
+		sheet.Flag("twinfs_disk_fault", "1 for what is wrong with the node's disk, if anything is.",
+			fault != nil && fault.Kind == kind, "kind", kind.Word())
+	}
+}
+
+// A Monitor knows the health of one node's disk.
+type Monitor struct {
+	// MinFree is the free space below which the disk counts as full. Set it before the first probe.
+	MinFree uint64
+
+	fs  vfs.FS
+	dir string
+	log *slog.Logger
+
+	mu      sync.Mutex
+	fault   *wire.DiskFault
+	noted   uint64    // how many faults have been noted
+	probing time.Time // when the probe that is under way began, or zero
+}
+
+// New returns the monitor of the disk that holds a node's data folder.
+func New(fs vfs.FS, dir string, log *slog.Logger) *Monitor {
+	return &Monitor{fs: fs, dir: dir, log: log}
+}
+
+// Run probes the disk until ctx ends. If the disk hangs, so does Run.
+func (m *Monitor) Run(ctx context.Context) {
+	for m.Probe(); wait.Sleep(ctx, ProbeEvery); {
+		m.Probe()
+	}
+}
+
+// Fault returns what is wrong with the disk, or nil.
+func (m *Monitor) Fault() *wire.DiskFault {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if waited := time.Since(m.probing); !m.probing.IsZero() && waited > HangLimit {
+		return wire.NewDiskFault(wire.DiskFault_HUNG, "it has not answered for "+human.Duration(waited))
+	}
+	return m.fault
+}
+
+// Note records an error that the disk gave. It ignores nil.
+func (m *Monitor) Note(err error) {
+	fault := Classify(err)
+	if fault == nil {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.fault == nil || m.fault.Kind != fault.Kind {
+		m.log.Error("the disk is "+fault.Kind.Word(), "error", err)
+	}
+	m.fault = fault
+	m.noted++
+}
+
+// Probe tries the disk once, and records the outcome. It is for one caller at a time.
+func (m *Monitor) Probe() error {
+	m.mu.Lock()
+	noted := m.noted
+	m.probing = time.Now()
+	m.mu.Unlock()
+
+	err := m.writeAndRead()
+	if err == nil {
+		err = m.checkSpace()
+	}
+	m.Note(err)
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probing = time.Time{}
+	if m.noted == noted && m.fault != nil {
+		m.log.Info("the disk works again")
+		m.fault = nil
+	}
+	return err
+}
+
+// writeAndRead opens the file afresh, which shows up a folder that has gone or turned
+// read-only, and overwrites it in place, which spares the file system a commit of its own.
+func (m *Monitor) writeAndRead() (err error) {
+	file, err := m.fs.OpenReadWrite(m.fs.PathJoin(m.dir, config.ProbeFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	written, read := make([]byte, probeBytes), make([]byte, probeBytes)
+	rand.Read(written)
+	// A vfs.File may change the bytes that it is given.
+	if _, err := file.WriteAt(bytes.Clone(written), 0); err != nil {
+		return err
+	}
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		// So that the read is the disk's, and not the page cache's. It is only advice.
+		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
+	}
+	if _, err := file.ReadAt(read, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(read, written) {
+		return errors.New("it gave back other bytes than it had just synced")
+	}
+	return nil
+}
+
+func (m *Monitor) checkSpace() error {
+	if m.MinFree == 0 {
+		return nil
+	}
+	usage, err := m.fs.GetDiskUsage(m.dir)
+	if err != nil || usage.AvailBytes >= m.MinFree {
+		return nil // not every file system can tell, and this one has just been written to
+	}
+	return fmt.Errorf("%s free, of the %s that it needs: %w", human.Bytes(usage.AvailBytes), human.Bytes(m.MinFree), syscall.ENOSPC)
+}

@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not hear {{ $labels.voter }}."
           runbook: docs/runbook.md#one-sites-path-to-the-witness-is-cut
+      - alert: TwinfsBug
+        expr: increase(twinfs_panics_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A request or some background work met a bug on {{ $labels.instance }}; its log has the stack."
+          runbook: docs/runbook.md#a-server-meets-a-bug
       - alert: TwinfsFailingOverOften
         expr: max(changes(twinfs_epoch[30m])) > 4
         labels: {severity: ticket}

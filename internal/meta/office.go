@@ -81,7 +81,7 @@ func (o *office) View(ctx context.Context, do func(kv.Reader) error) error {
 		return err
 	}
 	view := o.ledger.View(ledger.Committed)
-	err := do(view)
+	err := o.runOwn(func() error { return do(view) })
 	if err := view.Close(); err != nil {
 		return err
 	}
@@ -114,7 +114,7 @@ func (o *office) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error)
 			defer close(ran)
 			draft := kv.NewDraft(tx)
 			if failed = ctx.Err(); failed == nil {
-				failed = do(draft, env.Env)
+				failed = o.runOwn(func() error { return do(draft, env.Env) })
 			}
 			if failed == nil {
 				failed = namespace.CheckSize(draft)

@@ -56,11 +56,13 @@ func (s *server) importFrom(from roster.Seat, call stateCall, req *wire.ExportRe
 		return err
 	}
 	defer conn.Close()
-	stream, err := call(wire.NewStateClient(conn), s.ctx, req)
+	ctx, watchdog := ferry.NewWatchdog(s.ctx)
+	defer watchdog.Close()
+	stream, err := call(wire.NewStateClient(conn), ctx, req)
 	if err != nil {
 		return transport.FromError(err)
 	}
-	return s.ledger.Import(s.ctx, ferry.Unpack(crossing.Share(s.ctx, stream.Recv), since))
+	return s.ledger.Import(ctx, ferry.Unpack(crossing.Share(ctx, watchdog.Watch(stream.Recv)), since))
 }
 
 // Export implements wire.StateServer.
@@ -69,19 +71,35 @@ func (s *server) Export(req *wire.ExportRequest, stream wire.State_ExportServer)
 	if err != nil {
 		return transport.Error(err)
 	}
+	// An importer whose disk hangs would otherwise pin this server's snapshot for ever.
+	// Only the handler's return frees a blocked Send, so the export runs beside it.
+	ctx, watchdog := ferry.NewWatchdog(stream.Context())
+	defer watchdog.Close()
+	done := make(chan error, 1)
+	s.tasks.Go(func() {
+		done <- s.export(ctx, req, func(chunk *wire.StateChunk) error {
+			if err := s.paceCatchUp(ctx, to, chunk.SizeVT()); err != nil {
+				return err
+			}
+			return watchdog.Await(func() error { return stream.Send(chunk) })
+		})
+	})
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	}
+	return transport.Error(err)
+}
+
+func (s *server) export(ctx context.Context, req *wire.ExportRequest, send func(*wire.StateChunk) error) error {
 	export := func(ctx context.Context, send func(*wire.StateChunk) error) error {
 		return s.ledger.Export(ctx, req.Since, send)
 	}
-	send := func(chunk *wire.StateChunk) error {
-		if err := s.paceCatchUp(stream.Context(), to, chunk.SizeVT()); err != nil {
-			return err
-		}
-		return stream.Send(chunk)
-	}
 	if req.Packed {
-		return transport.Error(ferry.Pack(stream.Context(), export, send))
+		return ferry.Pack(ctx, export, send)
 	}
-	return transport.Error(export(stream.Context(), send))
+	return export(ctx, send)
 }
 
 // Ride implements wire.StateServer.

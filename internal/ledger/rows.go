@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"math"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -12,17 +13,26 @@ const (
 	maxRowBytes   = 512
 	rowsInBucket  = 16
 	bytesInBucket = 896 // which makes a whole bucket 1 KiB
+	bucketsInPage = 32
 )
 
 // rows remembers what Pebble holds for recently used keys, and which it lacks. A
 // look-up in Pebble takes microseconds even from memory, and most of a request's are
 // of its credential, its session and the directories on its path. There is room for
-// millions of directories, since the collector finds no pointers here to follow.
+// millions of directories, since the collector finds no pointers in a bucket.
 //
 // Each key has one bucket. Every change passes through apply, so a bucket's rows are
 // never older than the last record that wrote to any of its keys. A snapshot from
 // before that record may neither use them nor add to them.
-type rows []bucket
+//
+// Buckets are made a page at a time, when first used. Clearing them all at once would
+// hold up every start for as long as it takes to touch most of a gigabyte.
+type rows struct {
+	pages   []atomic.Pointer[page]
+	buckets uint64
+}
+
+type page [bucketsInPage]bucket
 
 type bucket struct {
 	mu           sync.Mutex
@@ -43,13 +53,22 @@ type row struct {
 }
 
 func newRows(size int64) rows {
-	return make(rows, max(size/int64(unsafe.Sizeof(bucket{})), 1))
+	buckets := uint64(max(size/int64(unsafe.Sizeof(bucket{})), 1))
+	return rows{make([]atomic.Pointer[page], (buckets+bucketsInPage-1)/bucketsInPage), buckets}
+}
+
+func (r rows) bucket(i uint64) *bucket {
+	slot := &r.pages[i/bucketsInPage]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, new(page))
+	}
+	return &slot.Load()[i%bucketsInPage]
 }
 
 // lock returns the key's bucket, emptied if an import has replaced what it describes.
 func (r rows) lock(key []byte, era uint64) (b *bucket, tag uint8) {
 	hash := maphash.Bytes(hashSeed, key)
-	b = &r[(hash>>8)%uint64(len(r))]
+	b = r.bucket((hash >> 8) % r.buckets)
 	b.mu.Lock()
 	if b.era < era {
 		b.era, b.written, b.count, b.hand, b.filled = era, 0, 0, 0, 0

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -111,5 +112,15 @@ func TestARowInUseOutlastsKeysThatAreReadOnce(t *testing.T) {
 	}
 	if _, known := r.find(dir, at); known {
 		t.Error("a row that was no longer used kept its place")
+	}
+}
+
+func TestALargeCacheCostsNothingUntilItIsUsed(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	newRows(1<<30).offer([]byte("key"), nil, position{})
+	runtime.ReadMemStats(&after)
+	if spent := after.TotalAlloc - before.TotalAlloc; spent > 1<<28 {
+		t.Errorf("%d MiB were cleared for one row", spent>>20)
 	}
 }

@@ -9,9 +9,12 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -55,6 +58,7 @@ type Identity struct {
 
 	Pass        bool    // signed by a metadata server, not by the authority
 	Scopes      *Scopes // nil unless it is confined
+	Subject     string  // for a pass from a token: who bears it, as SubjectOf says
 	TokenIssued int64   // for a pass from a token: when that was issued, in nanoseconds
 	Term        Term    // for a pass
 }
@@ -68,12 +72,22 @@ type Term struct {
 
 // Holder returns what grants, tickets and sessions are bound to. It stays the
 // same when a credential is renewed.
-// It differs with the scopes, so a narrow token cannot use a wide one's session.
+// It differs with a token's subject and scopes, so neither another person with the same
+// account nor a narrower token can use them.
 func (i Identity) Holder() string {
-	if i.Scopes != nil {
-		return i.Account() + "+" + i.Scopes.digest
+	switch {
+	case i.Scopes != nil:
+		return i.Account() + "+" + i.Subject + "+" + i.Scopes.digest
+	case i.Subject != "":
+		return i.Account() + "+" + i.Subject
 	}
 	return i.Account()
+}
+
+// SubjectOf tells apart the people whom an issuer's tokens map to one account.
+func SubjectOf(issuer, subject string) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q", issuer, subject))
+	return hex.EncodeToString(sum[:12])
 }
 
 // Account returns the role and name, which is what a revocation applies to.

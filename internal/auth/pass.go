@@ -33,6 +33,7 @@ type terms struct {
 	Version     int               `json:"version"`
 	Signer      []byte            `json:"signer"` // the server's certificate
 	Scopes      map[string]Access `json:"scopes"` // nil confines nothing
+	Subject     string            `json:"subject"`
 	TokenIssued int64             `json:"token_issued"`
 	Term        Term              `json:"term"`
 }
@@ -57,7 +58,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 	if t == nil {
 		return err
 	}
-	i.Pass, i.TokenIssued, i.Term = true, t.TokenIssued, t.Term
+	i.Pass, i.Subject, i.TokenIssued, i.Term = true, t.Subject, t.TokenIssued, t.Term
 	if t.Scopes != nil {
 		i.Scopes, err = NewScopes(t.Scopes)
 	}
@@ -91,7 +92,7 @@ func (c *Credential) SignPass(id Identity, key []byte) ([]byte, error) {
 	}
 	c.reload()
 	h := c.held.Load()
-	t := terms{Version: termsVersion, Signer: h.cert.Raw, TokenIssued: id.TokenIssued, Term: id.Term}
+	t := terms{Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term}
 	if id.Scopes != nil {
 		t.Scopes = id.Scopes.paths
 	}

@@ -26,6 +26,7 @@ const (
 	forGrant purpose = iota + 1
 	forReceipt
 	forTicket
+	forSession
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -101,5 +102,12 @@ func (s *Seal) CheckReceipt(r *wire.Receipt) bool {
 // Ticket returns the proof that holder was shown an inode.
 func (s *Seal) Ticket(holder string, ino uint64) uint64 {
 	sum := s.sum(forTicket, holder, ino)
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// SessionSecret returns the proof that a request comes from the client that opened a session.
+// The holder is not enough: several people may have one, as when they share a token.
+func (s *Seal) SessionSecret(holder string, session uint64) uint64 {
+	sum := s.sum(forSession, holder, session)
 	return binary.LittleEndian.Uint64(sum[:])
 }

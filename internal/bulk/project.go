@@ -24,13 +24,13 @@ const (
 
 // A project is one user's tree, made by one session.
 type project struct {
-	env     namespace.Env
-	random  *rand.Rand
-	stores  [2][]uint32
-	uid     uint32
-	session uint64
-	changes uint64 // so far
-	top     *wire.Ref
+	env             namespace.Env
+	random          *rand.Rand
+	stores          [2][]uint32
+	uid             uint32
+	session, secret uint64
+	changes         uint64 // so far
+	top             *wire.Ref
 
 	first, files int // its share of the load
 }
@@ -55,7 +55,7 @@ func prepare(tx kv.Txn, first, end int, sites wire.Sites) (projects []*project, 
 			first: first, files: min(projectFiles, end-first),
 		}
 		opened, err := p.do(tx, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
-		if p.session = opened.Session; err == nil && n == 0 {
+		if p.session, p.secret = opened.Session, opened.Secret; err == nil && n == 0 {
 			root, err = p.mkdir(tx, &wire.Ref{Ino: wire.RootIno}, Root, 0o1777)
 		}
 		if err == nil {
@@ -130,13 +130,14 @@ func (p *project) fill(ctx context.Context, base kv.Reader) (*kv.Draft, error) {
 
 func (p *project) do(tx kv.Txn, req *wire.Request) (*wire.Reply, error) {
 	p.changes++
+	req.Secret = p.secret
 	req.Session, req.Id, req.Floor, req.Caller = p.session, p.changes, p.changes, &wire.Caller{Uid: p.uid, Gid: p.uid}
 	p.env.Now += p.random.Int64N(int64(time.Millisecond))
 	reply := namespace.Change(tx, p.env, req)
 	return reply, reply.Failure.Err()
 }
 
-func (p *project) nextIno() uint64 { return p.session<<32 | p.changes }
+func (p *project) nextIno() uint64 { return wire.FirstIno(p.session) + p.changes }
 
 func (p *project) mkdir(tx kv.Txn, in *wire.Ref, name string, perm uint32) (*wire.Ref, error) {
 	create := &wire.Create{Dir: in, Name: []byte(name), Ino: p.nextIno(), Mode: syscall.S_IFDIR | perm}

@@ -19,11 +19,11 @@ func (id BlobID) Wire() *wire.BlobID { return &wire.BlobID{Session: id.Session, 
 // A blob usually comes from the session that numbered its inode, and then the
 // session is stored as zero.
 func (id BlobID) append(b []byte, ino uint64) []byte {
-	return appendUints(b, id.Session^wire.SessionOf(ino), id.Number)
+	return appendUints(b, id.Session^wire.RangeOf(ino), id.Number)
 }
 
 func (d *decoder) blobID(ino uint64) BlobID {
-	return BlobID{Session: d.Uint() ^ wire.SessionOf(ino), Number: d.Uint()}
+	return BlobID{Session: d.Uint() ^ wire.RangeOf(ino), Number: d.Uint()}
 }
 
 // BlobName names a blob among those of all files.

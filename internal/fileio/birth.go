@@ -175,7 +175,7 @@ func (b *birth) send() (*wire.Reply, error) {
 
 // numberFor gives a file that is yet to be created a number of the session's.
 func (v *view) numberFor(session *route.Session) {
-	if v.birth != nil && wire.SessionOf(v.ino) != session.ID() {
+	if v.birth != nil && !session.Numbered(v.ino) {
 		v.ino = session.NewIno()
 	}
 }

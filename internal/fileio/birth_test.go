@@ -116,7 +116,7 @@ func TestEarlyCreation(t *testing.T) {
 		defer h.Discard()
 		check(t, h.WriteAt(ctx, []byte("data"), 0))
 		check(t, h.Flush(ctx))
-		if wire.SessionOf(h.Attr().Ino) == session.ID() {
+		if wire.RangeOf(h.Attr().Ino) == session.ID() {
 			t.Error("the file has a number of the ended session's")
 		}
 		wantSaved(t, other, h, []byte("data"))

@@ -120,7 +120,7 @@ func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t ta
 		if u.session, err = e.router.Session(ctx); err != nil {
 			return err
 		}
-		if t.access == nil && wire.SessionOf(t.ino) != u.session.ID() {
+		if t.access == nil && !u.session.Numbered(t.ino) {
 			return wire.Errorf(wire.SessionExpired, "it ended while a new file was being written")
 		}
 		if job.ID = u.offered; job.ID.GetSession() != u.session.ID() {

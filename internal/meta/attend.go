@@ -83,14 +83,15 @@ func (s *server) admit(c call) error {
 func (o *office) keepAlive(c call) (reply *wire.Reply, err error) {
 	env := o.env(c.from.peer, o.Sites())
 	err = o.View(c.from.ctx, func(r kv.Reader) error {
-		reply = namespace.KeepAlive(r, env, c.Request)
+		if reply = namespace.KeepAlive(r, env, c.Request); reply.Failure == nil {
+			namespace.VoidFalseHolds(r, env, c.Session, c.GetKeepAlive().GetHolds())
+		}
 		return nil
 	})
 	if err != nil {
 		return nil, wire.WrongServer
 	}
 	if reply.Failure == nil {
-		namespace.VoidFalseHolds(env, c.Session, c.GetKeepAlive().GetHolds())
 		err = o.Keep(c.Session, c.GetKeepAlive().GetHolds())
 	}
 	return reply, err

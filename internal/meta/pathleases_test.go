@@ -56,15 +56,15 @@ func TestARestartedFollowerLeasesNoDelegationThatItsJournalEnds(t *testing.T) {
 		return reply
 	}
 	mkdir := func(parent *wire.Ref) *wire.Ref {
-		session := change(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}}).Session
-		create := &wire.Create{Dir: parent, Name: []byte("dir"), Mode: syscall.S_IFDIR | 0o777, Ino: session<<32 | 1}
-		return change(&wire.Request{Session: session, Op: &wire.Request_Create{Create: create}}).Attr.Ref()
+		opened := change(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+		create := &wire.Create{Dir: parent, Name: []byte("dir"), Mode: syscall.S_IFDIR | 0o777, Ino: wire.FirstIno(opened.Session) + 1}
+		return change(&wire.Request{Session: opened.Session, Secret: opened.Secret, Op: &wire.Request_Create{Create: create}}).Attr.Ref()
 	}
 	leased := func(dir *wire.Ref) bool {
 		maker := &caller{peer: admin, wake: wait.NewBell(), share: new(share)}
 		maker.holdPathLeases()
 		lookup := &wire.Lookup{Dir: dir, Names: [][]byte{[]byte("free")}, Lease: true}
-		s.answerRead(call{Request: &wire.Request{Session: wire.SessionOf(dir.Ino), Op: &wire.Request_Lookup{Lookup: lookup}}, from: maker})
+		s.answerRead(call{Request: &wire.Request{Session: wire.RangeOf(dir.Ino), Op: &wire.Request_Lookup{Lookup: lookup}}, from: maker})
 		return maker.replies[0].LeaseNanos > 0
 	}
 

@@ -149,7 +149,7 @@ func (s *share) endTurn() {
 func (s *share) checkRate(req *wire.Request) error {
 	switch holds := len(req.GetKeepAlive().GetHolds()); {
 	case s == nil:
-	case req.GetOpenSession() != nil && !s.sessions.Allow():
+	case (req.GetOpenSession() != nil || req.GetTakeInodes() != nil) && !s.sessions.Allow():
 		return wire.Errorf(wire.OverLimit, "%s may start %v clients a second", s.account, s.sessions.Limit())
 	case holds > fewHolds && !s.holds.AllowN(time.Now(), holds):
 		return wire.Errorf(wire.OverLimit, "the clients of %s have too many files open", s.account)

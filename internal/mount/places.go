@@ -29,7 +29,7 @@ type placeTable struct {
 // Spare ids are the upper half of session zero's numbers, which no inode has.
 const firstSpare = 1 << 31
 
-func isSpare(id uint64) bool { return wire.SessionOf(id) == 0 && id >= firstSpare }
+func isSpare(id uint64) bool { return wire.RangeOf(id) == 0 && id >= firstSpare }
 
 // inoOf returns the number of the inode that a request names.
 func (fs *fileSystem) inoOf(id uint64) uint64 {

@@ -182,10 +182,10 @@ func checkTarget(target []byte) error {
 // checkUnused makes sure that an inode number is the session's, and has never
 // been used.
 func (c *call) checkUnused(ino uint64) error {
-	if wire.SessionOf(ino) != c.session {
+	if !numbers(c.r, c.session, ino) {
 		return wire.Errorf(wire.Unauthorized, "inode %d is not session %d's to number", ino, c.session)
 	}
-	if _, used := c.r.Get(inodeKey(ino)); used || isRetired(c.r, ino) {
+	if _, used := c.r.Get(inodeKey(ino)); used || isRetired(c.r, c.session, ino) {
 		return wire.Errorf(wire.Invalid, "inode number %d has been used", ino)
 	}
 	return nil

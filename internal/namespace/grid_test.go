@@ -123,6 +123,7 @@ type client struct {
 	peer    auth.Identity
 	caller  *wire.Caller
 	session uint64
+	secret  uint64
 	grant   *wire.Grant
 	last    *uint64 // numbers changes, inodes and blobs
 }
@@ -131,7 +132,7 @@ func (g *grid) connect(role auth.Role, name string) *client {
 	g.Helper()
 	c := &client{grid: g, peer: auth.Identity{Role: role, Name: name, Serial: "1"}, last: new(uint64)}
 	reply := c.ok(&wire.OpenSession{})
-	c.session, c.grant = reply.Session, reply.Grant
+	c.session, c.secret, c.grant = reply.Session, reply.Secret, reply.Grant
 	return c
 }
 
@@ -149,7 +150,7 @@ func (c *client) request(op any) *wire.Request {
 		create.Ino = c.session<<32 | c.next()
 	}
 	id := c.next()
-	req := &wire.Request{Id: id, Floor: id, Session: c.session, Caller: c.caller}
+	req := &wire.Request{Id: id, Floor: id, Session: c.session, Secret: c.secret, Caller: c.caller}
 	for _, wrapper := range wrappers {
 		if t := reflect.TypeOf(wrapper).Elem(); t.Field(0).Type == reflect.TypeOf(op) {
 			v := reflect.New(t)
@@ -165,7 +166,7 @@ var wrappers = []any{
 	&wire.Request_Lookup{}, &wire.Request_GetAttr{}, &wire.Request_Access{}, &wire.Request_ReadDir{},
 	&wire.Request_ReadLink{}, &wire.Request_Open{}, &wire.Request_GetXattr{}, &wire.Request_ListXattr{},
 	&wire.Request_TestLock{}, &wire.Request_ListStores{}, &wire.Request_AccountQuery{}, &wire.Request_OpenSession{},
-	&wire.Request_CloseSession{}, &wire.Request_Create{}, &wire.Request_Link{}, &wire.Request_Remove{},
+	&wire.Request_CloseSession{}, &wire.Request_TakeInodes{}, &wire.Request_Create{}, &wire.Request_Link{}, &wire.Request_Remove{},
 	&wire.Request_Rename{}, &wire.Request_SetAttr{}, &wire.Request_SetXattr{}, &wire.Request_Save{},
 	&wire.Request_SetLock{}, &wire.Request_AccountChange{}, &wire.Request_KeepAlive{},
 	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},

@@ -98,6 +98,7 @@ type call struct {
 	holder  string
 	who     accounts.Principal
 	session uint64 // as claimed; a change has checked it
+	secret  uint64 // likewise
 	reply   *wire.Reply
 	brief   bool // layouts are to be mere summaries
 	naming  bool // the request itself says which name it gives
@@ -105,7 +106,7 @@ type call struct {
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
-	c := &call{r: r, env: env, holder: env.Peer.Holder(), session: req.GetSession(), reply: new(wire.Reply)}
+	c := &call{r: r, env: env, holder: env.Peer.Holder(), session: req.GetSession(), secret: req.GetSecret(), reply: new(wire.Reply)}
 	_, name := req.Names()
 	c.naming = name != nil
 	switch env.Peer.Role {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -98,9 +99,9 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 // that the session cannot use the number again. A key holds this many bits.
 const retiredPerKey = 512
 
-func retiredBit(ino uint64) (k []byte, index uint64, bit byte) {
+func retiredBit(session, ino uint64) (k []byte, index uint64, bit byte) {
 	offset := ino % retiredPerKey
-	return key(retiredTable, ino-offset, nil), offset / 8, 1 << (offset % 8)
+	return key(retiredTable, session, binary.BigEndian.AppendUint64(nil, ino-offset)), offset / 8, 1 << (offset % 8)
 }
 
 func loadRetired(r kv.Reader, key []byte) (bits [retiredPerKey / 8]byte, err error) {
@@ -113,17 +114,18 @@ func loadRetired(r kv.Reader, key []byte) (bits [retiredPerKey / 8]byte, err err
 	return bits, fields.Close("set of inode numbers")
 }
 
-func isRetired(r kv.Reader, ino uint64) bool {
-	k, index, bit := retiredBit(ino)
+func isRetired(r kv.Reader, session, ino uint64) bool {
+	k, index, bit := retiredBit(session, ino)
 	bits, err := loadRetired(r, k)
 	return err != nil || bits[index]&bit != 0
 }
 
 func retire(tx kv.Txn, ino uint64) error {
-	if s, found, err := loadSession(tx, wire.SessionOf(ino)); err != nil || !found || s.ended {
+	session := sessionOf(tx, ino)
+	if s, found, err := loadSession(tx, session); err != nil || !found || s.ended {
 		return err
 	}
-	k, index, bit := retiredBit(ino)
+	k, index, bit := retiredBit(session, ino)
 	bits, err := loadRetired(tx, k)
 	if err != nil {
 		return err

@@ -82,6 +82,8 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	switch req.GetOp().(type) {
 	case *wire.Request_OpenSession:
 		return c.atomically(tx, c.openSession)
+	case *wire.Request_TakeInodes:
+		return c.atomically(tx, c.takeInodes)
 	case *wire.Request_CloseSession:
 		return c.atomically(tx, c.closeSession)
 	}

@@ -36,7 +36,7 @@ func Delegation(dir uint64) uint64 { return dir | 1<<63 }
 // does not know of. The mark has a key of its own: in the inode, it would make every
 // look-up in the directory wait for this commit.
 func (c *call) noteAuthor(dir *inode) {
-	if !dir.delegable || c.naming && c.session == wire.SessionOf(dir.ino) {
+	if !dir.delegable || c.naming && c.session == wire.RangeOf(dir.ino) {
 		return
 	}
 	if _, shared := c.r.Get(sharedKey(dir.ino)); !shared {
@@ -47,7 +47,7 @@ func (c *call) noteAuthor(dir *inode) {
 // hasOneAuthor reports whether only the caller's session has given names in a directory.
 // It may be out of date, so it counts only under a lease on the Delegation.
 func (c *call) hasOneAuthor(dir *inode) bool {
-	if !dir.delegable || c.session != wire.SessionOf(dir.ino) {
+	if !dir.delegable || c.session != wire.RangeOf(dir.ino) {
 		return false
 	}
 	_, shared := c.r.Peek(sharedKey(dir.ino))

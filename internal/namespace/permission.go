@@ -3,6 +3,7 @@ package namespace
 import (
 	"time"
 
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -98,7 +99,7 @@ func (c *call) checkTicket(ref *wire.Ref) error {
 		return wire.Errorf(wire.Invalid, "the request names no inode")
 	case ino == wire.RootIno, ref.Ticket == c.env.Seal.Ticket(c.holder, ino):
 		return nil
-	case wire.SessionOf(ino) == c.session && (c.tx != nil || c.checkSession() == nil):
+	case numbers(c.r, c.session, ino) && (c.tx != nil || c.checkSession() == nil):
 		return nil
 	}
 	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
@@ -106,10 +107,10 @@ func (c *call) checkTicket(ref *wire.Ref) error {
 
 // VoidFalseHolds empties the holds on inodes that a session neither numbered nor has a
 // ticket for. They stay in the list, so as to count against its limit.
-func VoidFalseHolds(env Env, session uint64, holds []*wire.Hold) {
+func VoidFalseHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 	holder := env.Peer.Holder()
 	for i, h := range holds {
-		if wire.SessionOf(h.GetIno()) != session && h.GetTicket() != env.Seal.Ticket(holder, h.GetIno()) {
+		if h.GetTicket() != env.Seal.Ticket(holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
 			holds[i] = nil
 		}
 	}
@@ -146,7 +147,7 @@ func (c *call) held(n *inode, g *wire.Grant) rights {
 		return 0
 	case g.Ino == n.ino:
 		return rightsOf(g.Read, g.Write)
-	case g.Ino == 0 && g.Session == wire.SessionOf(n.ino) && n.kind() == typeFile:
+	case g.Ino == 0 && numbers(c.r, g.Session, n.ino) && n.kind() == typeFile:
 		return mayRead | mayWrite
 	}
 	return 0

@@ -81,7 +81,7 @@ func (c *call) scopeRights(ino uint64) rights {
 		return mayRead | mayWrite
 	}
 	at := c.reachOfInode(ino).at
-	own := at&auth.Create != 0 && wire.SessionOf(ino) == c.session && c.checkSession() == nil
+	own := at&auth.Create != 0 && numbers(c.r, c.session, ino) && c.checkSession() == nil
 	return rightsOf(at&auth.Read != 0, at&auth.Modify != 0 || own)
 }
 

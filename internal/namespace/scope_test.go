@@ -27,7 +27,7 @@ func (c *client) withScopes(paths scopes) *client {
 	narrow.peer.Scopes, err = auth.NewScopes(paths)
 	c.must(err)
 	reply := narrow.ok(&wire.OpenSession{})
-	narrow.session, narrow.grant = reply.Session, reply.Grant
+	narrow.session, narrow.secret, narrow.grant = reply.Session, reply.Secret, reply.Grant
 	return narrow
 }
 

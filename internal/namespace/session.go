@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -21,12 +22,11 @@ const (
 )
 
 const (
-	lastSession = 1<<31 - 1
 	sessionSkip = 1 << 22
 	maxSkips    = 16
 	maxAge      = 2 * 366 * 24 * time.Hour
 	// sessionsPerSecond is more than a restored grid opens, on average, before it is restored again.
-	sessionsPerSecond = 16
+	sessionsPerSecond = 1024
 	// generationsPerSession puts the generations of two histories as far apart as their sessions.
 	generationsPerSession = 1 << 16
 	sweepBatch            = 1024 // keys that one EndSession deletes
@@ -80,15 +80,49 @@ func (c *call) checkSession() error {
 		return wire.Errorf(wire.Unauthorized, "session %d belongs to another credential", c.session)
 	case !found || s.ended:
 		return wire.SessionExpired
+	case c.secret != c.env.Seal.SessionSecret(c.holder, c.session):
+		return wire.Errorf(wire.Unauthorized, "session %d belongs to another client", c.session)
 	}
 	return nil
 }
 
-func (c *call) openSession() error {
+// nextRange hands out a number that no session and no range of inodes has had.
+func (c *call) nextRange() (uint64, error) {
 	last, err := loadNumber(c.r, []byte{counterTable})
 	if err != nil {
+		return 0, err
+	}
+	if last >= wire.MaxRange {
+		return 0, wire.Errorf(wire.NoSpace, "the grid has used all its inode numbers")
+	}
+	next := wire.NextRange(last)
+	storeNumber(c.tx, []byte{counterTable}, next)
+	return next, nil
+}
+
+// takeInodes needs no record of its outcome. If it runs twice, a range is never used.
+func (c *call) takeInodes() (err error) {
+	if err := c.checkSession(); err != nil {
 		return err
 	}
+	if c.reply.InodeRange, err = c.nextRange(); err == nil {
+		storeNumber(c.tx, key(rangeTable, c.reply.InodeRange, nil), c.session)
+	}
+	return err
+}
+
+// numbers reports whether an inode's number is, or was, a session's to use.
+func numbers(r kv.Reader, session, ino uint64) bool {
+	return session != 0 && (wire.RangeOf(ino) == session || wire.RangeOf(ino) > session && sessionOf(r, ino) == session)
+}
+
+// sessionOf returns the session that numbered an inode.
+func sessionOf(r kv.Reader, ino uint64) uint64 {
+	taker, _ := loadNumber(r, key(rangeTable, wire.RangeOf(ino), nil)) // damage proves no ownership
+	return cmp.Or(taker, wire.RangeOf(ino))
+}
+
+func (c *call) openSession() error {
 	count, err := loadNumber(c.r, holderKey(c.holder))
 	if err != nil {
 		return err
@@ -100,14 +134,13 @@ func (c *call) openSession() error {
 	if count >= limit {
 		return wire.Errorf(wire.OverLimit, "%s has %d clients already; stop some", c.holder, count)
 	}
-	if last >= lastSession {
-		return wire.Errorf(wire.NoSpace, "the grid has used all its session numbers")
+	if c.session, err = c.nextRange(); err != nil {
+		return err
 	}
-	c.session = last + 1
-	storeNumber(c.tx, []byte{counterTable}, c.session)
 	storeNumber(c.tx, holderKey(c.holder), count+1)
 	session{holder: []byte(c.holder)}.store(c.tx, c.session)
-	c.reply.Session, c.reply.Grant = c.session, c.grant(0, mayWrite)
+	c.reply.Session, c.reply.Secret = c.session, c.env.Seal.SessionSecret(c.holder, c.session)
+	c.reply.Grant = c.grant(0, mayWrite)
 	return nil
 }
 
@@ -140,7 +173,7 @@ func SkipNumbers(tx kv.Txn, age time.Duration) {
 // that a history which was given up had too must not be given that history's numbers again.
 func (c *call) leastGeneration(n *inode) (uint64, error) {
 	skipped, err := loadNumber(c.r, []byte{skipTable})
-	if wire.SessionOf(n.ino) > skipped {
+	if wire.RangeOf(n.ino) > skipped {
 		return 0, err
 	}
 	return skipped * generationsPerSession, err
@@ -178,7 +211,7 @@ func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
 		return false, err
 	}
 	done = done && sweep(tx, key(outcomeTable, id, nil), key(outcomeTable, id+1, nil)) &&
-		sweep(tx, key(retiredTable, id<<32, nil), key(retiredTable, (id+1)<<32, nil))
+		sweep(tx, key(retiredTable, id, nil), key(retiredTable, id+1, nil))
 	if !done {
 		s.ended = true
 		s.store(tx, id)

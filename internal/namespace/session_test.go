@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -196,4 +197,44 @@ func TestAGenerationOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
 	later := kept.connect(auth.RoleAdmin, "admin")
 	later.create("new", typeFile|0o644)
 	equal(t, "a new file's generation", save(later, "new"), 1)
+}
+
+func TestASessionsNumberIsOfNoUseWithoutItsSecret(t *testing.T) {
+	g := newGrid(t)
+	first, second := g.connect(auth.RoleAdmin, "shared"), g.connect(auth.RoleAdmin, "shared")
+	second.session = first.session
+	for _, op := range []any{&wire.KeepAlive{}, &wire.TakeInodes{}, &wire.CloseSession{}, &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("f")}} {
+		second.refused(wire.Unauthorized, op)
+	}
+}
+
+func TestSessionsOutlastTheTopHalfOfAnInodeNumber(t *testing.T) {
+	g := newGrid(t)
+	g.update(func(tx kv.Txn) error { storeNumber(tx, []byte{counterTable}, 1<<31-2); return nil })
+	seen := map[uint64]bool{}
+	for range 4 {
+		c := g.connect(auth.RoleAdmin, "admin")
+		for _, ino := range []uint64{wire.FirstIno(c.session), wire.FirstIno(c.session) + wire.RangeSize - 1} {
+			if seen[ino] || ino>>32 == 0 || ino>>63 != 0 || wire.RangeOf(ino) != c.session {
+				t.Errorf("session %d numbers inode %#x", c.session, ino)
+			}
+			seen[ino] = true
+			c.ok(&wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: fmt.Append(nil, ino), Ino: ino})
+		}
+		c.refused(wire.Unauthorized, &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("beyond"), Ino: wire.FirstIno(c.session) + wire.RangeSize})
+	}
+}
+
+func TestAFurtherRangeOfInodesIsAsMuchTheSessionsAsItsFirst(t *testing.T) {
+	g := newGrid(t)
+	taker, other := g.connect(auth.RoleAdmin, "admin"), g.connect(auth.RoleAdmin, "admin")
+	create := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("f"), Ino: wire.FirstIno(taker.ok(&wire.TakeInodes{}).InodeRange)}
+	other.refused(wire.Unauthorized, create)
+	taker.ok(create)
+	taker.ok(&wire.GetAttr{File: &wire.Ref{Ino: create.Ino}})
+	other.refused(wire.Unauthorized, &wire.GetAttr{File: &wire.Ref{Ino: create.Ino}})
+
+	taker.ok(&wire.Remove{Dir: &wire.Ref{Ino: wire.RootIno}, Name: create.Name})
+	g.reclaimAll()
+	taker.refused(wire.Invalid, create)
 }

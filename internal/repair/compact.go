@@ -17,7 +17,7 @@ import (
 
 // compactionSession plus the epoch is the session of the blobs that compaction
 // makes. No client's session is as high.
-const compactionSession = 1 << 32
+const compactionSession = wire.MaxRange + 1
 
 // compact gives each fragmented file one merge at a time, in turn.
 func (r *Repairer) compact(ctx context.Context) {

@@ -63,7 +63,10 @@ func (c *Call) mayHaveHappened() bool {
 
 // attempt returns the request as it is to be sent this time.
 func (c *Call) attempt() *wire.Request {
-	return &wire.Request{Id: c.id, Session: c.session, Retry: c.doubt, Caller: c.req.Caller, Expect: c.req.Expect, Op: c.req.Op}
+	return &wire.Request{
+		Id: c.id, Session: c.session, Secret: c.router.secrets[c.session], Retry: c.doubt,
+		Caller: c.req.Caller, Expect: c.req.Expect, Op: c.req.Op,
+	}
 }
 
 // complete gives the call its result. Once the call is queued, use Router.finish.

@@ -86,6 +86,7 @@ type Router struct {
 	lines       []*line
 	window      chan struct{} // a token for each change in flight
 	wake        wait.Bell     // tells the watcher that calls are waiting
+	runningLow  wait.Bell     // tells refill that the session needs more inode numbers
 	session     atomic.Pointer[Session]
 	reported    atomic.Pointer[report] // nil unless the last KeepAlive was answered
 	sites       atomic.Uint32
@@ -106,7 +107,8 @@ type Router struct {
 	writable outage    // of a primary that takes changes
 	queries  queries
 	changes  changes
-	opening  *Call // the OpenSession in flight
+	opening  *Call             // the OpenSession in flight
+	secrets  map[uint64]uint64 // of the sessions that may still be alive
 	holds    func() []*wire.Hold
 }
 
@@ -136,6 +138,8 @@ func start(o Options, lines []*line) *Router {
 		lines:       lines,
 		window:      make(chan struct{}, maxChanges),
 		wake:        wait.NewBell(),
+		runningLow:  wait.NewBell(),
+		secrets:     map[uint64]uint64{},
 		stop:        stop,
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
@@ -151,6 +155,7 @@ func start(o Options, lines []*line) *Router {
 		r.workers.Go(func() { r.maintain(ctx, l) })
 	}
 	r.workers.Go(func() { r.watch(ctx) })
+	r.workers.Go(func() { r.refill(ctx) })
 	r.workers.Go(func() { r.keepAlive(ctx, o.idleRenewal) })
 	return r
 }

@@ -330,3 +330,23 @@ func TestAnIdleSessionReportsAHoldAndItsEndAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestASessionOutlastsItsRangesOfInodes(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		s, err := r.Session(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		var last uint64
+		for i := range 3 * wire.RangeSize {
+			if i%100_000 == 0 {
+				time.Sleep(time.Second)
+			}
+			ino := s.NewIno()
+			if ino <= last || !s.Numbered(ino) || s.Ended() {
+				t.Fatalf("inode %d is %#x, after %#x; ended: %v", i, ino, last, s.Ended())
+			}
+			last = ino
+		}
+	})
+}

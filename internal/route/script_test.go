@@ -244,6 +244,9 @@ func (g *grid) apply(req *wire.Request, reply *wire.Reply) error {
 		reply.Session = g.sessions
 	case req.Session <= g.expired:
 		return wire.SessionExpired
+	case req.GetTakeInodes() != nil:
+		g.sessions++
+		reply.InodeRange = g.sessions
 	case req.Id < g.floor:
 		return wire.Invalid
 	case !g.outcomes[req.Id]:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,30 +17,83 @@ const (
 	keepAliveEvery = 2 * time.Second
 	closeLimit     = time.Second
 
-	// lastIno leaves a margin for callers that still hold a spent session.
-	lastIno = 1<<32 - 1<<24
+	// lastIno leaves a margin in a range, for callers that still hold a spent session.
+	lastIno = wire.RangeSize * 15 / 16
+	// refillAt is when a session asks for its next range: long before it is needed.
+	refillAt = wire.RangeSize / 4
 )
 
 // Session is the client's standing at the primary. It owns the client's locks
 // and uncommitted uploads, and numbers its inodes and blobs.
 type Session struct {
 	id    uint64
-	inos  atomic.Uint64
 	blobs atomic.Uint64
 	grant atomic.Pointer[wire.Grant]
 	ended atomic.Bool
+	low   wait.Bell // asks for another range
+
+	mu      sync.Mutex
+	ranges  []uint64 // of inode numbers, in order
+	current int      // the one in use
+	used    uint64   // of its numbers
 }
 
 // ID returns the session's number.
 func (s *Session) ID() uint64 { return s.id }
 
-// NewIno returns an inode number that has never been used.
+// NewIno returns an inode number that has never been used. If no primary has given
+// the session more in time, it ends.
 func (s *Session) NewIno() uint64 {
-	n := s.inos.Add(1)
-	if n >= lastIno {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used++
+	switch last := s.current == len(s.ranges)-1; {
+	case s.used >= lastIno && !last:
+		s.current, s.used = s.current+1, 1
+	case s.used >= lastIno:
 		s.ended.Store(true)
+	case s.used >= refillAt && last:
+		s.low.Ring()
 	}
-	return s.id<<32 | n
+	return wire.FirstIno(s.ranges[s.current]) + s.used%wire.RangeSize
+}
+
+// Numbered reports whether an inode's number is the session's.
+func (s *Session) Numbered(ino uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, found := slices.BinarySearch(s.ranges, wire.RangeOf(ino))
+	return found
+}
+
+func (s *Session) hasSpareRange() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.current < len(s.ranges)-1
+}
+
+// refill takes ranges of inode numbers for the sessions that run low, until ctx ends.
+func (r *Router) refill(ctx context.Context) {
+	for {
+		select {
+		case <-r.runningLow:
+		case <-ctx.Done():
+			return
+		}
+		s := r.liveSession()
+		if s == nil || s.hasSpareRange() {
+			continue
+		}
+		reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_TakeInodes{TakeInodes: &wire.TakeInodes{}}})
+		if err != nil {
+			r.log.Debug("no further inode numbers yet", "error", err)
+			wait.Sleep(ctx, maxBackoff)
+			continue
+		}
+		s.mu.Lock()
+		s.ranges = append(s.ranges, reply.InodeRange)
+		s.mu.Unlock()
+	}
 }
 
 // NewBlob returns a name for an upload.
@@ -97,13 +151,15 @@ func (r *Router) open() *Call {
 func (r *Router) opened(reply *wire.Reply, err error) {
 	r.opening = nil
 	if err == nil {
-		s := &Session{id: reply.Session}
+		s := &Session{id: reply.Session, ranges: []uint64{reply.Session}, low: r.runningLow}
+		r.secrets[s.id] = reply.Secret
 		s.grant.Store(reply.Grant)
 		r.session.Store(s)
 	}
 }
 
 func (r *Router) endSession(id uint64) {
+	delete(r.secrets, id)
 	if s := r.session.Load(); s != nil && s.id == id {
 		r.log.Warn("the session has expired, and its locks with it", "session", id)
 		s.ended.Store(true)

@@ -26,6 +26,7 @@ type client struct {
 	target  roster.Seat
 	sites   wire.Sites // where it puts its uploads
 	session uint64
+	secret  uint64
 	id      uint64
 	blobs   uint64
 	created bool
@@ -68,7 +69,7 @@ func (c *client) change(build func() *wire.Request, done func(*wire.Reply)) {
 	try = func() {
 		attempts++
 		attempt, req := attempts, build()
-		req.Session, req.Id, req.Floor, req.Retry = c.session, id, id, attempt > 1
+		req.Session, req.Secret, req.Id, req.Floor, req.Retry = c.session, c.secret, id, id, attempt > 1
 		again := func() {
 			if !over && attempts == attempt {
 				try()
@@ -113,7 +114,7 @@ func (c *client) write() {
 	case c.session == 0:
 		c.change(func() *wire.Request {
 			return &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}}
-		}, func(reply *wire.Reply) { c.session = reply.Session; next(reply) })
+		}, func(reply *wire.Reply) { c.session, c.secret = reply.Session, reply.Secret; next(reply) })
 	case !c.created:
 		c.change(create(c.name, c.ino()), func(reply *wire.Reply) { c.created = true; next(reply) })
 	case c.world.chance(0.06):

@@ -61,8 +61,10 @@ func (s *server) checkGrant(ctx context.Context, peer auth.Identity, g *wire.Gra
 	return s.visitors.admit(peer)
 }
 
+// coversUpload lets a session's grant name any inode. The blob's name is the session's own,
+// and only a metadata server can make it part of a file.
 func coversUpload(g *wire.Grant, ino uint64, blob *wire.BlobID) bool {
-	inode := g.Ino == ino || g.Ino == 0 && wire.SessionOf(ino) == g.Session
+	inode := g.Ino == ino || g.Ino == 0
 	return g.Write && inode && ino != 0 && g.Session != 0 && blob.GetSession() == g.Session
 }
 

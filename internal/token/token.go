@@ -124,6 +124,7 @@ func identify(issuer config.Issuer, t *oidc.IDToken, now time.Time) (id auth.Ide
 	if !ok && claims["scope"] != nil {
 		return id, errors.New("its scope is not a string")
 	}
+	id.Subject = auth.SubjectOf(t.Issuer, t.Subject)
 	id.Scopes, err = parseScopes(issuer, scope)
 	return id, err
 }

@@ -124,7 +124,7 @@ func (x Create_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Create_Replace.Descriptor instead.
 func (Create_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 0}
+	return file_meta_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Edit_Kind int32
@@ -184,7 +184,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Lock_Kind int32
@@ -233,7 +233,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
@@ -491,8 +491,9 @@ type Request struct {
 	// A change is identified by (session, id), and happens at most once.
 	Id         uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Session    uint64  `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Floor      uint64  `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"` // no change of this session with a lower id will be sent again
-	Retry      bool    `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"` // an earlier attempt may have reached a primary
+	Secret     uint64  `protobuf:"fixed64,7,opt,name=secret,proto3" json:"secret,omitempty"` // the session's, from the reply that opened it
+	Floor      uint64  `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`    // no change of this session with a lower id will be sent again
+	Retry      bool    `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`    // an earlier attempt may have reached a primary
 	AllowStale bool    `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	Caller     *Caller `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
@@ -513,6 +514,7 @@ type Request struct {
 	//	*Request_TrashQuery
 	//	*Request_OpenSession
 	//	*Request_CloseSession
+	//	*Request_TakeInodes
 	//	*Request_Create
 	//	*Request_Link
 	//	*Request_Remove
@@ -576,6 +578,13 @@ func (x *Request) GetId() uint64 {
 func (x *Request) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *Request) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
 	}
 	return 0
 }
@@ -752,6 +761,15 @@ func (x *Request) GetCloseSession() *CloseSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_CloseSession); ok {
 			return x.CloseSession
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetTakeInodes() *TakeInodes {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TakeInodes); ok {
+			return x.TakeInodes
 		}
 	}
 	return nil
@@ -985,6 +1003,10 @@ type Request_CloseSession struct {
 	CloseSession *CloseSession `protobuf:"bytes,41,opt,name=close_session,json=closeSession,proto3,oneof"`
 }
 
+type Request_TakeInodes struct {
+	TakeInodes *TakeInodes `protobuf:"bytes,63,opt,name=take_inodes,json=takeInodes,proto3,oneof"`
+}
+
 type Request_Create struct {
 	Create *Create `protobuf:"bytes,42,opt,name=create,proto3,oneof"`
 }
@@ -1088,6 +1110,8 @@ func (*Request_TrashQuery) isRequest_Op() {}
 func (*Request_OpenSession) isRequest_Op() {}
 
 func (*Request_CloseSession) isRequest_Op() {}
+
+func (*Request_TakeInodes) isRequest_Op() {}
 
 func (*Request_Create) isRequest_Op() {}
 
@@ -1212,6 +1236,8 @@ type Reply struct {
 	Created       bool                   `protobuf:"varint,12,opt,name=created,proto3" json:"created,omitempty"`
 	Lock          *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
 	Session       uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
+	Secret        uint64                 `protobuf:"fixed64,53,opt,name=secret,proto3" json:"secret,omitempty"`
+	InodeRange    uint64                 `protobuf:"varint,54,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
 	Stores        []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
 	Edition       uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
 	OnlyChanges   bool                   `protobuf:"varint,41,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // stores has only what differs from the client's edition
@@ -1351,6 +1377,20 @@ func (x *Reply) GetLock() *Lock {
 func (x *Reply) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *Reply) GetSecret() uint64 {
+	if x != nil {
+		return x.Secret
+	}
+	return 0
+}
+
+func (x *Reply) GetInodeRange() uint64 {
+	if x != nil {
+		return x.InodeRange
 	}
 	return 0
 }
@@ -2161,8 +2201,9 @@ func (x *ListStores) GetHave() uint64 {
 	return 0
 }
 
-// OpenSession's reply: session, which is below 1<<31, and a grant for uploads to
-// the inodes that it numbers. Those are session<<32 | n, each used once.
+// OpenSession's reply: session, secret, and a grant for its uploads. Session numbers are
+// no secret: inode numbers give them away. A session may use each inode number in the
+// range that has its own number, once.
 type OpenSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2199,6 +2240,43 @@ func (*OpenSession) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
+// TakeInodes gives the session a further range of inode numbers. Reply: inode_range.
+type TakeInodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeInodes) Reset() {
+	*x = TakeInodes{}
+	mi := &file_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeInodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeInodes) ProtoMessage() {}
+
+func (x *TakeInodes) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeInodes.ProtoReflect.Descriptor instead.
+func (*TakeInodes) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{19}
+}
+
 // CloseSession releases the session's locks. No change of it happens afterwards.
 type CloseSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2208,7 +2286,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2298,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2311,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -2247,7 +2325,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2337,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2350,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -2294,7 +2372,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2384,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2397,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -2372,7 +2450,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2462,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2475,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -2517,7 +2595,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2607,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2620,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -2571,7 +2649,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2661,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2674,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2633,7 +2711,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2723,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2736,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2696,7 +2774,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2786,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2799,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2782,7 +2860,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2872,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2885,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2870,7 +2948,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2960,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2973,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -2926,7 +3004,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2938,7 +3016,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2951,7 +3029,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -3012,7 +3090,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3102,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3115,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -3097,7 +3175,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3187,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3200,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3173,7 +3251,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3263,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3276,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3253,7 +3331,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3343,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3356,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3341,7 +3419,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3353,7 +3431,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3366,7 +3444,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3396,7 +3474,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3486,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3499,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3455,7 +3533,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3545,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3558,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3501,7 +3579,7 @@ type Confine struct {
 
 func (x *Confine) Reset() {
 	*x = Confine{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3591,7 @@ func (x *Confine) String() string {
 func (*Confine) ProtoMessage() {}
 
 func (x *Confine) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3604,7 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confine.ProtoReflect.Descriptor instead.
 func (*Confine) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Confine) GetOnlySite() uint32 {
@@ -3545,7 +3623,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3635,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3648,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3584,7 +3662,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3674,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3687,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3650,10 +3728,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\x89\x0f\n" +
+	"\aPRIMARY\x10\x03\"\xdb\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x04R\asession\x12\x14\n" +
+	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
+	"\x06secret\x18\a \x01(\x06R\x06secret\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x14\n" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
@@ -3679,7 +3758,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vtrash_query\x18\x1a \x01(\v2\x15.twinfs.v1.TrashQueryH\x00R\n" +
 	"trashQuery\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
-	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x12+\n" +
+	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x128\n" +
+	"\vtake_inodes\x18? \x01(\v2\x15.twinfs.v1.TakeInodesH\x00R\n" +
+	"takeInodes\x12+\n" +
 	"\x06create\x18* \x01(\v2\x11.twinfs.v1.CreateH\x00R\x06create\x12%\n" +
 	"\x04link\x18+ \x01(\v2\x0f.twinfs.v1.LinkH\x00R\x04link\x12+\n" +
 	"\x06remove\x18, \x01(\v2\x11.twinfs.v1.RemoveH\x00R\x06remove\x12+\n" +
@@ -3709,7 +3790,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xf9\x06\n" +
+	"generation\"\xb2\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3725,7 +3806,10 @@ const file_meta_proto_rawDesc = "" +
 	"\bresolved\x18\v \x01(\rR\bresolved\x12\x18\n" +
 	"\acreated\x18\f \x01(\bR\acreated\x12#\n" +
 	"\x04lock\x18\r \x01(\v2\x0f.twinfs.v1.LockR\x04lock\x12\x18\n" +
-	"\asession\x18\x0e \x01(\x04R\asession\x12,\n" +
+	"\asession\x18\x0e \x01(\x04R\asession\x12\x16\n" +
+	"\x06secret\x185 \x01(\x06R\x06secret\x12\x1f\n" +
+	"\vinode_range\x186 \x01(\x04R\n" +
+	"inodeRange\x12,\n" +
 	"\x06stores\x18\x0f \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12\x18\n" +
 	"\aedition\x18( \x01(\x06R\aedition\x12!\n" +
 	"\fonly_changes\x18) \x01(\bR\vonlyChanges\x121\n" +
@@ -3789,7 +3873,9 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"ListStores\x12\x12\n" +
 	"\x04have\x18\x01 \x01(\x06R\x04have\"\r\n" +
-	"\vOpenSession\"\x0e\n" +
+	"\vOpenSession\"\f\n" +
+	"\n" +
+	"TakeInodes\"\x0e\n" +
 	"\fCloseSession\"2\n" +
 	"\tKeepAlive\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"J\n" +
@@ -3937,7 +4023,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Create_Replace)(0),   // 1: twinfs.v1.Create.Replace
@@ -3962,57 +4048,58 @@ var file_meta_proto_goTypes = []any{
 	(*ListXattr)(nil),     // 20: twinfs.v1.ListXattr
 	(*ListStores)(nil),    // 21: twinfs.v1.ListStores
 	(*OpenSession)(nil),   // 22: twinfs.v1.OpenSession
-	(*CloseSession)(nil),  // 23: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 24: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 25: twinfs.v1.Hold
-	(*Create)(nil),        // 26: twinfs.v1.Create
-	(*Reserve)(nil),       // 27: twinfs.v1.Reserve
-	(*Link)(nil),          // 28: twinfs.v1.Link
-	(*Remove)(nil),        // 29: twinfs.v1.Remove
-	(*Rename)(nil),        // 30: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 31: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 32: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 33: twinfs.v1.SetXattr
-	(*Save)(nil),          // 34: twinfs.v1.Save
-	(*Upload)(nil),        // 35: twinfs.v1.Upload
-	(*Edit)(nil),          // 36: twinfs.v1.Edit
-	(*Lock)(nil),          // 37: twinfs.v1.Lock
-	(*TestLock)(nil),      // 38: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 39: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 40: twinfs.v1.Switchover
-	(*Confine)(nil),       // 41: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 42: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 43: twinfs.v1.Promote
-	(*Position)(nil),      // 44: twinfs.v1.Position
-	(*Caller)(nil),        // 45: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 46: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 47: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 48: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 49: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 50: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 51: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 52: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 53: twinfs.v1.Ref
-	(*Failure)(nil),       // 54: twinfs.v1.Failure
-	(*Attr)(nil),          // 55: twinfs.v1.Attr
-	(*Layout)(nil),        // 56: twinfs.v1.Layout
-	(*Grant)(nil),         // 57: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 58: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 59: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 60: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 61: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 62: twinfs.v1.TrashPage
-	(*Status)(nil),        // 63: twinfs.v1.Status
-	(*BlobID)(nil),        // 64: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 65: twinfs.v1.Receipt
+	(*TakeInodes)(nil),    // 23: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),  // 24: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),     // 25: twinfs.v1.KeepAlive
+	(*Hold)(nil),          // 26: twinfs.v1.Hold
+	(*Create)(nil),        // 27: twinfs.v1.Create
+	(*Reserve)(nil),       // 28: twinfs.v1.Reserve
+	(*Link)(nil),          // 29: twinfs.v1.Link
+	(*Remove)(nil),        // 30: twinfs.v1.Remove
+	(*Rename)(nil),        // 31: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 32: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 33: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 34: twinfs.v1.SetXattr
+	(*Save)(nil),          // 35: twinfs.v1.Save
+	(*Upload)(nil),        // 36: twinfs.v1.Upload
+	(*Edit)(nil),          // 37: twinfs.v1.Edit
+	(*Lock)(nil),          // 38: twinfs.v1.Lock
+	(*TestLock)(nil),      // 39: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 40: twinfs.v1.SetLock
+	(*Switchover)(nil),    // 41: twinfs.v1.Switchover
+	(*Confine)(nil),       // 42: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 43: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 44: twinfs.v1.Promote
+	(*Position)(nil),      // 45: twinfs.v1.Position
+	(*Caller)(nil),        // 46: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 47: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 48: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 49: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 50: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 51: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 52: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 53: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 54: twinfs.v1.Ref
+	(*Failure)(nil),       // 55: twinfs.v1.Failure
+	(*Attr)(nil),          // 56: twinfs.v1.Attr
+	(*Layout)(nil),        // 57: twinfs.v1.Layout
+	(*Grant)(nil),         // 58: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 59: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 60: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 61: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 62: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 63: twinfs.v1.TrashPage
+	(*Status)(nil),        // 64: twinfs.v1.Status
+	(*BlobID)(nil),        // 65: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 66: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	7,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	9,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	44, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	45, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	45, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	46, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	11, // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	13, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -4022,94 +4109,95 @@ var file_meta_proto_depIdxs = []int32{
 	18, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	19, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	20, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	38, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	39, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	21, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	46, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	47, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	48, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	47, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	48, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	49, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
 	22, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	26, // 22: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	28, // 23: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	29, // 24: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	30, // 25: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	32, // 26: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	33, // 27: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	34, // 28: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	39, // 29: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	49, // 30: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	50, // 31: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	51, // 32: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	27, // 33: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	24, // 34: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	52, // 35: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	40, // 36: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	41, // 37: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	42, // 38: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	43, // 39: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	53, // 40: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	54, // 41: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	55, // 42: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	56, // 43: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	57, // 44: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	16, // 45: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	37, // 46: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	58, // 47: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	59, // 48: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	60, // 49: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	61, // 50: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	62, // 51: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	63, // 52: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	12, // 53: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	10, // 54: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	53, // 55: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	45, // 56: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	53, // 57: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	53, // 58: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	53, // 59: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	57, // 60: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	55, // 61: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	53, // 62: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	53, // 63: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	57, // 64: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	53, // 65: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	53, // 66: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25, // 67: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	53, // 68: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	34, // 69: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,  // 70: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	31, // 71: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	33, // 72: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	53, // 73: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	53, // 74: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	53, // 75: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	53, // 76: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	53, // 77: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	53, // 78: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	53, // 79: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	31, // 80: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	53, // 81: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	53, // 82: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	57, // 83: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	35, // 84: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	36, // 85: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	31, // 86: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	64, // 87: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	65, // 88: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,  // 89: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,  // 90: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	53, // 91: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	37, // 92: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	53, // 93: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	37, // 94: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	57, // 95: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,  // 96: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,  // 97: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	97, // [97:98] is the sub-list for method output_type
-	96, // [96:97] is the sub-list for method input_type
-	96, // [96:96] is the sub-list for extension type_name
-	96, // [96:96] is the sub-list for extension extendee
-	0,  // [0:96] is the sub-list for field type_name
+	24, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	23, // 22: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	27, // 23: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29, // 24: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	30, // 25: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	31, // 26: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	33, // 27: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	34, // 28: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	35, // 29: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	40, // 30: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	50, // 31: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	51, // 32: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	52, // 33: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	28, // 34: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	25, // 35: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	53, // 36: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	41, // 37: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	42, // 38: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	43, // 39: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	44, // 40: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	54, // 41: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	55, // 42: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	56, // 43: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	57, // 44: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	58, // 45: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	16, // 46: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	38, // 47: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	59, // 48: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	60, // 49: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	61, // 50: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	62, // 51: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	63, // 52: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	64, // 53: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	12, // 54: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
+	10, // 55: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	54, // 56: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	46, // 57: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
+	54, // 58: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	54, // 59: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	54, // 60: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	58, // 61: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	56, // 62: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	54, // 63: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	54, // 64: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	58, // 65: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	54, // 66: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	54, // 67: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	26, // 68: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	54, // 69: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	35, // 70: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,  // 71: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32, // 72: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	34, // 73: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	54, // 74: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	54, // 75: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	54, // 76: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	54, // 77: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	54, // 78: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	54, // 79: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	54, // 80: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32, // 81: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	54, // 82: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	54, // 83: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	58, // 84: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	36, // 85: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	37, // 86: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32, // 87: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	65, // 88: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66, // 89: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,  // 90: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,  // 91: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	54, // 92: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	38, // 93: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	54, // 94: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	38, // 95: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	58, // 96: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,  // 97: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,  // 98: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	98, // [98:99] is the sub-list for method output_type
+	97, // [97:98] is the sub-list for method input_type
+	97, // [97:97] is the sub-list for extension type_name
+	97, // [97:97] is the sub-list for extension extendee
+	0,  // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4138,6 +4226,7 @@ func file_meta_proto_init() {
 		(*Request_TrashQuery)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
+		(*Request_TakeInodes)(nil),
 		(*Request_Create)(nil),
 		(*Request_Link)(nil),
 		(*Request_Remove)(nil),
@@ -4158,14 +4247,14 @@ func file_meta_proto_init() {
 		(*Request_Promote)(nil),
 	}
 	file_meta_proto_msgTypes[8].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -104,6 +104,7 @@ func (m *Request) CloneVT() *Request {
 	r := new(Request)
 	r.Id = m.Id
 	r.Session = m.Session
+	r.Secret = m.Secret
 	r.Floor = m.Floor
 	r.Retry = m.Retry
 	r.AllowStale = m.AllowStale
@@ -255,6 +256,15 @@ func (m *Request_CloseSession) CloneVT() isRequest_Op {
 	}
 	r := new(Request_CloseSession)
 	r.CloseSession = m.CloseSession.CloneVT()
+	return r
+}
+
+func (m *Request_TakeInodes) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_TakeInodes)(nil)
+	}
+	r := new(Request_TakeInodes)
+	r.TakeInodes = m.TakeInodes.CloneVT()
 	return r
 }
 
@@ -460,6 +470,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.Created = m.Created
 	r.Lock = m.Lock.CloneVT()
 	r.Session = m.Session
+	r.Secret = m.Secret
+	r.InodeRange = m.InodeRange
 	r.Edition = m.Edition
 	r.OnlyChanges = m.OnlyChanges
 	r.Account = m.Account.CloneVT()
@@ -771,6 +783,22 @@ func (m *OpenSession) CloneVT() *OpenSession {
 }
 
 func (m *OpenSession) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *TakeInodes) CloneVT() *TakeInodes {
+	if m == nil {
+		return (*TakeInodes)(nil)
+	}
+	r := new(TakeInodes)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *TakeInodes) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1433,6 +1461,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if this.Secret != that.Secret {
 		return false
 	}
 	if !this.Expect.EqualVT(that.Expect) {
@@ -2123,6 +2154,31 @@ func (this *Request_Reserve) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_TakeInodes) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_TakeInodes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.TakeInodes, that.TakeInodes; p != q {
+		if p == nil {
+			p = &TakeInodes{}
+		}
+		if q == nil {
+			q = &TakeInodes{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_KeepAlive) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_KeepAlive)
 	if !ok {
@@ -2414,6 +2470,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.OnlyChanges != that.OnlyChanges {
+		return false
+	}
+	if this.Secret != that.Secret {
+		return false
+	}
+	if this.InodeRange != that.InodeRange {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2737,6 +2799,22 @@ func (this *OpenSession) EqualVT(that *OpenSession) bool {
 
 func (this *OpenSession) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*OpenSession)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *TakeInodes) EqualVT(that *TakeInodes) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *TakeInodes) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*TakeInodes)
 	if !ok {
 		return false
 	}
@@ -3664,6 +3742,12 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4a
 	}
+	if m.Secret != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Secret))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4417,6 +4501,33 @@ func (m *Request_Reserve) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_TakeInodes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_TakeInodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TakeInodes != nil {
+		size, err := m.TakeInodes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_KeepAlive) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4668,6 +4779,21 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InodeRange != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeRange))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.Secret != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Secret))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.OnlyChanges {
 		i--
@@ -5619,6 +5745,39 @@ func (m *OpenSession) MarshalToVT(dAtA []byte) (int, error) {
 }
 
 func (m *OpenSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TakeInodes) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TakeInodes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TakeInodes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -7079,6 +7238,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Secret != 0 {
+		n += 9
+	}
 	if m.Expect != nil {
 		l = m.Expect.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7468,6 +7630,20 @@ func (m *Request_Reserve) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_TakeInodes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TakeInodes != nil {
+		l = m.TakeInodes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Request_KeepAlive) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7678,6 +7854,12 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.OnlyChanges {
 		n += 3
+	}
+	if m.Secret != 0 {
+		n += 10
+	}
+	if m.InodeRange != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7924,6 +8106,16 @@ func (m *ListStores) SizeVT() (n int) {
 }
 
 func (m *OpenSession) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TakeInodes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -9146,6 +9338,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
+			}
+			m.Secret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Secret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 9:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expect", wireType)
@@ -10287,6 +10489,47 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Op = &Request_Reserve{Reserve: v}
+			}
+			iNdEx = postIndex
+		case 63:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeInodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_TakeInodes); ok {
+				if err := oneof.TakeInodes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &TakeInodes{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_TakeInodes{TakeInodes: v}
 			}
 			iNdEx = postIndex
 		case 70:
@@ -11477,6 +11720,35 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyChanges = bool(v != 0)
+		case 53:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Secret", wireType)
+			}
+			m.Secret = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Secret = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 54:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InodeRange", wireType)
+			}
+			m.InodeRange = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InodeRange |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13047,6 +13319,57 @@ func (m *OpenSession) UnmarshalVT(dAtA []byte) error {
 		}
 		if fieldNum <= 0 {
 			return fmt.Errorf("proto: OpenSession: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TakeInodes) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TakeInodes: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TakeInodes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:

@@ -902,7 +902,7 @@ func (x *Receipt) GetSeal() []byte {
 }
 
 // Grant is a metadata server's sealed permission to use an inode's contents.
-// With ino zero it covers uploads to every inode that its session numbers.
+// With ino zero it covers its session's uploads, for files that it has yet to make.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`

@@ -25,8 +25,42 @@ const EchoLasts = 4 * time.Second
 // RootIno is the inode number of the root directory.
 const RootIno = 1
 
-// SessionOf returns the session that numbered an inode.
-func SessionOf(ino uint64) uint64 { return ino >> 32 }
+// Clients number inodes themselves, from ranges that the primary hands out. Every session
+// takes one, if only to make a single file, so there are many and they are small.
+const (
+	// RangeSize is how many inode numbers a range has.
+	RangeSize = 1 << rangeBits
+	// MaxRange is the last range, and so the last session. At 10,000 a second it is 27 years away.
+	MaxRange = 1<<(63-rangeBits) - 1
+
+	rangeBits = 20
+	// The low bits of a range's number are the top half of its inodes' numbers, and the rest
+	// of it follows. Both halves then stay small for a long time, and are stored briefly.
+	lowBits = 31
+	lowMask = 1<<lowBits - 1
+)
+
+// FirstIno returns the lowest inode number of a range.
+func FirstIno(inodeRange uint64) uint64 {
+	return inodeRange&lowMask<<32 | inodeRange>>lowBits<<rangeBits
+}
+
+// RangeOf returns the range that an inode number is in, or zero if it is in none.
+func RangeOf(ino uint64) uint64 {
+	if top := ino >> 32; top != 0 && top <= lowMask {
+		return top | uint64(uint32(ino))>>rangeBits<<lowBits
+	}
+	return 0
+}
+
+// NextRange returns the range after the given one. It leaves out the inode numbers below
+// 1<<32, which are the root's and for mounts' own use.
+func NextRange(last uint64) uint64 {
+	if (last+1)&lowMask == 0 {
+		return last + 2
+	}
+	return last + 1
+}
 
 // Sites is a set of the grid's two storage sites, which are numbered 0 and 1 in
 // the order of the configuration.
@@ -80,7 +114,8 @@ func (r *Request) Class() Class {
 		*Request_Open, *Request_GetXattr, *Request_ListXattr, *Request_TestLock,
 		*Request_ListStores, *Request_AccountQuery, *Request_QuotaQuery, *Request_TrashQuery:
 		return Read
-	case *Request_OpenSession, *Request_CloseSession, *Request_Create, *Request_Reserve, *Request_Link,
+	case *Request_OpenSession, *Request_CloseSession, *Request_TakeInodes,
+		*Request_Create, *Request_Reserve, *Request_Link,
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
 		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change

@@ -93,6 +93,7 @@ type speaker struct {
 	stream  wire.Meta_CallsClient
 	caller  *wire.Caller
 	session uint64
+	secret  uint64
 	grant   *wire.Grant
 	id      uint64
 }
@@ -106,7 +107,7 @@ func speakOn(t *testing.T, channel *grpc.ClientConn) *speaker {
 	succeed(t, err)
 	s := &speaker{t: t, stream: stream}
 	opened := s.must(&wire.OpenSession{})
-	s.session, s.grant = opened.Session, opened.Grant
+	s.session, s.secret, s.grant = opened.Session, opened.Secret, opened.Grant
 	return s
 }
 
@@ -114,7 +115,7 @@ type operation interface{ ProtoReflect() protoreflect.Message }
 
 func (s *speaker) request(op operation) *wire.Request {
 	s.id++
-	req := &wire.Request{Id: s.id, Session: s.session, Caller: s.caller}
+	req := &wire.Request{Id: s.id, Session: s.session, Secret: s.secret, Caller: s.caller}
 	fields := req.ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
 	for i := range fields.Len() {
 		if fields.Get(i).Message() == op.ProtoReflect().Descriptor() {

@@ -49,7 +49,7 @@ func EachDead(r kv.Reader, store uint32, span Span, visit func(d Dead, free bool
 		free := !kept && d.Serial <= s.Floor
 		if free && d.Version > 0 {
 			f, _ := k.open(d.Ino)
-			free = f.short.lacking[s.Site] == 0
+			free = f.short.lacking[s.Site] == 0 && !k.keepsReplaced(s)
 		}
 		return visit(d, free)
 	})

@@ -65,6 +65,8 @@ type Ledger struct {
 	tuning  *pebble.Options
 	rows    rows
 
+	checkpoints checkpoints
+
 	wakeWriter, wakeApplier, wakeKeeper wait.Bell
 	workers                             sync.WaitGroup
 	stopped                             chan struct{}  // closed when err is set

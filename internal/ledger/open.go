@@ -20,10 +20,11 @@ import (
 
 // What a ledger's directory holds.
 const (
-	journalDir = "journal"
-	stateDir   = "state"
-	stagingDir = "staging"
-	wholeFile  = "whole"
+	journalDir    = "journal"
+	stateDir      = "state"
+	checkpointDir = "checkpoints"
+	stagingDir    = "staging"
+	wholeFile     = "whole"
 )
 
 // closeTimeout bounds how long Close waits for a disk that has failed.
@@ -121,6 +122,9 @@ func (l *Ledger) load() (err error) {
 		err := errors.Join(l.fs.RemoveAll(l.path(stagingDir)), l.fs.MkdirAll(l.path(stagingDir), 0o700),
 			durable.SyncDirVia(l.fs.OpenDir, l.dir), durable.SyncDirVia(l.fs.OpenDir, l.fs.PathDir(l.dir)))
 		if err != nil {
+			return err
+		}
+		if err := l.loadCheckpoints(); err != nil {
 			return err
 		}
 	}
@@ -287,6 +291,7 @@ func (l *Ledger) closeFiles() (err error) {
 	}
 	l.keepMu.Unlock()
 	l.users.Wait()
+	l.closeCheckpoints()
 	if l.journal != nil {
 		l.writeMu.Lock()
 		err = l.journal.Close()

@@ -43,6 +43,7 @@ import (
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/roster/seat"
 	"github.com/twinfs/twinfs/internal/token/pass"
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -54,12 +55,13 @@ type server struct {
 	wire.UnimplementedMetaServer
 	wire.UnimplementedStateServer
 
-	grid       *config.Grid
-	holder     *seat.Holder
-	ledger     *ledger.Ledger
-	pathLeases *pathlease.Table
-	ferry      *ferry.Ferry
-	log        *slog.Logger
+	grid         *config.Grid
+	holder       *seat.Holder
+	ledger       *ledger.Ledger
+	pathLeases   *pathlease.Table
+	ferry        *ferry.Ferry
+	checkpointer checkpointer
+	log          *slog.Logger
 
 	wall   func() time.Time // the time of day, which may be wrong and may step
 	clocks *gridclock.Asker
@@ -147,6 +149,10 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 		return err
 	}
 	s.pathLeases = newPathLeases(holder.Now(), s.ledger)
+	s.checkpointer = checkpointer{
+		ledger: s.ledger, site: holder.Seat.Site(), log: s.log, wake: wait.NewBell(),
+		leased: func() bool { return s.standing.Load().Current(holder.Now()) },
+	}
 	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log}
 	r, err := replica.New(c, leasedJournal{s.ledger, s}, (*host)(s), holder.Now())
 	if err != nil {
@@ -164,6 +170,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	s.startReaders()
 	s.tasks.Go(func() { s.audience.run(s.ctx, holder.Now) })
 	s.tasks.Go(func() { s.clocks.Run(s.ctx) })
+	s.tasks.Go(func() { s.checkpointer.run(s.ctx) })
 	s.tasks.Go(func() { s.retireOn(stop) })
 	unwatch := monitor.Watch(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
@@ -197,6 +204,9 @@ func (s *server) tick() {
 func (s *server) deliver(m *wire.PeerMessage) {
 	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
 		s.clocks.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
+	}
+	if m.Append != nil && !s.checkpointer.admit(m.Append) {
+		return
 	}
 	s.step(func(r *replica.Replica, now time.Duration) {
 		if m.Ack != nil {

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -17,17 +18,15 @@ import (
 func (s *server) answerRead(c call) {
 	before := s.standing.Load()
 	began := s.holder.Now()
-	current := before.Current(began)
-	if !current && (!c.AllowStale || before.Role == wire.Standing_NONE) {
-		c.refuse(wire.WrongServer)
+	if !before.Current(began) {
+		s.answerStale(c, before)
 		return
 	}
 
-	// The primary knows exactly what is committed. Any other server must assume that
-	// all of its journal may be: a follower then waits to hear, and a stale server
-	// shows it, or it would hide the last files that were saved.
+	// The primary knows exactly what is committed. A follower must assume that all of
+	// its journal may be, and waits to hear.
 	horizon := ledger.Latest
-	if current && before.Role == wire.Standing_PRIMARY {
+	if before.Role == wire.Standing_PRIMARY {
 		horizon = ledger.Committed
 	}
 	committed := s.ledger.Committed()
@@ -40,9 +39,6 @@ func (s *server) answerRead(c call) {
 		return
 	}
 	switch {
-	case !current:
-		reply.Stale = true
-		c.answer(reply)
 	case !s.stillCurrent(before):
 		c.refuse(wire.WrongServer)
 	case view.Needs() == 0:
@@ -60,6 +56,28 @@ func (s *server) answerRead(c call) {
 			c.answer(reply)
 		})
 	}
+}
+
+// answerStale shows the whole journal, committed or not, or it would hide the last
+// files that were saved.
+func (s *server) answerStale(c call, st *standing) {
+	if !c.AllowStale || st.Role == wire.Standing_NONE {
+		c.refuse(wire.WrongServer)
+		return
+	}
+	began := s.holder.Now()
+	var reply *wire.Reply
+	view := s.ledger.View(ledger.Latest)
+	err := s.ledger.ReadCheckpoints(func(older []kv.Reader) {
+		reply = s.runStaleRead(append([]kv.Reader{view}, older...), s.env(c.from.peer, st.Listed), c.Request)
+	})
+	s.readsCold.observe(s.holder.Now() - began)
+	if err := errors.Join(err, view.Close()); err != nil {
+		s.log.Error("a read failed", "error", err)
+		c.refuse(wire.WrongServer)
+		return
+	}
+	c.answer(reply)
 }
 
 // stillCurrent reports whether the lease under which a read began covers it yet.

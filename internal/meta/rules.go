@@ -13,6 +13,11 @@ func (s *server) runRead(r kv.Reader, env namespace.Env, req *wire.Request) (rep
 	return namespace.Read(r, env, req)
 }
 
+func (s *server) runStaleRead(states []kv.Reader, env namespace.Env, req *wire.Request) (reply *wire.Reply) {
+	defer s.contain(env, &reply)
+	return namespace.ReadStale(states, s.holder.Seat.Site(), env, req)
+}
+
 func (s *server) runChange(tx kv.Txn, env namespace.Env, req *wire.Request) (reply *wire.Reply) {
 	defer s.contain(env, &reply)
 	return namespace.Change(tx, env, req)

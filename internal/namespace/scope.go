@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -32,10 +33,10 @@ func (c *call) reachOf(p string) reach {
 }
 
 // pathOf returns "" for a directory that no longer leads to the root.
-func (c *call) pathOf(dir uint64) string {
+func pathOf(r kv.Reader, dir uint64) string {
 	var names []string
 	for dir != wire.RootIno {
-		n, err := loadInode(c.r, dir)
+		n, err := loadInode(r, dir)
 		if err != nil || len(names) == maxScopedDepth {
 			return ""
 		}
@@ -46,7 +47,7 @@ func (c *call) pathOf(dir uint64) string {
 }
 
 func (c *call) reachOfName(dir uint64, name []byte) reach {
-	parent := c.pathOf(dir)
+	parent := pathOf(c.r, dir)
 	if parent == "" {
 		return reach{}
 	}
@@ -155,7 +156,7 @@ func (c *call) lookupInScope(op *wire.Lookup) bool {
 	if len(op.GetNames()) == 0 {
 		return c.reachOfInode(op.GetDir().GetIno()).within != 0
 	}
-	p := c.pathOf(op.GetDir().GetIno())
+	p := pathOf(c.r, op.GetDir().GetIno())
 	if p == "" || len(op.Names) > maxScopedDepth || c.reachOf(p).within == 0 {
 		return false
 	}

@@ -182,6 +182,7 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		Epoch: p.epoch, Round: f.round, Records: records, Beat: beat,
 		Prev:   &wire.Position{Epoch: p.epochAt(f.next - 1), Seq: f.next - 1},
 		Revoke: p.phase == resigning, Restore: f.restore, Diverged: f.diverged,
+		LeftOut: !roster.InSync(p.Roster()).Has(f.seat),
 	}
 	if r := p.Roster(); r.Parted != 0 {
 		m.SingleSiteIn = r.Version

@@ -650,23 +650,26 @@ func (x *JournalState) GetHung() bool {
 
 // Append goes from the primary to a follower.
 type Append struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"` // rises when the primary rewinds, so it can ignore older refusals
-	Prev          *Position              `protobuf:"bytes,3,opt,name=prev,proto3" json:"prev,omitempty"`    // the record just before these
-	Records       []*Record              `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
-	Retain        uint64                 `protobuf:"varint,6,opt,name=retain,proto3" json:"retain,omitempty"`
-	Level         bool                   `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`                          // the follower has every commit, and none happens without it
-	Beat          bool                   `protobuf:"varint,8,opt,name=beat,proto3" json:"beat,omitempty"`                            // answer even if there is nothing new
-	LeaseFrom     int64                  `protobuf:"varint,9,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"` // a read lease, from an Ack's sent
-	LeaseNanos    int64                  `protobuf:"varint,10,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
-	Revoke        bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                                   // no more reads in this epoch
-	Restore       bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                                 // the journal no longer reaches back to prev: fetch the state
-	Diverged      bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                               // the follower has commits that the primary's history lacks
-	GrantTime     int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"`            // in a beat, the time on the clock by which grants expire
-	GrantClock    uint64                 `protobuf:"fixed64,30,opt,name=grant_clock,json=grantClock,proto3" json:"grant_clock,omitempty"`        // and which clock that is
-	SingleSiteIn  uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the roster's version, if it is single-site
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Epoch        uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round        uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"` // rises when the primary rewinds, so it can ignore older refusals
+	Prev         *Position              `protobuf:"bytes,3,opt,name=prev,proto3" json:"prev,omitempty"`    // the record just before these
+	Records      []*Record              `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	Commit       uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Retain       uint64                 `protobuf:"varint,6,opt,name=retain,proto3" json:"retain,omitempty"`
+	Level        bool                   `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`                          // the follower has every commit, and none happens without it
+	Beat         bool                   `protobuf:"varint,8,opt,name=beat,proto3" json:"beat,omitempty"`                            // answer even if there is nothing new
+	LeaseFrom    int64                  `protobuf:"varint,9,opt,name=lease_from,json=leaseFrom,proto3" json:"lease_from,omitempty"` // a read lease, from an Ack's sent
+	LeaseNanos   int64                  `protobuf:"varint,10,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	Revoke       bool                   `protobuf:"varint,11,opt,name=revoke,proto3" json:"revoke,omitempty"`                                   // no more reads in this epoch
+	Restore      bool                   `protobuf:"varint,12,opt,name=restore,proto3" json:"restore,omitempty"`                                 // the journal no longer reaches back to prev: fetch the state
+	Diverged     bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                               // the follower has commits that the primary's history lacks
+	GrantTime    int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"`            // in a beat, the time on the clock by which grants expire
+	GrantClock   uint64                 `protobuf:"fixed64,30,opt,name=grant_clock,json=grantClock,proto3" json:"grant_clock,omitempty"`        // and which clock that is
+	SingleSiteIn uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the roster's version, if it is single-site
+	// The roster does not list the follower, so its site may lack the contents of the
+	// saves in these records.
+	LeftOut       bool `protobuf:"varint,50,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +814,13 @@ func (x *Append) GetSingleSiteIn() uint64 {
 		return x.SingleSiteIn
 	}
 	return 0
+}
+
+func (x *Append) GetLeftOut() bool {
+	if x != nil {
+		return x.LeftOut
+	}
+	return false
 }
 
 // Ack is a follower's answer.
@@ -1067,7 +1077,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x18\n" +
 	"\awilling\x18\x04 \x01(\bR\awilling\x12\x12\n" +
-	"\x04hung\x18\x05 \x01(\bR\x04hung\"\xd8\x03\n" +
+	"\x04hung\x18\x05 \x01(\bR\x04hung\"\xf3\x03\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12'\n" +
@@ -1089,7 +1099,8 @@ const file_peer_proto_rawDesc = "" +
 	"grant_time\x18\x0e \x01(\x03R\tgrantTime\x12\x1f\n" +
 	"\vgrant_clock\x18\x1e \x01(\x06R\n" +
 	"grantClock\x12$\n" +
-	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\"\xc2\x02\n" +
+	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\x12\x19\n" +
+	"\bleft_out\x182 \x01(\bR\aleftOut\"\xc2\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +

@@ -222,6 +222,7 @@ func (m *Append) CloneVT() *Append {
 	r.GrantTime = m.GrantTime
 	r.GrantClock = m.GrantClock
 	r.SingleSiteIn = m.SingleSiteIn
+	r.LeftOut = m.LeftOut
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -648,6 +649,9 @@ func (this *Append) EqualVT(that *Append) bool {
 		return false
 	}
 	if this.GrantClock != that.GrantClock {
+		return false
+	}
+	if this.LeftOut != that.LeftOut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1361,6 +1365,18 @@ func (m *Append) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftOut {
+		i--
+		if m.LeftOut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.GrantClock != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GrantClock))
@@ -1941,6 +1957,9 @@ func (m *Append) SizeVT() (n int) {
 	}
 	if m.GrantClock != 0 {
 		n += 10
+	}
+	if m.LeftOut {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3840,6 +3859,26 @@ func (m *Append) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GrantClock = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftOut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeftOut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

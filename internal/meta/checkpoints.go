@@ -1,0 +1,110 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// A checkpointer keeps the state that a server had before it began to catch up, until its
+// site has the contents too. Were the site cut off again in between, the latest state
+// would name generations that are out of reach. namespace.ReadStale then uses the older.
+//
+// It stands before the replica, and withholds the primary's messages while it works. To
+// the replica they are lost, and the primary sends them again.
+type checkpointer struct {
+	ledger *ledger.Ledger
+	site   int
+	log    *slog.Logger
+	leased func() bool
+
+	wake wait.Bell
+
+	mu    sync.Mutex
+	state checkpointerState
+}
+
+type checkpointerState int
+
+const (
+	// listed: the last word was that the roster lists this server, or there has been none.
+	listed checkpointerState = iota
+	// checkpointing: it has been told that it is left out, and takes no record yet.
+	checkpointing
+	// catchingUp: it has its checkpoint for this absence.
+	catchingUp
+)
+
+// admit reports whether the replica may have a primary's message.
+func (c *checkpointer) admit(m *wire.Append) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.state == catchingUp && !m.LeftOut:
+		c.state = listed
+	case c.state == listed && m.LeftOut && !c.ledger.Whole():
+		c.state = catchingUp // it has never answered a read, and has nothing to keep
+	case c.state == listed && m.LeftOut:
+		c.state = checkpointing
+		c.wake.Ring()
+	}
+	return c.state != checkpointing
+}
+
+// run makes checkpoints until ctx ends, and drops them once the site has caught up, or the
+// disk is needed for more than stale reads. One goroutine does both, so a drop that was
+// decided under a lease cannot take a later checkpoint.
+func (c *checkpointer) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wake:
+			c.checkpoint()
+			c.mu.Lock()
+			c.state = catchingUp
+			c.mu.Unlock()
+		case <-time.After(wait.Lull(time.Second)):
+			leased := c.noteLease()
+			if c.ledger.Checkpoints() > 0 && (leased && c.siteCaughtUp() || c.ledger.NearlyFull()) {
+				c.log.Info("dropping the checkpoints", "count", c.ledger.Checkpoints(), "disk_nearly_full", c.ledger.NearlyFull())
+				c.ledger.DropCheckpoints()
+			}
+		}
+	}
+}
+
+// checkpoint gives up at an error: catching up matters more.
+func (c *checkpointer) checkpoint() {
+	began := time.Now()
+	if err := c.ledger.Checkpoint(); err != nil {
+		c.log.Error("cannot keep a checkpoint; if this site is cut off while it catches up, some files may be unreadable here", "error", err)
+		return
+	}
+	c.log.Info("kept a checkpoint before catching up", "count", c.ledger.Checkpoints(), "took", time.Since(began))
+}
+
+// noteLease reports whether the server has a lease. If so, no record has been numbered
+// without it, and any absence is still to come, even if it has been announced.
+func (c *checkpointer) noteLease() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leased := c.leased()
+	if leased && c.state == catchingUp {
+		c.state = listed
+	}
+	return leased
+}
+
+func (c *checkpointer) siteCaughtUp() bool {
+	view := c.ledger.View(ledger.Committed)
+	behind, err := catalog.Behind(view, c.site)
+	return errors.Join(err, view.Close()) == nil && !behind
+}

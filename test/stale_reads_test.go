@@ -1,0 +1,102 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// waysToChange are the ways in which programs give a name new contents.
+var waysToChange = map[string]func(file string, data []byte) error{
+	"overwrite": func(file string, data []byte) error { return os.WriteFile(file, data, 0o644) },
+	"append": func(file string, data []byte) error {
+		f, err := os.OpenFile(file, os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write(data)
+		return errors.Join(err, f.Close())
+	},
+	"rename": func(file string, data []byte) error {
+		return errors.Join(os.WriteFile(file+".new", data, 0o644), os.Rename(file+".new", file))
+	},
+	"new-directory": func(file string, data []byte) error {
+		return errors.Join(os.RemoveAll(filepath.Dir(file)), os.Mkdir(filepath.Dir(file), 0o755), os.WriteFile(file, data, 0o644))
+	},
+}
+
+// A site that is back for a moment learns of generations long before it has their contents.
+func TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.NeedFUSE(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--set=grace=1s", "--set=journal_bytes=1MiB", "--set=cache_bytes=16MiB")
+	north, south := g.Mount(gridtest.North), g.Mount(gridtest.South)
+	had := map[string][]byte{}
+	for way := range waysToChange {
+		had[way] = noise(300 << 10)
+		succeed(t, errors.Join(os.Mkdir(filepath.Join(north, way), 0o755), os.WriteFile(filepath.Join(north, way, "f"), had[way], 0o644)))
+	}
+	cut := func() {
+		g.Cut(gridtest.North, gridtest.South)
+		g.WaitFor("one site", func(r *status.Report) bool { return r.Mode == status.SingleSite })
+	}
+	changeAndHealBriefly := func(largeRecords int) {
+		for way, change := range waysToChange {
+			succeed(t, change(filepath.Join(north, way, "f"), noise(16<<20)))
+		}
+		for range largeRecords {
+			succeed(t, syscall.Setxattr(north+"/append", "user.padding", noise(32<<10), 0))
+		}
+		time.Sleep(time.Second) // the journal is trimmed in the background
+		g.Heal()
+		g.WaitFor("both sites", func(r *status.Report) bool { return r.Mode == status.TwoSite })
+	}
+	check := func(when string) {
+		t.Helper()
+		for way, want := range had {
+			if got, err := os.ReadFile(filepath.Join(south, way, "f")); !bytes.Equal(got, want) {
+				t.Errorf("%s, the file changed by %s has %d bytes (%v), and not the %d that the site had", when, way, len(got), err, len(want))
+			}
+		}
+	}
+
+	cut()
+	g.Run("lab", "link", "--mbit=8")
+	changeAndHealBriefly(0)
+	// This save is confirmed at both sites, though the site is still catching up.
+	had["overwrite"] = noise(200 << 10)
+	succeed(t, os.WriteFile(north+"/overwrite/f", had["overwrite"], 0o644))
+	time.Sleep(4 * time.Second) // for long enough that dead copies would be deleted
+	cut()
+	check("after one short heal")
+
+	changeAndHealBriefly(100)
+	if !strings.Contains(g.Log("southmere-meta1"), "fetched the state") {
+		t.Error("the site was meant to be too far behind for the journal")
+	}
+	cut()
+	g.Kill(gridtest.South)
+	g.Start(gridtest.South)
+	gridtest.Eventually(t, "the site to start", func() error { _, err := os.ReadDir(south); return err })
+	check("after another, and a restart")
+
+	g.Run("lab", "link", "--mbit=10000")
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the checkpoints to go", func() error {
+		if left, _ := filepath.Glob(g.Disk("*") + "/ledger/checkpoints/*"); len(left) > 0 {
+			return fmt.Errorf("there are still %v", left)
+		}
+		return nil
+	})
+}

@@ -6,6 +6,7 @@
 //   - No byte is returned before its checksum has been verified.
 //   - No operation has a time limit. It is given up only when its store stops
 //     answering pings, so a slow link or a long queue never looks like a fault.
+//   - A limit makes an upload wait. It never makes one fail.
 //   - Small requests have a connection to themselves, apart from bulk data.
 //
 // Lock order: Client.mu, peer.mu, lane.mu. None is held across the network.
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
@@ -33,6 +35,11 @@ const (
 	PartSize = 256 << 10
 	// FirstWindow is how much of a stream may be under way at its start.
 	FirstWindow = 2 << 20
+
+	// One user's large uploads at once, while they grow and once they are whole. The rest wait
+	// here, where they cost a store nothing and hold up nobody else.
+	maxGrowing = 256
+	maxWhole   = 256
 
 	defaultPatience = 15 * time.Second
 )
@@ -74,6 +81,8 @@ type Client struct {
 	lastTurn   atomic.Int64
 	window     atomic.Int64 // where this client's share of a large site's stores starts
 	lastUpload atomic.Int64 // its bytes
+
+	growing, whole *limits.Pool
 
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -118,6 +127,8 @@ func New(o Options) *Client {
 		opts:      o,
 		storeList: newStoreList(o.Stores),
 		reports:   newReports(),
+		growing:   limits.NewPool(0, limits.ForAll(limits.Limit{Person: maxGrowing})),
+		whole:     limits.NewPool(0, limits.ForAll(limits.Limit{Person: maxWhole})),
 		roused:    wait.NewBell(),
 		peers:     map[peerKey]*peer{},
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -36,6 +37,11 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		return nil, sourceFailure(ctx, err)
 	}
 	header.Growing = !u.final
+	endTurn, err := u.client.takeTurn(ctx, header)
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
 	s, err := u.client.openStream(ctx, to, header)
 	if err != nil {
 		return nil, err
@@ -62,6 +68,21 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		}
 	}
 	return s.finish()
+}
+
+// takeTurn counts a large upload against its user. One that is growing does not wait.
+func (c *Client) takeTurn(ctx context.Context, h *wire.UploadHeader) (end func(), err error) {
+	who := limits.User(cmp.Or(h.User, h.Grant.GetUid()))
+	if h.Growing {
+		if !c.growing.TryAcquire(who, 1) {
+			return nil, wire.Errorf(wire.OverLimit, "%v is writing many large files at once", who)
+		}
+		return func() { c.growing.Release(who, 1) }, nil
+	}
+	if c.whole.Acquire(ctx, who, 1) != nil {
+		return nil, ended(ctx)
+	}
+	return func() { c.whole.Release(who, 1) }, nil
 }
 
 // awaitPart waits until there is something to send, or it is time to send nothing.

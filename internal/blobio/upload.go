@@ -30,6 +30,9 @@ type Upload struct {
 	Source Source
 	// User is whose file it is, for when the grant is a shared session's.
 	User uint32
+	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
+	// is then sent until it is final, so its writer must not wait for that to begin.
+	Postponed func()
 }
 
 // Upload returns once the source is final, and the blob has the copies that the
@@ -114,17 +117,33 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 			continue
 		}
 		pause := min(max(spent/8, minRetryPause), maxRetryPause)
-		// Turns for whole blobs come by themselves. Those that growing ones hold may
-		// never be given up, if their program is waiting for this one.
-		if errors.Is(err, wire.OverLimit) && u.final {
+		switch overLimit := errors.Is(err, wire.OverLimit); {
+		case overLimit && !u.final:
+			// Turns for whole blobs come by themselves. Those that growing ones hold may
+			// never be given up, if their program is waiting for this one.
+			if err := u.postpone(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		case overLimit:
 			pause = turnPause/2 + rand.N(turnPause)
-		} else if spent += min(time.Since(began), maxAttemptCharge) + pause; spent > u.client.opts.Patience {
-			return nil, u.exhausted(err)
+		default:
+			if spent += min(time.Since(began), maxAttemptCharge) + pause; spent > u.client.opts.Patience {
+				return nil, u.exhausted(err)
+			}
 		}
 		if err := u.client.pause(ctx, pause); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// postpone waits until the source is final.
+func (u *uploader) postpone(ctx context.Context) error {
+	if u.Postponed != nil {
+		u.Postponed()
+	}
+	return u.awaitSource(ctx, wire.MaxBlob)
 }
 
 func (u *uploader) exhausted(last error) error {

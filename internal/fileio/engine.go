@@ -35,6 +35,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/catalog/storelist"
+	"github.com/twinfs/twinfs/internal/fileio/spool"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -90,7 +91,7 @@ func New(o Options) *Engine {
 		router: o.Router,
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		limits: defaultLimits,
-		space:  &space{dir: o.SpoolDir, memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
+		space:  &space{disk: spool.New(spool.In(o.SpoolDir)), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
 		ahead:  newCache(1<<20, 64<<20),
 		recent: newCache(64<<10, 32<<20),
 		scraps: newCache(4<<10, 8<<20),

@@ -8,19 +8,20 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/fileio/spool"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
 const (
-	memoryLog  = 4 << 20  // a longer log moves to a spool file
-	longSpool  = 16 << 20 // a longer one is closed in the background
+	memoryLog  = 4 << 20  // a longer log moves to the spool
+	longSpool  = 16 << 20 // a longer one is freed in the background
 	spoolLimit = 4 << 30  // with more spooled than this, logs are sealed early
 )
 
 // space accounts for the memory and disk that all logs use.
 type space struct {
-	dir         string
+	disk        *spool.Spool
 	memoryLimit int64
 	memory      atomic.Int64
 	spooled     atomic.Int64
@@ -36,27 +37,13 @@ func (s *space) reserve(n int64) bool {
 	return true
 }
 
-// newSpool returns a file without a name, so that a crash leaves nothing behind.
-func (s *space) newSpool() (*os.File, error) {
-	f, err := os.CreateTemp(s.dir, "twinfs-spool-")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(f.Name()); err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
-}
-
-// discard closes a spool. For a gibibyte that takes a tenth of a second, which no
-// program should wait for.
-func (s *space) discard(spool *os.File, size int64) {
+// discard frees a log's part of the spool. No program should wait for a long one's.
+func (s *space) discard(b *spool.Buffer, size int64) {
 	s.spooled.Add(-size)
 	if size < longSpool {
-		spool.Close()
+		b.Free()
 	} else {
-		s.closing.Go(func() { spool.Close() })
+		s.closing.Go(b.Free)
 	}
 }
 
@@ -70,9 +57,10 @@ type log struct {
 
 	mu      sync.Mutex
 	memory  []byte
-	spool   *os.File
+	spool   *spool.Buffer
 	size    int64
 	taken   int64 // how far an upload has read
+	sealAt  int64 // if its upload waits for it to be whole: the size at which it is
 	sealed  bool
 	passing bool // its bytes are freed once they are on the stores, not once they are saved
 	freed   bool
@@ -109,6 +97,9 @@ func (l *log) append(p []byte) (piece, error) {
 	}
 	at := l.size
 	l.size += int64(len(p))
+	if l.sealAt != 0 && l.size >= l.sealAt && !l.sealed {
+		l.sealed, l.passing = true, true
+	}
 	l.notify()
 	return piece{length: int64(len(p)), log: l, at: at}, nil
 }
@@ -130,22 +121,22 @@ func (l *log) grow(n int) bool {
 // spill writes p to the spool, without keeping readers waiting meanwhile.
 func (l *log) spill(p []byte) error {
 	if l.spool == nil {
-		spool, err := l.space.newSpool()
+		b, err := l.space.disk.NewBuffer()
 		if err != nil {
 			return spoolError(err)
 		}
-		if _, err := spool.Write(l.memory); err != nil {
-			spool.Close()
+		if err := b.WriteAt(l.memory, 0); err != nil {
+			b.Free()
 			return spoolError(err)
 		}
 		l.space.spooled.Add(l.size)
 		l.space.spools.Add(1)
 		l.space.memory.Add(-int64(cap(l.memory)))
-		l.spool, l.memory = spool, nil
+		l.spool, l.memory = b, nil
 	}
-	spool, at := l.spool, l.size
+	b, at := l.spool, l.size
 	l.mu.Unlock()
-	_, err := spool.WriteAt(p, at)
+	err := b.WriteAt(p, at)
 	l.mu.Lock()
 	switch {
 	case l.freed:
@@ -183,11 +174,27 @@ func (l *log) state() (size int64, sealed bool) {
 func (l *log) offer(session *route.Session, limit int64) *wire.Upload {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.upload != nil || len(l.memory) == 0 || l.size > limit {
+	if l.upload != nil || l.freed || l.size == 0 || l.size > limit {
 		return nil
 	}
+	data := l.memory
+	if l.spool != nil { // others' files had taken all the memory, which should not slow this save
+		data = make([]byte, l.size)
+		if l.spool.ReadAt(data, 0) != nil {
+			return nil
+		}
+	}
 	l.offered = session.NewBlob()
-	return &wire.Upload{Id: l.offered, Size: uint64(l.size), Checksum: wire.Checksum(0, l.memory), Inline: l.memory}
+	return &wire.Upload{Id: l.offered, Size: uint64(l.size), Checksum: wire.Checksum(0, data), Inline: data}
+}
+
+// postpone notes that none of the log will be sent until it is sealed, which a write that
+// takes it to the given size then does.
+func (l *log) postpone(sealAt int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sealAt = sealAt
+	l.notify()
 }
 
 // free gives up the bytes. The caller holds l.mu.
@@ -215,16 +222,16 @@ func (l *log) drop() {
 // read fills p from a range that has been appended.
 func (l *log) read(p []byte, at int64) error {
 	l.mu.Lock()
-	memory, spool, freed := l.memory, l.spool, l.freed
+	memory, b, freed := l.memory, l.spool, l.freed
 	l.mu.Unlock()
 	switch {
 	case freed:
 		return errFreed
-	case spool == nil:
+	case b == nil:
 		copy(p, memory[at:])
 		return nil
 	}
-	_, err := spool.ReadAt(p, at)
+	err := b.ReadAt(p, at)
 	switch {
 	case errors.Is(err, os.ErrClosed):
 		return errFreed

@@ -79,9 +79,9 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 	ctx, cancel := context.WithCancel(e.ctx)
 	u := &upload{ino: t.ino, offered: l.offered, cancel: cancel, done: make(chan struct{})}
 	l.upload, l.offered = u, nil
-	var source blobio.Source
+	var source *log
 	if !l.freed {
-		source = logSource{l}
+		source = l
 	}
 	e.spawn(func() {
 		defer cancel()
@@ -102,13 +102,16 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 	})
 }
 
-func (e *Engine) send(ctx context.Context, u *upload, source blobio.Source, t target, have *upload) (err error) {
-	job := blobio.Upload{Ino: t.ino, User: t.user, Source: source, Grant: func() *wire.Grant {
+func (e *Engine) send(ctx context.Context, u *upload, source *log, t target, have *upload) (err error) {
+	job := blobio.Upload{Ino: t.ino, User: t.user, Grant: func() *wire.Grant {
 		if t.access == nil {
 			return u.session.Grant()
 		}
 		return t.access.forSession(ctx, u.session)
 	}}
+	if source != nil {
+		job.Source, job.Postponed = logSource{source}, func() { source.postpone(e.limits.lead) }
+	}
 	sites := e.router.Sites()
 	switch {
 	case have != nil && !have.session.Ended():
@@ -199,7 +202,7 @@ func (e *Engine) keepPace(ctx context.Context, l *log, t target) error {
 	var u *upload
 	for {
 		l.mu.Lock()
-		if l.freed || l.size-l.taken <= e.lead(l) {
+		if postponed := l.sealAt != 0 && !l.sealed; postponed || l.freed || l.size-l.taken <= e.lead(l) {
 			l.mu.Unlock()
 			return nil
 		}

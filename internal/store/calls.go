@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -31,7 +32,8 @@ type calls struct {
 	stream wire.Store_CallsServer
 	peer   auth.Identity
 	own    *semaphore.Weighted
-	shared *share
+	shared *limits.Pool
+	who    limits.Person
 	// answers has room for all that the stream's memory admits, so workers never block.
 	answers chan answer
 }
@@ -44,16 +46,12 @@ type answer struct {
 // Calls implements wire.StoreServer.
 func (s *server) Calls(stream wire.Store_CallsServer) error {
 	peer := transport.Peer(stream.Context())
-	shared, err := s.limits.of(peer).callBytes.join(peer.Account())
-	if err != nil {
-		return transport.Error(err)
-	}
 	return s.attend(func(timer peerTimer) error {
-		defer shared.leave()
 		c := &calls{
 			server: s, stream: stream, peer: peer,
 			own:     semaphore.NewWeighted(streamMemory),
-			shared:  shared,
+			shared:  s.limits.of(peer).callBytes,
+			who:     limits.Of(peer.Holder()),
 			answers: make(chan answer, streamMemory/requestCost),
 		}
 		var sender, workers sync.WaitGroup
@@ -99,7 +97,7 @@ func (c *calls) receive(workers *sync.WaitGroup) error {
 			if err := c.own.Acquire(ctx, cost); err != nil {
 				return err
 			}
-			if err := c.shared.acquire(ctx, cost); err != nil {
+			if err := c.shared.Acquire(ctx, c.who, cost); err != nil {
 				return err
 			}
 			workers.Go(func() { c.answers <- answer{c.answer(ctx, req), cost} })
@@ -117,7 +115,7 @@ func (c *calls) send(timer peerTimer) {
 			cost, size = cost+next.cost, size+len(next.reply.Chunk.GetData())
 		}
 		_ = timer.during(func() error { return c.stream.Send(batch) })
-		c.shared.release(cost)
+		c.shared.Release(c.who, cost)
 		c.own.Release(cost)
 	}
 }

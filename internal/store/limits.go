@@ -1,146 +1,67 @@
 package store
 
 import (
-	"context"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// limits bounds what peers can make the store hold. Requests from clients and from
-// servers draw on separate budgets, since the first may be waiting for the second.
-type limits struct{ clients, servers budgets }
+// peerLimits bound what peers can make the store hold. Requests from clients and from
+// servers draw on separate pools, since the first may be waiting for the second.
+type peerLimits struct{ clients, servers pools }
 
-type budgets struct {
-	callBytes  *budget
-	topUpBytes *budget
-	reads      *budget
-	// Uploads that are still being written can pause for hours. They have their own
-	// budget, so that they never keep a closed file from being saved, and a large one,
-	// since a single program may write to hundreds of files in turn.
-	uploads, growing *budget
+type pools struct {
+	// callBytes are counted by stream, and so by credential: making one user of a shared
+	// stream wait would hold up those behind.
+	callBytes  *limits.Pool
+	topUpBytes *limits.Pool
+	reads      *limits.Pool
+	uploads    *limits.Pool
+	// queued are the uploads that have a turn or wait for one. Each takes one of its credential's
+	// calls, so a person who has more waits at the client.
+	queued *limits.Pool
+	// Uploads that are still being written can pause for hours. They have their own pool, so that
+	// they never keep a closed file from being saved. One that finds no room is sent once it is whole.
+	growing *limits.Pool
 }
 
-func newLimits() limits {
-	fresh := func(uploads int64) budgets {
-		return budgets{
-			topUpBytes: newBudget(128<<20, 512<<20),
-			callBytes:  newBudget(64<<20, 256<<20),
-			reads:      newBudget(128, 1024),
-			uploads:    newBudget(uploads, 8*uploads),
-			growing:    newBudget(32*uploads, 128*uploads),
+// clientUploads is how many whole blobs one person may be sending at once.
+const clientUploads = 32
+
+func newPeerLimits() peerLimits {
+	pool := func(person, account, all int64) *limits.Pool {
+		return limits.NewPool(all, limits.ForAll(limits.Limit{Person: person, Account: account}))
+	}
+	fresh := func(uploads int64) pools {
+		return pools{
+			callBytes:  pool(64<<20, 128<<20, 256<<20),
+			topUpBytes: pool(128<<20, 256<<20, 512<<20),
+			reads:      pool(128, 512, 1024),
+			uploads:    pool(uploads, 4*uploads, 8*uploads),
+			queued:     pool(2048, 0, 0),
+			growing:    pool(16*uploads, 64*uploads, 128*uploads),
 		}
 	}
 	// First hops do not spread their second hops evenly, so those get more room.
-	return limits{clients: fresh(32), servers: fresh(64)}
+	return peerLimits{clients: fresh(clientUploads), servers: fresh(2 * clientUploads)}
 }
 
-func (l *limits) of(peer auth.Identity) *budgets {
+func (l *peerLimits) of(peer auth.Identity) *pools {
 	if isServer(peer) {
 		return &l.servers
 	}
 	return &l.clients
 }
 
-// A budget is an amount that is shared out, with a limit on each holder's share.
-type budget struct {
-	each int64
-	all  *semaphore.Weighted
-
-	mu     sync.Mutex
-	shares map[string]*share
-}
-
-// A share is one holder's use of a budget. It exists only while it has users.
-type share struct {
-	budget *budget
-	holder string
-	own    *semaphore.Weighted
-	users  int
-}
-
-const maxUsers = 2048
-
-func overLimit(holder string) error {
-	return wire.Errorf(wire.OverLimit, "the store is busy with other calls from %s", holder)
-}
-
-func newBudget(each, all int64) *budget {
-	return &budget{each: each, all: semaphore.NewWeighted(all), shares: map[string]*share{}}
-}
-
-// join fails with OverLimit if too many of the holder's calls use or await the budget.
-func (b *budget) join(holder string) (*share, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	s := b.shares[holder]
-	if s == nil {
-		s = &share{budget: b, holder: holder, own: semaphore.NewWeighted(b.each)}
-		b.shares[holder] = s
+// tryOne takes one unit, or fails with OverLimit.
+func tryOne(pool *limits.Pool, who limits.Person) (release func(), err error) {
+	if !pool.TryAcquire(who, 1) {
+		return nil, wire.Errorf(wire.OverLimit, "the store has no room for another upload of %v", who)
 	}
-	if s.users >= maxUsers {
-		return nil, overLimit(holder)
-	}
-	s.users++
-	return s, nil
-}
-
-func (s *share) leave() {
-	s.budget.mu.Lock()
-	defer s.budget.mu.Unlock()
-	if s.users--; s.users == 0 {
-		delete(s.budget.shares, s.holder)
-	}
-}
-
-func (s *share) acquire(ctx context.Context, n int64) error {
-	if err := s.own.Acquire(ctx, n); err != nil {
-		return err
-	}
-	err := s.budget.all.Acquire(ctx, n)
-	if err != nil {
-		s.own.Release(n)
-	}
-	return err
-}
-
-func (s *share) release(n int64) {
-	s.budget.all.Release(n)
-	s.own.Release(n)
-}
-
-// await takes n units, waiting for them if need be.
-func (b *budget) await(ctx context.Context, holder string, n int64) (release func(), err error) {
-	s, err := b.join(holder)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.acquire(ctx, n); err != nil {
-		s.leave()
-		return nil, err
-	}
-	return func() { s.release(n); s.leave() }, nil
-}
-
-// try takes one unit, or fails with OverLimit.
-func (b *budget) try(holder string) (release func(), err error) {
-	s, err := b.join(holder)
-	if err != nil {
-		return nil, err
-	}
-	if s.own.TryAcquire(1) {
-		if b.all.TryAcquire(1) {
-			return func() { s.release(1); s.leave() }, nil
-		}
-		s.own.Release(1)
-	}
-	s.leave()
-	return nil, overLimit(holder)
+	return func() { pool.Release(who, 1) }, nil
 }
 
 // A peerTimer runs while a stream waits for its peer.

@@ -7,6 +7,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -19,11 +20,11 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 	ctx := stream.Context()
 	peer := transport.Peer(ctx)
 	return s.attend(func(timer peerTimer) error {
-		release, err := s.limits.of(peer).reads.await(ctx, peer.Account(), 1)
-		if err != nil {
+		turns, who := s.limits.of(peer).reads, limits.Of(peer.Holder()).For(req.Grant.GetUid())
+		if err := turns.Acquire(ctx, who, 1); err != nil {
 			return err
 		}
-		defer release()
+		defer turns.Release(who, 1)
 		buffer := parts.Get().(*[blobio.PartSize]byte)
 		defer parts.Put(buffer)
 		return s.read(ctx, peer, req, buffer[:], func(chunk *wire.Chunk) error {

@@ -7,7 +7,7 @@
 //     is registered.
 //   - Reads depend on nothing but the store's own disk, once it knows the grant's clock.
 //   - A command from an older epoch than one already seen does nothing.
-//   - What a peer can make the store hold is bounded, for each credential and in
+//   - What a peer can make the store hold is bounded, for each person and in
 //     all. A forwarded request never waits for the budget that its first hop holds,
 //     so stores that forward to one another cannot deadlock.
 //
@@ -115,7 +115,7 @@ type server struct {
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
 
-	limits         limits
+	limits         peerLimits
 	crowd          crowd
 	visitors       visitors
 	repair, urgent *semaphore.Weighted // memory for commands
@@ -140,7 +140,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		seal:    o.Dialer.Cred.Seal(),
 		clocks:  gridclock.NewAsker(o.Dialer),
 		damage:  make(chan disk.Name, damageQueue),
-		limits:  newLimits(),
+		limits:  newPeerLimits(),
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}

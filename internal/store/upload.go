@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -73,14 +74,22 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	}
 	h.User = userOf(peer, h)
 	// A forwarded upload counts against the client that it came from.
-	budgets, holder := s.limits.of(peer), auth.AccountOf(h.Grant.GetHolder())
+	pools, who := s.limits.of(peer), limits.Of(h.Grant.GetHolder()).For(h.User)
 	switch {
-	case h.Growing: // it can come back as a closed file, which may get a turn sooner
-		return budgets.growing.try(holder)
+	case h.Growing:
+		return tryOne(pools.growing, who)
 	case isServer(peer): // waiting would hold up the first hop, which has its turn
-		return budgets.uploads.try(holder)
+		return tryOne(pools.uploads, who)
 	}
-	return budgets.uploads.await(ctx, holder, 1)
+	leaveQueue, err := tryOne(pools.queued, who)
+	if err != nil {
+		return nil, err
+	}
+	if err := pools.uploads.Acquire(ctx, who, 1); err != nil {
+		leaveQueue()
+		return nil, err
+	}
+	return func() { pools.uploads.Release(who, 1); leaveQueue() }, nil
 }
 
 // A relay is an upload's second hop. Its failure does not stop the first: the
@@ -158,11 +167,11 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 		return nil, err
 	}
 	// Counted in bytes, since when a site fails thousands of small saves come at once.
-	release, err := s.limits.of(peer).topUpBytes.await(ctx, peer.Account(), fetchCost(from.Size))
-	if err != nil {
+	memory, who := s.limits.of(peer).topUpBytes, limits.Of(peer.Holder()).For(req.Grant.GetUid())
+	if err := memory.Acquire(ctx, who, fetchCost(from.Size)); err != nil {
 		return nil, err
 	}
-	defer release()
+	defer memory.Release(who, fetchCost(from.Size))
 	blob := &wire.Blob{Id: from.Blob, Size: from.Size, Checksum: from.Checksum, Copies: []*wire.Copy{from.Copy}}
 	return s.fetch(ctx, blobio.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
 }

@@ -183,14 +183,14 @@ func TestPausedUploadsHoldUpNoOthers(t *testing.T) {
 	r := newRig(t, 0, 1)
 	const written = blobio.SmallBlob + 1
 	data := random(written + 1)
-	paused := newLimits().clients.uploads.each + 3
+	const paused = clientUploads + 3
 	var sources []*spool
 	var waits []func() *wire.Upload
 	for range paused {
 		sources = append(sources, newSpool(data, written))
 		waits = append(waits, r.saving(sources[len(sources)-1]))
 	}
-	r.eventually("all are under way", func() bool { return int64(len(r.nodes[0].files("/data/blobs"))) == paused })
+	r.eventually("all are under way", func() bool { return len(r.nodes[0].files("/data/blobs")) == paused })
 	r.expectCopies(r.save(data), data, 0, 1)
 	for _, source := range sources {
 		source.finish()
@@ -284,7 +284,7 @@ func TestUploadsBeyondTheQuotaWaitTheirTurn(t *testing.T) {
 	r := newRig(t, 0, 1)
 	data := random(blobio.SmallBlob + 1)
 	var waits []func() *wire.Upload
-	for range 2 * newLimits().clients.uploads.each {
+	for range 2 * clientUploads {
 		waits = append(waits, r.saving(whole(data)))
 	}
 	for _, wait := range waits {

@@ -16,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -26,7 +27,7 @@ type handshaker struct {
 	// For a server only:
 	serving   context.Context
 	turnstile *turnstile
-	rations   *rations
+	limits    *peerLimits
 
 	// For a dialer only:
 	to    config.Node
@@ -38,7 +39,7 @@ type handshaker struct {
 type peerInfo struct {
 	credentials.CommonAuthInfo
 	identity auth.Identity
-	intake   *intake // nil unless the peer has a ration
+	intake   *intake // nil unless the peer has limits
 }
 
 func (peerInfo) AuthType() string { return "tls" }
@@ -98,17 +99,17 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		}
 		return nil, nil, err
 	}
-	ration, err := h.rations.join(info.identity)
-	if err != nil {
-		return nil, nil, err
+	who := limits.Of(info.identity.Holder())
+	if !h.limits.connections.TryAcquire(who, 1) {
+		return nil, nil, overLimit(who, "has too many connections")
 	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
 	context.AfterFunc(c.open, func() { forget() })
 	c.screen(h.cred, info.identity)
-	if ration == nil {
+	if unlimited(info.identity) {
 		return c, info, nil
 	}
-	info.intake = newIntake(c, h.rations, ration)
+	info.intake = newIntake(c, h.limits, who)
 	return info.intake, info, nil
 }
 

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -27,14 +28,15 @@ var bulkCalls = map[string]bool{
 	wire.Meta_Calls_FullMethodName: true, wire.Store_Calls_FullMethodName: true, wire.Store_Upload_FullMethodName: true,
 }
 
-// An intake is the connection of a peer that has a ration.
+// An intake is the connection of a peer that has limits.
 //
 // gRPC buffers a whole window for each stream, whether or not anyone reads it, and
 // has no limit on their sum. So the intake follows the frames as they go by, and
 // charges each to its call until the call's handler has dealt with it.
 type intake struct {
 	*conn
-	ration *ration
+	limits *peerLimits
+	who    limits.Person
 	leave  func()
 
 	// Only gRPC's reading goroutine uses these, in Read and in admitCall.
@@ -46,9 +48,9 @@ type intake struct {
 	tabs map[uint32]*tab // by stream
 }
 
-func newIntake(c *conn, all *rations, r *ration) *intake {
+func newIntake(c *conn, l *peerLimits, who limits.Person) *intake {
 	return &intake{
-		conn: c, ration: r, leave: sync.OnceFunc(func() { all.leave(r) }),
+		conn: c, limits: l, who: who, leave: sync.OnceFunc(func() { l.connections.Release(who, 1) }),
 		rest: len(http2.ClientPreface), tabs: map[uint32]*tab{},
 	}
 }
@@ -93,7 +95,7 @@ func (in *intake) beginFrame() error {
 		return nil // gRPC drops it
 	}
 	if t.arrived += int64(in.rest); !t.bulk && t.arrived > briefCall {
-		return in.ration.refuse("has sent over %d KiB in a call that needs less", briefCall>>10)
+		return overLimit(in.who, "has sent more than its call could need")
 	}
 	if err := t.charge(int64(in.rest)); t.ctx.Err() == nil {
 		return err
@@ -104,7 +106,8 @@ func (in *intake) beginFrame() error {
 // A tab is what one call has been charged.
 type tab struct {
 	ctx     context.Context
-	ration  *ration
+	limits  *peerLimits
+	who     limits.Person
 	bulk    bool
 	arrived int64 // only the intake uses it
 
@@ -122,10 +125,10 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if in == nil {
 		return ctx, nil
 	}
-	if err := in.ration.beginCall(); err != nil {
-		return ctx, status.Error(codes.ResourceExhausted, wire.FailureOf(err).Detail)
+	if !in.limits.calls.TryAcquire(in.who, 1) {
+		return ctx, status.Error(codes.ResourceExhausted, wire.FailureOf(overLimit(in.who, "has too many calls open")).Detail)
 	}
-	stream, t := in.stream(), &tab{ctx: ctx, ration: in.ration, bulk: bulkCalls[call.FullMethodName]}
+	stream, t := in.stream(), &tab{ctx: ctx, limits: in.limits, who: in.who, bulk: bulkCalls[call.FullMethodName]}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.tabs[stream] = t
@@ -139,13 +142,13 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 }
 
 func (t *tab) charge(bytes int64) error {
-	if err := t.ration.take(t.ctx, bytes); err != nil {
+	if err := t.limits.takeBytes(t.ctx, t.who, bytes); err != nil {
 		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.closed {
-		t.ration.bytes.Release(bytes)
+		t.limits.bytes.Release(t.who, bytes)
 	} else {
 		t.charged += bytes
 	}
@@ -157,14 +160,14 @@ func (t *tab) refund(bytes int64) {
 	defer t.mu.Unlock()
 	bytes = min(bytes, t.charged)
 	t.charged -= bytes
-	t.ration.bytes.Release(bytes)
+	t.limits.bytes.Release(t.who, bytes)
 }
 
 func (t *tab) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.ration.bytes.Release(t.charged)
-	t.ration.calls.Add(-1)
+	t.limits.bytes.Release(t.who, t.charged)
+	t.limits.calls.Release(t.who, 1)
 	t.charged, t.closed = 0, true
 }
 

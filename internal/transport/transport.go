@@ -67,9 +67,13 @@ func (s *Server) Stop() {
 // NewServer returns a server that admits any current credential of cred's grid.
 // Options given here override the defaults.
 func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
+	return newServer(cred, newPeerLimits(), opts...)
+}
+
+func newServer(cred *auth.Credential, limits *peerLimits, opts ...grpc.ServerOption) *Server {
 	serving, hangUp := context.WithCancel(context.Background())
 	return &Server{hangUp: hangUp, Server: grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred, serving: serving, turnstile: newTurnstile(), rations: &rations{of: map[string]*ration{}}}),
+		grpc.Creds(&handshaker{cred: cred, serving: serving, turnstile: newTurnstile(), limits: limits}),
 		grpc.InTapHandle(admitCall),
 		grpc.StreamInterceptor(keepTab),
 		grpc.ConnectionTimeout(2 * handshakeTimeout),

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -29,24 +30,22 @@ func (sink) Calls(s wire.Meta_CallsServer) error {
 	}
 }
 
-// rationed starts a server at which users have a small allowance, and returns the
+// limited starts a server at which users have small limits, and returns the
 // way to connect as one.
-func rationed(t *testing.T, limit allowance) func(user string) *grpc.ClientConn {
+func limited(t *testing.T, connections, calls, bytes int64) func(user string) *grpc.ClientConn {
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	usual := allowances[auth.RoleUser]
-	allowances[auth.RoleUser] = limit
-	t.Cleanup(func() { allowances[auth.RoleUser] = usual })
+	pool := func(each int64) *limits.Pool { return limits.NewPool(0, limits.ForAll(limits.Limit{Person: each})) }
 	authority, err := auth.NewAuthority("grid")
 	check(err)
 	cred, err := authority.Issue(auth.RoleMeta, "meta", "north", time.Hour)
 	check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	server := NewServer(cred)
+	server := newServer(cred, &peerLimits{pool(connections), pool(calls), pool(bytes)})
 	wire.RegisterMetaServer(server, sink{})
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
@@ -78,9 +77,9 @@ func exchange(ctx context.Context, channel *grpc.ClientConn, batches ...*wire.Re
 }
 
 func TestBytesThatNobodyReadsCutOffOnlyTheirAccount(t *testing.T) {
-	connect := rationed(t, allowance{connections: 8, calls: 100, bytes: 4 << 20})
+	connect := limited(t, 8, 100, 4<<20)
 	ada, part := connect("ada"), bulky(1<<20)
-	for range 10 { // far more than the allowance, but all of it is dealt with
+	for range 10 { // far more than the limit, but all of it is dealt with
 		ctx, hangUp := context.WithCancel(t.Context())
 		if err := exchange(ctx, ada, part, part, part, part, part); err != nil {
 			t.Fatal(err)
@@ -93,7 +92,7 @@ func TestBytesThatNobodyReadsCutOffOnlyTheirAccount(t *testing.T) {
 		err = exchange(t.Context(), connect("mallory"), part)
 	}
 	if !errors.Is(err, wire.Unreachable) {
-		t.Errorf("going over the allowance gave %v", err)
+		t.Errorf("going over the limit gave %v", err)
 	}
 	if err := exchange(t.Context(), ada, part); err != nil {
 		t.Error(err)
@@ -101,7 +100,7 @@ func TestBytesThatNobodyReadsCutOffOnlyTheirAccount(t *testing.T) {
 }
 
 func TestCallsAndConnectionsAreCountedByAccount(t *testing.T) {
-	connect := rationed(t, allowance{connections: 3, calls: 2, bytes: 1 << 20})
+	connect := limited(t, 3, 2, 1<<20)
 	for i, want := range []error{nil, nil, wire.OverLimit, wire.Unreachable} {
 		if err := exchange(t.Context(), connect("mallory"), bulky(1)); !errors.Is(err, want) {
 			t.Errorf("client %d got %v, want %v", i, err, want)

@@ -55,7 +55,7 @@ func TestAMakerWhoseAnswerIsLateStillTruncates(t *testing.T) {
 	time.Sleep(2200 * time.Millisecond)
 	for _, name := range names {
 		rivals.Go(func() {
-			if err := south.WriteFile(ctx, name, []byte("a much longer save"), 0o644); err != nil {
+			if err := writeInPlace(ctx, south, name, []byte("a much longer save")); err != nil {
 				t.Error(err)
 			}
 		})
@@ -98,7 +98,7 @@ func TestALateAnswerNamesTheVersionThatWasSaved(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	for i := range files {
-		if err := south.WriteFile(ctx, fmt.Sprint(i), []byte("a rival's"), 0o644); err != nil {
+		if err := writeInPlace(ctx, south, fmt.Sprint(i), []byte("a rival's")); err != nil {
 			t.Error(err)
 		}
 	}

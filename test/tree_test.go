@@ -2,13 +2,17 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/twinfs/twinfs/client"
 )
 
 // contentsOf returns bytes that follow from a name, so a reader can check them.
@@ -70,6 +74,19 @@ func wantSameTree(t *testing.T, got, want string) {
 	if a, b := describeTree(t, got), describeTree(t, want); a != b {
 		t.Errorf("%s holds\n%s\nbut %s holds\n%s", got, a, want, b)
 	}
+}
+
+// writeInPlace gives a file its next generation, where WriteFile would put a new file
+// under the name. It makes the file if there is none.
+func writeInPlace(ctx context.Context, c *client.Client, name string, data []byte) error {
+	f, err := c.OpenFile(ctx, name, os.O_WRONLY|os.O_TRUNC, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.WriteFile(ctx, name, data, 0o644)
+	} else if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Close())
 }
 
 func succeed(t *testing.T, err error) {

@@ -22,8 +22,8 @@
 // # Paths and errors
 //
 // Paths are slash-separated. An absolute path, or an absolute symbolic link,
-// starts at the grid's root. Permissions are used as given, with no umask. Errors
-// are [*io/fs.PathError]. Test them with [errors.Is], against this package's
+// starts at the grid's root. Permissions are limited by a default ACL or else by
+// [Options.Umask], never by the process's umask. Errors are [*io/fs.PathError]. Test them with [errors.Is], against this package's
 // values, [io/fs.ErrNotExist] and its like, or a [syscall.Errno].
 package client
 
@@ -32,6 +32,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"sync/atomic"
@@ -81,6 +82,9 @@ type Options struct {
 	Site string
 	// RefuseStale makes reads fail with ErrStale where they would be flagged.
 	RefuseStale bool
+	// Umask is taken from the permissions that Mkdir, OpenFile, WriteFile and their like
+	// give to new files, except in a directory with a default ACL.
+	Umask fs.FileMode
 	// MemoryBytes bounds the unsaved data that is kept in memory; more goes to
 	// temporary files. The default is 128 MiB.
 	MemoryBytes int64
@@ -95,6 +99,8 @@ type Client struct {
 	router       *route.Router
 	engine       *fileio.Engine
 	caller       *wire.Caller
+	ids          *idmap.Map
+	umask        uint32
 	staleAnswers atomic.Uint64
 }
 
@@ -113,7 +119,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		return nil, errors.Join(err, router.Close())
 	}
 	c := &Client{
-		grid: dialer.Grid, router: router,
+		grid: dialer.Grid, router: router, ids: ids, umask: uint32(o.Umask.Perm()),
 		engine: fileio.New(fileio.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Log: log}),
 		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 	}

@@ -41,24 +41,28 @@ func (d *Dir) Open(ctx context.Context, name string) (*File, error) {
 	return d.OpenFile(ctx, name, os.O_RDONLY, 0)
 }
 
-// Create opens a file for reading and writing, empty, making it with mode 0644
-// if need be. A new name shows at once; for one that shows only when the file is
+// Create opens a file for reading and writing, empty, making it if need be, with
+// what a default ACL gives or else mode 0644. A new name shows at once; for one that shows only when the file is
 // whole, see Put. An existing file keeps its old contents until Sync or Close.
 func (d *Dir) Create(ctx context.Context, name string) (*File, error) {
-	return d.OpenFile(ctx, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o644)
+	return d.openFile(ctx, name, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o666, usualUmask|d.client.umask)
 }
 
 // OpenFile opens a file as [os.OpenFile] does. It knows the access modes,
 // O_CREATE, O_EXCL, O_TRUNC and O_APPEND. Appends from different clients never
 // overwrite or tear one another.
-func (d *Dir) OpenFile(ctx context.Context, name string, flag int, perm fs.FileMode) (f *File, err error) {
+func (d *Dir) OpenFile(ctx context.Context, name string, flag int, perm fs.FileMode) (*File, error) {
+	return d.openFile(ctx, name, flag, perm, d.client.umask)
+}
+
+func (d *Dir) openFile(ctx context.Context, name string, flag int, perm fs.FileMode, umask uint32) (f *File, err error) {
 	defer d.describe(ctx, &err, "open", name)
 	if flag&^(syscall.O_ACCMODE|os.O_CREATE|os.O_EXCL|os.O_TRUNC|os.O_APPEND) != 0 {
 		return nil, wire.Errorf(wire.NotSupported, "open flags %#x", flag)
 	}
 	f = d.newFile(ctx, name, flag)
 	if flag&os.O_CREATE != 0 {
-		err = f.create(perm)
+		err = f.create(perm, umask)
 	} else {
 		from := d
 		if f.flags.Write {
@@ -84,13 +88,13 @@ func (d *Dir) newFile(ctx context.Context, name string, flag int) *File {
 	}}
 }
 
-func (f *File) create(perm fs.FileMode) error {
+func (f *File) create(perm fs.FileMode, umask uint32) error {
 	dir, last, err := f.dir.fileEntry(f.ctx, f.name, !f.flags.Exclusive)
 	if err != nil {
 		return err
 	}
 	c := dir.client
-	f.handle, err = c.engine.Create(f.ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm)}, f.flags)
+	f.handle, err = c.engine.Create(f.ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm), Umask: umask}, f.flags)
 	return err
 }
 
@@ -219,6 +223,21 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 		return nil
 	})
 	return f.offset, err
+}
+
+// NextData returns the first stretch of bytes, from offset on, that is not in a hole.
+// If there is none, the error is [io.EOF].
+func (f *File) NextData(offset int64) (start, end int64, err error) {
+	err = f.use("seek", f.flags.Read, func(h *fileio.Handle) (err error) {
+		if start, err = h.SeekData(f.ctx, offset); err == nil && start >= 0 {
+			end, err = h.SeekHole(f.ctx, start)
+		}
+		return err
+	})
+	if err == nil && start < 0 {
+		return 0, 0, io.EOF
+	}
+	return start, end, err
 }
 
 // Truncate sets the size. Like a write, it is saved at Sync or Close.

@@ -31,6 +31,15 @@ func (i *Info) Mode() fs.FileMode { return fileMode(i.attr.GetMode()) }
 // ModTime returns when the contents last changed.
 func (i *Info) ModTime() time.Time { return time.Unix(0, i.attr.GetMtime()) }
 
+// AccessTime returns the time of last access. Reading does not change it.
+func (i *Info) AccessTime() time.Time { return time.Unix(0, i.attr.GetAtime()) }
+
+// Stored returns how many of a regular file's bytes are not in holes.
+func (i *Info) Stored() int64 { return int64(i.attr.GetStored()) }
+
+// Device returns the number of a device.
+func (i *Info) Device() uint32 { return i.attr.GetRdev() }
+
 // IsDir reports whether the file is a directory.
 func (i *Info) IsDir() bool { return i.Mode().IsDir() }
 
@@ -130,6 +139,8 @@ func (i *Info) nameOnly() bool { return i.attr.GetTicket() == 0 }
 // A listing is a position in a directory.
 type listing struct {
 	at    *place
+	limit uint32 // entries in a page; zero for the server's choice
+	brief bool   // only the type of each entry is wanted
 	after []byte
 	page  []*wire.Entry
 	last  bool // no page follows this one
@@ -138,7 +149,7 @@ type listing struct {
 // next returns the next entry, or nil at the end.
 func (l *listing) next(ctx context.Context) (*Info, error) {
 	if len(l.page) == 0 && !l.last {
-		request := &wire.ReadDir{Dir: l.at.ref, After: l.after, Attrs: true}
+		request := &wire.ReadDir{Dir: l.at.ref, After: l.after, Limit: l.limit, Attrs: !l.brief}
 		reply, err := l.at.read(ctx, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: request}})
 		if err != nil {
 			return nil, err

@@ -6,10 +6,8 @@ import (
 	"io/fs"
 	"path"
 	"strings"
-	"sync"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/crew"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -20,17 +18,21 @@ func (d *Dir) Mkdir(ctx context.Context, name string, perm fs.FileMode) (err err
 }
 
 func (d *Dir) mkdir(ctx context.Context, name string, perm fs.FileMode) error {
-	return d.create(ctx, name, &wire.Create{Mode: syscall.S_IFDIR | permissionBits(perm)})
+	_, err := d.create(ctx, name, &wire.Create{Mode: syscall.S_IFDIR | permissionBits(perm), Umask: d.client.umask})
+	return err
 }
 
-func (d *Dir) create(ctx context.Context, name string, create *wire.Create) error {
+func (d *Dir) create(ctx context.Context, name string, create *wire.Create) (*Entry, error) {
 	dir, last, err := d.entry(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	create.Dir, create.Name = dir.ref, last
-	_, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Create{Create: create}})
-	return err
+	reply, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_Create{Create: create}})
+	if err != nil {
+		return nil, err
+	}
+	return dir.Entry(&Info{name: string(last), attr: reply.Attr}), nil
 }
 
 // MkdirAll makes a directory and any parents that it lacks. It is not an error
@@ -62,7 +64,8 @@ func (d *Dir) mkdirAll(ctx context.Context, name string, perm fs.FileMode) error
 // Symlink makes name a symbolic link to target.
 func (d *Dir) Symlink(ctx context.Context, target, name string) (err error) {
 	defer d.describe(ctx, &err, "symlink", name)
-	return d.create(ctx, name, &wire.Create{Mode: syscall.S_IFLNK | 0o777, Target: []byte(target)})
+	_, err = d.create(ctx, name, &wire.Create{Mode: syscall.S_IFLNK | 0o777, Target: []byte(target)})
+	return err
 }
 
 // Readlink returns the target of a symbolic link.
@@ -137,67 +140,4 @@ func (d *Dir) remove(ctx context.Context, name string, directory bool) error {
 	remove := &wire.Remove{Dir: d.ref, Name: []byte(name), Directory: directory}
 	_, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
 	return err
-}
-
-// RemoveAll removes name and all that is under it, hundreds of files at a time.
-// It stops at the first failure. It is not an error if name does not exist. It
-// never follows a symbolic link in the tree, even one put there as it works.
-func (d *Dir) RemoveAll(ctx context.Context, name string) error {
-	dir, last, err := d.entry(ctx, name)
-	if err != nil {
-		if absent(err) {
-			return nil
-		}
-		d.describe(ctx, &err, "remove", name)
-		return err
-	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	r := removal{crew: crew.New(), fail: fail}
-	r.tree(ctx, dir, string(last))
-	return context.Cause(ctx)
-}
-
-// absent reports whether an error shows for certain that there is no such file.
-func absent(err error) bool { return errors.Is(err, wire.NotFound) && !errors.Is(err, ErrStale) }
-
-// A removal is one call of RemoveAll.
-type removal struct {
-	crew *crew.Crew
-	fail context.CancelCauseFunc
-}
-
-func (r *removal) check(ctx context.Context, dir *Dir, name string, err error) {
-	if err != nil && !absent(err) {
-		dir.describe(ctx, &err, "remove", path.Join(dir.Path(), name))
-		r.fail(err)
-	}
-}
-
-func (r *removal) tree(ctx context.Context, parent *Dir, name string) {
-	at, err := parent.walk(ctx, name, false)
-	if err == nil && at.kind == syscall.S_IFDIR {
-		err = r.contents(ctx, at)
-	}
-	if err == nil {
-		err = parent.remove(ctx, name, at.kind == syscall.S_IFDIR)
-	}
-	r.check(ctx, parent, name, err)
-}
-
-func (r *removal) contents(ctx context.Context, at *place) error {
-	var children sync.WaitGroup
-	defer children.Wait()
-	for l := (listing{at: at}); ctx.Err() == nil; {
-		child, err := l.next(ctx)
-		switch {
-		case child == nil:
-			return err
-		case child.IsDir():
-			r.crew.Branch(&children, func() { r.tree(ctx, &at.Dir, child.name) })
-		default:
-			r.crew.Leaf(ctx, &children, 1, func() { r.check(ctx, &at.Dir, child.name, at.remove(ctx, child.name, false)) })
-		}
-	}
-	return ctx.Err()
 }

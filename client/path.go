@@ -54,7 +54,7 @@ func (d *Dir) read(ctx context.Context, request *wire.Request) (*wire.Reply, err
 func (d *Dir) retrace(ctx context.Context) error {
 	now, err := d.walk(ctx, d.Path(), false)
 	if err == nil && now.ref.Ino != d.ref.Ino || errors.Is(err, wire.NotFound) {
-		return wire.Errorf(wire.Gone, "%s was opened while stale, and is no longer that directory", d.Path())
+		return wire.Errorf(wire.Gone, "%s was opened while stale, and is no longer there", d.Path())
 	}
 	return err
 }
@@ -96,7 +96,8 @@ func (d *Dir) describe(ctx context.Context, err *error, op, name string) {
 // A place is an inode of any type that a walk has reached.
 type place struct {
 	Dir
-	kind uint32 // S_IFREG and so on
+	kind uint32     // S_IFREG and so on
+	attr *wire.Attr // as the last look-up showed it, if the walk ended in one
 }
 
 // walk resolves a path. Each run of plain names costs one request.
@@ -190,6 +191,7 @@ func (at *place) descend(ctx context.Context, names []string) (int, error) {
 	if used < 1 || used > len(names) {
 		return 0, wire.Errorf(wire.Internal, "the server resolved %d names of %d", used, len(names))
 	}
+	at.attr = reply.Attr
 	at.ref, at.names = reply.Attr.Ref(), slices.Concat(at.names, names[:used])
 	at.kind, at.stale = reply.Attr.GetMode()&syscall.S_IFMT, at.stale || reply.Stale
 	return used, nil

@@ -49,19 +49,16 @@ func (d *Dir) Put(ctx context.Context, name string, r io.Reader, o PutOptions) e
 // PutStat is Put, and describes the very generation that it saved. If a failover delayed
 // the answer, all but the version and size may be those of a later change.
 func (d *Dir) PutStat(ctx context.Context, name string, r io.Reader, o PutOptions) (*Info, error) {
-	var change *wire.AttrChange
-	if o.Mode != 0 || !o.ModTime.IsZero() {
-		change = &wire.AttrChange{Mtime: nanoseconds(o.ModTime)}
-	}
+	attrs := Attrs{ModTime: o.ModTime}
 	if o.Mode != 0 {
-		change.Mode = new(permissionBits(o.Mode))
+		attrs.Mode = &o.Mode
 	}
-	return d.put(ctx, name, r, o, &wire.Create{Mode: 0o666, Umask: usualUmask, Change: change})
+	return d.put(ctx, name, r, o, &wire.Create{Mode: 0o666, Umask: usualUmask | d.client.umask, Change: attrs.change()})
 }
 
 // WriteFile saves data as Put does. A new file gets perm.
 func (d *Dir) WriteFile(ctx context.Context, name string, data []byte, perm fs.FileMode) error {
-	_, err := d.put(ctx, name, bytes.NewReader(data), PutOptions{}, &wire.Create{Mode: permissionBits(perm)})
+	_, err := d.put(ctx, name, bytes.NewReader(data), PutOptions{}, &wire.Create{Mode: permissionBits(perm), Umask: d.client.umask})
 	return err
 }
 
@@ -71,29 +68,19 @@ var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
 
 func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, create *wire.Create) (_ *Info, err error) {
 	defer d.describe(ctx, &err, "save", name)
-	dir, last, err := d.fileEntry(ctx, name, !o.Exclusive)
-	if err != nil {
-		return nil, err
-	}
-	c := d.client
-	create.Dir, create.Name = dir.ref, last
 	if !o.Exclusive {
 		create.Replace = wire.Create_OVERWRITE
 	}
-	put, err := c.engine.Put(ctx, c.caller, create)
+	u, err := d.upload(ctx, name, !o.Exclusive, create)
 	if err != nil {
 		return nil, err
 	}
-	defer put.Abort()
-	if err := fill(ctx, put, r); err != nil {
+	defer u.Abort()
+	if err := fill(ctx, u.put, r); err != nil {
 		return nil, err
 	}
-	put.Expect = o.IfVersion.expectedAt(dir, last)
-	attr, err := put.Commit(ctx)
-	if err != nil {
-		return nil, saveOutcome(ctx, err)
-	}
-	return &Info{name: string(last), attr: attr, sites: c.siteNames(put.Sites())}, nil
+	u.put.Expect = o.IfVersion.expectedAt(u.dir, []byte(u.name))
+	return u.commit()
 }
 
 func fill(ctx context.Context, put *fileio.Put, r io.Reader) error {

@@ -29,8 +29,10 @@ func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, err
 	if err != nil {
 		return nil, err
 	}
+	umask := syscall.Umask(0) // it can be read only by setting it
+	syscall.Umask(umask)
 	return client.Dial(ctx, grid.Path(), client.Options{
-		Credential: a.credentialPath(grid), Site: a.site, RefuseStale: refuseStale, Log: a.quietLog(ctx),
+		Credential: a.credentialPath(grid), Site: a.site, RefuseStale: refuseStale, Umask: fs.FileMode(umask), Log: a.quietLog(ctx),
 	})
 }
 

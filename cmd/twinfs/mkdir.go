@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"io/fs"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -21,14 +20,12 @@ func mkdirCommand(a *app) *cobra.Command {
 	}
 	parents := cmd.Flags().BoolP("parents", "p", false, "make missing parents, and accept a directory that exists")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		umask := syscall.Umask(0) // it can be read only by setting it
-		syscall.Umask(umask)
 		mkdir := c.Mkdir
 		if *parents {
 			mkdir = c.MkdirAll
 		}
 		for _, arg := range args {
-			if err := mkdir(ctx, gridPath(arg), fs.ModePerm&^fs.FileMode(umask)); err != nil {
+			if err := mkdir(ctx, gridPath(arg), fs.ModePerm); err != nil {
 				return err
 			}
 		}

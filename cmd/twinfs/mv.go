@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -33,11 +34,27 @@ func mvCommand(a *app) *cobra.Command {
 		if notDir && len(sources) == 1 && !strings.HasSuffix(dest, "/") {
 			return c.Rename(ctx, gridPath(sources[0]), dest)
 		}
-		for _, source := range sources {
-			if err == nil {
-				err = c.Rename(ctx, gridPath(source), strings.TrimRight(dest, "/")+"/"+path.Base(gridPath(source)))
-			}
+		if err != nil {
+			return err
 		}
-		return err
+		return moveInto(ctx, c, sources, dest)
 	})
+}
+
+// moveInto moves nothing if one source would replace another.
+func moveInto(ctx context.Context, c *client.Client, sources []string, dir string) error {
+	target := func(source string) string { return strings.TrimRight(dir, "/") + "/" + path.Base(gridPath(source)) }
+	taken := map[string]string{}
+	for _, source := range sources {
+		if other, ok := taken[target(source)]; ok {
+			return fmt.Errorf("%s and %s would both become %s; move them one at a time, to different names", other, source, target(source))
+		}
+		taken[target(source)] = source
+	}
+	for _, source := range sources {
+		if err := c.Rename(ctx, gridPath(source), target(source)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

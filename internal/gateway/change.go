@@ -14,7 +14,8 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const directoryMode fs.FileMode = 0o755
+// umask limits the permissions of new files, where no default ACL does.
+const umask = 0o022
 
 var errPrecondition = refuse(http.StatusPreconditionFailed, "the condition does not hold, so nothing was changed")
 
@@ -126,7 +127,7 @@ func (x *exchange) mkdir() error {
 	if x.ContentLength != 0 {
 		return refuse(http.StatusUnsupportedMediaType, "MKCOL takes no body")
 	}
-	err := x.grid.Mkdir(x.ctx, x.path, directoryMode)
+	err := x.grid.Mkdir(x.ctx, x.path, fs.ModePerm)
 	if errors.Is(err, wire.Exists) || x.path == "/" {
 		return refuse(http.StatusMethodNotAllowed, x.path+" already exists")
 	} else if err != nil {

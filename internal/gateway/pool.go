@@ -143,7 +143,7 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err := id.CheckExpiry(); err != nil {
 		return err
 	}
-	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{MemoryBytes: clientMemory})
+	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{MemoryBytes: clientMemory, Umask: umask})
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,12 @@ func (c *call) access(op *wire.Access) error {
 	if op.Mask > 7 {
 		return wire.Invalid
 	}
+	if op.NewOwner != nil {
+		maker := c.chargeIn(n)
+		if err := c.mayChangeAttr(&inode{uid: maker.UID, gid: maker.GID}, op.NewOwner, true); err != nil {
+			return err
+		}
+	}
 	return c.require(n, rights(op.Mask))
 }
 

@@ -1745,9 +1745,12 @@ func (x *GetAttr) GetSites() bool {
 
 // Access fails unless the caller has every permission in mask (R_OK, W_OK, X_OK).
 type Access struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Mask          uint32                 `protobuf:"varint,2,opt,name=mask,proto3" json:"mask,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Mask  uint32                 `protobuf:"varint,2,opt,name=mask,proto3" json:"mask,omitempty"`
+	// If set, it also fails unless a file that the caller made in this directory could be
+	// given this uid and gid. A copy asks before it uploads.
+	NewOwner      *AttrChange `protobuf:"bytes,31,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1794,6 +1797,13 @@ func (x *Access) GetMask() uint32 {
 		return x.Mask
 	}
 	return 0
+}
+
+func (x *Access) GetNewOwner() *AttrChange {
+	if x != nil {
+		return x.NewOwner
+	}
+	return nil
 }
 
 // ReadDir lists in order of name, without "." and "..". Reply: entries, more.
@@ -3843,10 +3853,11 @@ const file_meta_proto_rawDesc = "" +
 	"\r_default_mode\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +
-	"\x05sites\x18\x02 \x01(\bR\x05sites\"@\n" +
+	"\x05sites\x18\x02 \x01(\bR\x05sites\"t\n" +
 	"\x06Access\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
-	"\x04mask\x18\x02 \x01(\rR\x04mask\"\x93\x01\n" +
+	"\x04mask\x18\x02 \x01(\rR\x04mask\x122\n" +
+	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\x93\x01\n" +
 	"\aReadDir\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -4154,50 +4165,51 @@ var file_meta_proto_depIdxs = []int32{
 	46, // 57: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
 	54, // 58: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
 	54, // 59: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	54, // 60: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	58, // 61: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	56, // 62: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	54, // 63: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	54, // 64: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	58, // 65: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	54, // 66: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	54, // 67: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	26, // 68: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	54, // 69: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	35, // 70: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,  // 71: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32, // 72: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	34, // 73: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	54, // 74: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	54, // 75: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	54, // 76: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	54, // 77: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	54, // 78: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	54, // 79: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	54, // 80: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32, // 81: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	54, // 82: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	54, // 83: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	58, // 84: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	36, // 85: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	37, // 86: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32, // 87: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	65, // 88: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66, // 89: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,  // 90: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,  // 91: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	54, // 92: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	38, // 93: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	54, // 94: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	38, // 95: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	58, // 96: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,  // 97: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,  // 98: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	98, // [98:99] is the sub-list for method output_type
-	97, // [97:98] is the sub-list for method input_type
-	97, // [97:97] is the sub-list for extension type_name
-	97, // [97:97] is the sub-list for extension extendee
-	0,  // [0:97] is the sub-list for field type_name
+	32, // 60: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	54, // 61: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	58, // 62: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	56, // 63: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	54, // 64: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	54, // 65: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	58, // 66: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	54, // 67: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	54, // 68: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	26, // 69: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	54, // 70: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	35, // 71: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,  // 72: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32, // 73: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	34, // 74: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	54, // 75: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	54, // 76: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	54, // 77: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	54, // 78: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	54, // 79: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	54, // 80: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	54, // 81: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32, // 82: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	54, // 83: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	54, // 84: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	58, // 85: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	36, // 86: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	37, // 87: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32, // 88: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	65, // 89: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	66, // 90: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,  // 91: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,  // 92: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	54, // 93: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	38, // 94: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	54, // 95: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	38, // 96: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	58, // 97: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,  // 98: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,  // 99: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	99, // [99:100] is the sub-list for method output_type
+	98, // [98:99] is the sub-list for method input_type
+	98, // [98:98] is the sub-list for extension type_name
+	98, // [98:98] is the sub-list for extension extendee
+	0,  // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -617,6 +617,7 @@ func (m *Access) CloneVT() *Access {
 	r := new(Access)
 	r.File = m.File.CloneVT()
 	r.Mask = m.Mask
+	r.NewOwner = m.NewOwner.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2610,6 +2611,9 @@ func (this *Access) EqualVT(that *Access) bool {
 		return false
 	}
 	if this.Mask != that.Mask {
+		return false
+	}
+	if !this.NewOwner.EqualVT(that.NewOwner) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5320,6 +5324,18 @@ func (m *Access) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewOwner != nil {
+		size, err := m.NewOwner.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.Mask != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mask))
 		i--
@@ -7965,6 +7981,10 @@ func (m *Access) SizeVT() (n int) {
 	}
 	if m.Mask != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mask))
+	}
+	if m.NewOwner != nil {
+		l = m.NewOwner.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12395,6 +12415,42 @@ func (m *Access) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewOwner", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewOwner == nil {
+				m.NewOwner = &AttrChange{}
+			}
+			if err := m.NewOwner.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path"
+	"slices"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// An Entry is a handle on one file of any type, whatever becomes of its name. Its
+// methods never follow a symbolic link. Work on a tree that others can change needs
+// that: a path may lead elsewhere from one call to the next.
+//
+// It holds nothing on the servers. Soon after the file has lost its last name, its
+// methods fail with syscall.ESTALE.
+type Entry struct {
+	at   place
+	info *Info
+}
+
+// Lookup returns what a name has now. A final symbolic link is not followed.
+func (d *Dir) Lookup(ctx context.Context, name string) (e *Entry, err error) {
+	defer d.describe(ctx, &err, "lstat", name)
+	at, err := d.walk(ctx, name, false)
+	if err != nil {
+		return nil, err
+	}
+	info := &Info{name: path.Base(name), attr: at.attr, stale: at.stale}
+	if at.kind == syscall.S_IFDIR { // a look-up's times of a directory may lag
+		if info, err = at.info(ctx, info.name); err != nil {
+			return nil, err
+		}
+	}
+	return &Entry{at: *at, info: info}, nil
+}
+
+// Entry returns the file that was seen in a listing of d, or made in it.
+func (d *Dir) Entry(info *Info) *Entry {
+	at := Dir{client: d.client, ref: info.attr.Ref(), names: slices.Concat(d.names, []string{info.name}), stale: info.stale}
+	return &Entry{at: place{Dir: at, kind: info.attr.GetMode() & syscall.S_IFMT}, info: info}
+}
+
+// Info describes the file as it was when it was found.
+func (e *Entry) Info() *Info { return e.info }
+
+func (e *Entry) describe(ctx context.Context, err *error, op string) {
+	if *err != nil {
+		e.at.describe(ctx, err, op, e.at.Path())
+	}
+}
+
+// Dir returns the entry as a directory, if it is one.
+func (e *Entry) Dir(ctx context.Context) (dir *Dir, err error) {
+	defer e.describe(ctx, &err, "open")
+	if e.at.kind != syscall.S_IFDIR {
+		return nil, flagged(wire.NotDirectory, e.at.stale)
+	}
+	return new(e.at.Dir), nil
+}
+
+// Open opens a regular file for reading.
+func (e *Entry) Open(ctx context.Context) (f *File, err error) {
+	defer e.describe(ctx, &err, "open")
+	f = e.at.newFile(ctx, e.at.Path(), os.O_RDONLY)
+	if err := f.openAt(&e.at); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Readlink returns the target of a symbolic link.
+func (e *Entry) Readlink(ctx context.Context) (target string, err error) {
+	defer e.describe(ctx, &err, "readlink")
+	return new(e.at).readlink(ctx)
+}
+
+// Xattrs returns all the file's extended attributes. ACLs are among them, in Linux's
+// format and with grid-wide numbers. It costs nothing if the file had none when it was found.
+func (e *Entry) Xattrs(ctx context.Context) (all map[string][]byte, err error) {
+	defer e.describe(ctx, &err, "getxattr")
+	if all = map[string][]byte{}; !e.info.attr.GetHasXattrs() {
+		return all, nil
+	}
+	c, file := e.at.client, e.at.ref
+	list, err := c.do(ctx, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: file}}})
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range list.Names {
+		reply, err := c.do(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: file, Name: name}}})
+		if err != nil {
+			return nil, err
+		}
+		all[string(name)] = reply.Data
+	}
+	return all, nil
+}
+
+// SetAttrs changes the file's attributes, in one step.
+func (e *Entry) SetAttrs(ctx context.Context, a Attrs) error {
+	set := &wire.SetAttr{File: e.at.ref, Change: a.change()}
+	return e.change(ctx, "setattr", &wire.Request{Op: &wire.Request_SetAttr{SetAttr: set}})
+}
+
+// SetXattr creates or replaces an extended attribute.
+func (e *Entry) SetXattr(ctx context.Context, attribute string, value []byte) error {
+	set := &wire.SetXattr{File: e.at.ref, Name: []byte(attribute), Value: bytes.Clone(value)}
+	return e.change(ctx, "setxattr", &wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}})
+}
+
+// RemoveXattr removes an extended attribute.
+func (e *Entry) RemoveXattr(ctx context.Context, attribute string) error {
+	set := &wire.SetXattr{File: e.at.ref, Name: []byte(attribute), Remove: true}
+	return e.change(ctx, "removexattr", &wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}})
+}
+
+// Link gives the file a further name, which is relative to d.
+func (e *Entry) Link(ctx context.Context, d *Dir, name string) error {
+	dir, last, err := d.entry(ctx, name)
+	if d.describe(ctx, &err, "link", name); err != nil {
+		return err
+	}
+	return e.change(ctx, "link", &wire.Request{Op: &wire.Request_Link{Link: &wire.Link{File: e.at.ref, Dir: dir.ref, Name: last}}})
+}
+
+func (e *Entry) change(ctx context.Context, op string, request *wire.Request) (err error) {
+	defer e.describe(ctx, &err, op)
+	if e.at.stale {
+		if err := e.at.toChange().retrace(ctx); err != nil {
+			return err
+		}
+	}
+	_, err = e.at.client.do(ctx, request)
+	return err
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"path"
+	"sync"
+	"syscall"
+
+	"github.com/twinfs/twinfs/internal/crew"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// These bound the memory of a removal, whose tree may have been made to exhaust it.
+const (
+	removalPage = 256 // entries in hand, for each directory that is being emptied
+	// forkingDepth is how far down several directories are emptied at once. Each level
+	// there costs a page and a path. Below it, a level costs one reference.
+	forkingDepth = 24
+)
+
+// RemoveAll removes name and all that is under it, hundreds of files at a time.
+// It stops at the first failure. It is not an error if name does not exist. It
+// never follows a symbolic link in the tree, even one put there as it works.
+func (d *Dir) RemoveAll(ctx context.Context, name string) error {
+	dir, last, err := d.entry(ctx, name)
+	var top *place
+	if err == nil {
+		top, err = dir.walk(ctx, string(last), false)
+	}
+	if absent(err) {
+		return nil
+	} else if d.describe(ctx, &err, "remove", name); err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	r := removal{crew: crew.New(), fail: fail}
+	r.tree(ctx, dir, &Info{name: string(last), attr: top.attr}, 0)
+	return context.Cause(ctx)
+}
+
+// absent reports whether an error shows for certain that there is no such file.
+func absent(err error) bool { return errors.Is(err, wire.NotFound) && !errors.Is(err, ErrStale) }
+
+// A removal is one call of RemoveAll.
+type removal struct {
+	crew *crew.Crew
+	fail context.CancelCauseFunc
+}
+
+func (r *removal) check(ctx context.Context, dir *Dir, name string, err error) {
+	if err != nil && !absent(err) {
+		dir.describe(ctx, &err, "remove", path.Join(dir.Path(), name))
+		r.fail(err)
+	}
+}
+
+func (r *removal) tree(ctx context.Context, parent *Dir, top *Info, depth int) {
+	at := &parent.Entry(top).at
+	at.changing = true
+	var err error
+	switch {
+	case at.kind != syscall.S_IFDIR:
+	case depth < forkingDepth:
+		err = r.empty(ctx, at, depth)
+	default:
+		err = r.emptyDeep(ctx, at)
+	}
+	if err == nil {
+		err = parent.remove(ctx, top.name, top.IsDir())
+	}
+	r.check(ctx, parent, top.name, err)
+}
+
+func (r *removal) empty(ctx context.Context, at *place, depth int) error {
+	var children sync.WaitGroup
+	defer children.Wait()
+	for l := (listing{at: at, limit: removalPage, brief: true}); ctx.Err() == nil; {
+		child, err := l.next(ctx)
+		switch {
+		case child == nil:
+			return err
+		case child.nameOnly():
+			return wire.AccessDenied
+		case child.IsDir():
+			r.crew.Branch(&children, func() { r.tree(ctx, &at.Dir, child, depth+1) })
+		default:
+			r.crew.Leaf(ctx, &children, 1, func() { r.check(ctx, &at.Dir, child.name, at.remove(ctx, child.name, false)) })
+		}
+	}
+	return ctx.Err()
+}
+
+// emptyDeep empties a directory without recursion. It enters one subdirectory at a
+// time, and lists the parent afresh when that one is empty.
+func (r *removal) emptyDeep(ctx context.Context, top *place) error {
+	for way := []*wire.Ref{top.ref}; len(way) > 0; {
+		at := *top // errors are reported under the top's path
+		at.ref = way[len(way)-1]
+		below, err := r.removeEntries(ctx, &at)
+		switch {
+		case err != nil:
+			return err
+		case below != nil:
+			way = append(way, below)
+		default:
+			way = way[:len(way)-1]
+		}
+	}
+	return nil
+}
+
+// removeEntries removes a directory's entries up to the first subdirectory that is not
+// empty, which it returns.
+func (r *removal) removeEntries(ctx context.Context, at *place) (*wire.Ref, error) {
+	var files sync.WaitGroup
+	defer files.Wait()
+	for l := (listing{at: at, limit: removalPage, brief: true}); ctx.Err() == nil; {
+		child, err := l.next(ctx)
+		switch {
+		case child == nil:
+			return nil, err
+		case !child.IsDir():
+			r.crew.Leaf(ctx, &files, 1, func() { r.check(ctx, &at.Dir, "", at.remove(ctx, child.name, false)) })
+			continue
+		}
+		if err := at.remove(ctx, child.name, true); errors.Is(err, wire.NotEmpty) {
+			return child.attr.Ref(), nil
+		} else if err != nil && !absent(err) {
+			return nil, err
+		}
+	}
+	return nil, ctx.Err()
+}

@@ -21,20 +21,25 @@ const fewHolds = 64
 // startAttending gives a request a goroutine, unless it is a quick KeepAlive. Those
 // come by the thousand, and growing a new stack costs more than the answer.
 func (s *server) startAttending(c call) {
-	if !c.from.beginTurn() {
-		c.refuse(wire.WrongServer)
-		return
-	}
 	if keep := c.GetKeepAlive(); keep != nil && len(keep.Holds) <= fewHolds {
 		s.attend(c)
 		return
 	}
-	s.tasks.Go(func() { s.attend(c) })
+	s.tasks.Go(func() {
+		// The rate of holds bounds a KeepAlive, which must not wait for its person's other work.
+		if c.GetKeepAlive() == nil {
+			if s.limits.turns.Acquire(c.from.ctx, c.person(), 1) != nil {
+				c.refuse(wire.WrongServer)
+				return
+			}
+			defer s.limits.turns.Release(c.person(), 1)
+		}
+		s.attend(c)
+	})
 }
 
 // attend answers a request that is neither a read nor a change.
 func (s *server) attend(c call) {
-	defer c.from.share.endTurn()
 	reply, err := s.carryOut(c)
 	if err != nil {
 		c.refuse(err)
@@ -81,20 +86,27 @@ func (s *server) admit(c call) error {
 }
 
 func (o *office) keepAlive(c call) (reply *wire.Reply, err error) {
-	env := o.env(c.from.peer, o.Sites())
+	env, holds := o.env(c.from.peer, o.Sites()), c.GetKeepAlive().GetHolds()
+	tooMany := len(holds) > fewHolds && !o.limits.holds.Allow(c.from.who, len(holds))
 	err = o.View(c.from.ctx, func(r kv.Reader) error {
-		if reply = namespace.KeepAlive(r, env, c.Request); reply.Failure == nil {
-			namespace.VoidFalseHolds(r, env, c.Session, c.GetKeepAlive().GetHolds())
+		if reply = namespace.KeepAlive(r, env, c.Request); reply.Failure == nil && !tooMany {
+			namespace.VoidFalseHolds(r, env, c.Session, holds)
 		}
 		return nil
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, wire.WrongServer
+	case reply.Failure != nil:
+		return reply, nil
 	}
-	if reply.Failure == nil {
-		err = o.Keep(c.Session, c.GetKeepAlive().GetHolds())
+	c.from.session.Store(c.Session)
+	if tooMany {
+		// It is a sign of life all the same, and the last list stands.
+		o.Excuse(c.Session)()
+		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.from.who)
 	}
-	return reply, err
+	return reply, o.Keep(c.Session, holds)
 }
 
 func (o *office) upkeep(c call) (*wire.Reply, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -21,9 +22,8 @@ import (
 const (
 	// A stream's unanswered requests may cost this much in all. Each is charged its
 	// own size, and a read also for the reply that it may bring.
-	streamBudget = 64 << 20
+	streamBudget = 2 * wire.ChangeWindow
 	readCost     = 128 << 10
-	changeCost   = 4 << 10
 
 	// replyBatchBytes is where a batch of replies is split.
 	replyBatchBytes = 1 << 20
@@ -41,6 +41,9 @@ type call struct {
 	arrived time.Time
 }
 
+// person returns whom the call counts against.
+func (c call) person() limits.Person { return c.from.who.For(c.Caller.GetUid()) }
+
 func (c call) answer(reply *wire.Reply) {
 	reply.Id = c.Id
 	c.countAndAudit(reply.Failure)
@@ -54,9 +57,11 @@ type caller struct {
 	ctx     context.Context
 	peer    auth.Identity
 	budget  *semaphore.Weighted
-	share   *share
-	waiting atomic.Int64 // requests without a reply
-	quiet   *time.Timer  // runs only while some are waiting
+	who     limits.Person
+	memory  *limits.Pool  // the server's, which the budget's costs also come from
+	session atomic.Uint64 // the last that it has shown to be its own
+	waiting atomic.Int64  // requests without a reply
+	quiet   *time.Timer   // runs only while some are waiting
 	// office is the only one in which this stream's changes are numbered. After
 	// one has been turned away, none that was sent later may overtake it.
 	office     *office
@@ -68,6 +73,8 @@ type caller struct {
 	// parked are the changes that came with an old echo, and wait for a fresh one. On a slow
 	// link they would be as late if they were sent again. Only receive uses it.
 	parked []call
+	// rehearseFrom is when its changes may next be rehearsed, by holder.Now. Only receive uses it.
+	rehearseFrom time.Duration
 
 	pathLeases *pathlease.Holder
 	recall     atomic.Uint64 // to be sent
@@ -86,7 +93,7 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 	case reply == nil:
 		c.pinged = true
 	case c.gone:
-		c.share.release(cost)
+		c.memory.Release(c.who, cost)
 	default:
 		c.replies, c.cost = append(c.replies, reply), c.cost+cost
 	}
@@ -99,7 +106,7 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 func (c *caller) depart() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.share.release(c.cost)
+	c.memory.Release(c.who, c.cost)
 	c.replies, c.cost, c.gone = nil, 0, true
 }
 
@@ -127,12 +134,12 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: wait.NewBell(), pinged: true}
 	c.quiet = time.NewTimer(reassurance)
 	defer c.quiet.Stop()
-	var err error
-	if c.share, err = s.shares.join(c.peer); err != nil {
+	c.who, c.memory = limits.Of(c.peer.Holder()), s.limits.memory
+	if err := s.admitStream(c); err != nil {
 		audit.Refusal(c.peer.Holder(), func() string { return "connect" }, err)
 		return transport.Error(err)
 	}
-	defer s.shares.leave(c.share)
+	defer s.limits.streams.Release(c.who, 1)
 	defer c.depart()
 	s.audience.join(c)
 	defer s.audience.leave(c)
@@ -142,6 +149,16 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	s.tasks.Go(func() { hangUp(s.receive(c, stream)) })
 	if err := s.send(c, stream); !errors.Is(err, io.EOF) {
 		return err
+	}
+	return nil
+}
+
+func (s *server) admitStream(c *caller) error {
+	if c.peer.Role.OnlyRedeems() {
+		return wire.Errorf(wire.Unauthorized, "%s may only ask for passes", c.peer.Holder())
+	}
+	if !s.limits.streams.TryAcquire(c.who, 1) {
+		return wire.Errorf(wire.OverLimit, "%v has too many clients connected already", c.who)
 	}
 	return nil
 }
@@ -177,13 +194,13 @@ func (s *server) take(c *caller, requests []*wire.Request) error {
 	for _, req := range requests {
 		next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
 		if class != wire.Read {
-			next.cost = changeCost
+			next.cost = wire.ChangeCost
 		}
 		next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
 		if !c.tryCharge(next.cost) {
 			reads.handOver() // the room may have to come from them
 			s.unpark(c)
-			if err := c.charge(next.cost); err != nil {
+			if err := s.charge(c, next.cost); err != nil {
 				return err
 			}
 		}
@@ -199,25 +216,26 @@ func (c *caller) tryCharge(cost int64) bool {
 	if !c.budget.TryAcquire(cost) {
 		return false
 	}
-	if !c.share.tryReserve(cost) {
+	if !c.memory.TryAcquire(c.who, cost) {
 		c.budget.Release(cost)
 		return false
 	}
 	return true
 }
 
-func (c *caller) charge(cost int64) error {
+// charge waits for room. Meanwhile the stream's KeepAlives go unread, which is the
+// server's doing and must not end the session.
+func (s *server) charge(c *caller, cost int64) error {
+	if o := s.office.Load(); o != nil {
+		defer o.Excuse(c.session.Load())()
+	}
 	if err := c.budget.Acquire(c.ctx, cost); err != nil {
 		return err
 	}
-	return c.share.reserve(c.ctx, cost)
+	return c.memory.Acquire(c.ctx, c.who, cost)
 }
 
 func (s *server) dispatch(c call, class wire.Class, reads *bundler) {
-	if err := c.from.share.checkRate(c.Request); err != nil {
-		c.refuse(err)
-		return
-	}
 	switch class {
 	case wire.Read:
 		reads.add(c)
@@ -248,13 +266,31 @@ func (s *server) change(c call) {
 	if c.from.office == nil {
 		c.from.office = s.office.Load()
 	}
-	if o := c.from.office; o != nil {
+	switch o := c.from.office; {
+	case o == nil:
+		c.turnAway()
+	case takesRange(c.Request) && !s.limits.ranges.Allow(c.from.who, 1):
+		// No later change depends on this one, so it waits apart from them.
+		s.tasks.Go(func() {
+			if s.limits.ranges.Wait(c.from.ctx, c.from.who, 1) != nil {
+				c.turnAway()
+				return
+			}
+			o.change(c, maxRepairs)
+		})
+	default:
 		o.rehearse(c)
 		o.change(c, maxRepairs)
-	} else {
-		c.from.turnedAway.Store(true)
-		c.refuse(wire.WrongServer)
 	}
+}
+
+func (c call) turnAway() {
+	c.from.turnedAway.Store(true)
+	c.refuse(wire.WrongServer)
+}
+
+func takesRange(req *wire.Request) bool {
+	return req.GetOpenSession() != nil || req.GetTakeInodes() != nil
 }
 
 // send writes replies as they become ready, and the standing when it changes.
@@ -272,7 +308,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 			toldLimit = batch.Standing.InlineLimit
 		}
 		err := sendSplit(stream, batch, replies)
-		if c.share.release(cost); err != nil {
+		if c.memory.Release(c.who, cost); err != nil {
 			return err
 		}
 		c.budget.Release(cost)

@@ -13,6 +13,8 @@
 //   - A read is current only if the lease holds after the work is done.
 //   - The standing that readers see is published before the messages of the same
 //     step go out. So a server never gives up a lease that it is still using.
+//   - A stream that keeps to its window is read on, whatever its requests wait for. So no
+//     KeepAlive, heartbeat, ping or returned lease waits for the sequencer or a commit.
 //   - No answer rests on a record that might yet be cut, unless it is flagged.
 //
 // Lock order: server.mu, then the ledger's locks or the lease table's, then a caller's.
@@ -75,7 +77,7 @@ type server struct {
 
 	reads     chan []call
 	readsCold coldness
-	shares    shares
+	limits    clientLimits
 	stores    [2]storeNews
 
 	editions storelist.Editions
@@ -130,7 +132,7 @@ func setAside(holder *seat.Holder, why string, cause error) error {
 }
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall func() time.Time) error {
-	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue)}
+	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), limits: newClientLimits()}
 	s.ferry, s.audience = ferry.New(), newAudience()
 	s.wall, s.clocks = wall, gridclock.NewAsker(holder.Dialer)
 	// The server outlives stop for as long as it takes to hand over.

@@ -152,7 +152,7 @@ func (o *office) change(c call, repairs int) {
 	var sites wire.Sites
 	began := time.Now()
 	o.submit(&job{
-		from: c.from,
+		from: c.from, who: c.person(), edits: len(wire.SaveIn(c.Request).GetEdits()),
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
@@ -168,8 +168,9 @@ func (o *office) change(c call, repairs int) {
 			case namespace.Overtaken(c.Request, reply, o.Sites()):
 				o.tasks.Go(func() { o.copyFirst(c, reply) })
 			case c.GetOpenSession() != nil && reply.Failure == nil:
-				// The keeper may be busy with long lists of holds, and commits must not wait.
-				o.tasks.Go(func() { o.Keep(reply.Session, nil); c.answer(reply) })
+				o.Keep(reply.Session, nil)
+				c.from.session.Store(reply.Session)
+				c.answer(reply)
 			default:
 				reply.Narrow(sites, o.Sites())
 				c.answer(reply)

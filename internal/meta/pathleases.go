@@ -52,7 +52,10 @@ func (c *caller) holdPathLeases() {
 		c.queue(nil, 0)
 	}}
 	if c.peer.Role != auth.RoleUser {
-		c.pathLeases.Account, c.pathLeases.Crowd = fmt.Sprintf("%p", c), c.share.lane()
+		c.pathLeases.Account = fmt.Sprintf("%p", c)
+	}
+	if c.peer.Role == auth.RoleCentre {
+		c.pathLeases.Crowd = c.peer.Account()
 	}
 }
 

@@ -61,7 +61,7 @@ func TestARestartedFollowerLeasesNoDelegationThatItsJournalEnds(t *testing.T) {
 		return change(&wire.Request{Session: opened.Session, Secret: opened.Secret, Op: &wire.Request_Create{Create: create}}).Attr.Ref()
 	}
 	leased := func(dir *wire.Ref) bool {
-		maker := &caller{peer: admin, wake: wait.NewBell(), share: new(share)}
+		maker := &caller{peer: admin, wake: wait.NewBell()}
 		maker.holdPathLeases()
 		lookup := &wire.Lookup{Dir: dir, Names: [][]byte{[]byte("free")}, Lease: true}
 		s.answerRead(call{Request: &wire.Request{Session: wire.RangeOf(dir.Ino), Op: &wire.Request_Lookup{Lookup: lookup}}, from: maker})

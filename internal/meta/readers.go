@@ -36,13 +36,13 @@ func (s *server) startReaders() {
 
 // answerReads ends the turn that they share.
 func (s *server) answerReads(reads []call) {
-	defer reads[0].from.share.endTurn()
+	defer s.limits.turns.Release(reads[0].person(), 1)
 	for _, c := range reads {
 		s.answerRead(c)
 	}
 }
 
-// A bundler gathers the reads of one batch from one stream.
+// A bundler gathers one person's reads from one batch.
 type bundler struct {
 	*server
 	batch int // requests
@@ -51,7 +51,7 @@ type bundler struct {
 
 func (b *bundler) add(c call) {
 	listing := c.GetReadDir() != nil // which the others should not wait for
-	if listing {
+	if listing || len(b.reads) > 0 && b.reads[0].Caller.GetUid() != c.Caller.GetUid() {
 		b.handOver()
 	}
 	size := min(max(b.batch/bundlesInBatch, 1), maxBundle)
@@ -70,20 +70,30 @@ func (b *bundler) handOver() {
 	if b.reads = nil; len(reads) == 0 {
 		return
 	}
-	from := reads[0].from
-	if from.beginTurn() {
-		if b.batch == 1 && reads[0].GetReadDir() == nil && !b.readsCold.holds() {
-			b.answerReads(reads)
-			return
-		}
+	s, ctx, who := b.server, reads[0].from.ctx, reads[0].person()
+	switch {
+	case !s.limits.turns.TryAcquire(who, 1):
+		s.tasks.Go(func() { // the stream may have others' requests behind these
+			if s.limits.turns.Acquire(ctx, who, 1) == nil {
+				s.answerReads(reads)
+			} else {
+				refuseAll(reads)
+			}
+		})
+	case b.batch == 1 && reads[0].GetReadDir() == nil && !s.readsCold.holds():
+		s.answerReads(reads)
+	default:
 		select {
-		case b.server.reads <- reads:
-			return
-		case <-from.ctx.Done():
-			from.share.endTurn()
+		case s.reads <- reads:
+		case <-ctx.Done():
+			s.limits.turns.Release(who, 1)
+			refuseAll(reads)
 		}
 	}
-	for _, c := range reads {
+}
+
+func refuseAll(calls []call) {
+	for _, c := range calls {
 		c.refuse(wire.WrongServer)
 	}
 }

@@ -26,7 +26,7 @@ func TestABugInABackgroundTransactionFailsItAndWritesNothing(t *testing.T) {
 	record := kv.NewDraft(&kv.Memory{})
 	go func() { // as the sequencer would
 		<-o.jobs.Filled()
-		j := o.jobs.Take()
+		j := o.jobs.Take(0)
 		j.run(record, namespace.Env{})
 		j.done(nil)
 	}()

@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -20,18 +21,21 @@ const (
 	// Transactions that are waiting together share a record, up to these limits.
 	batchJobs  = 64
 	batchBytes = 256 << 10
+	batchTime  = 4 * time.Millisecond // the first in a batch waits for all the others
 	// recordGap is the least time between records while several are in flight. Each
 	// costs four syncs and six messages, however little it holds.
 	recordGap = time.Millisecond
 	// byteCost is what a byte of journal counts for beside the sequencer's time, since
-	// all accounts share the window too.
+	// everyone shares the window too.
 	byteCost = 10 * time.Nanosecond
 )
 
 // A job is one transaction.
 type job struct {
-	from *caller // nil for the server's own
-	run  func(kv.Txn, namespace.Env)
+	from  *caller       // nil for the server's own
+	who   limits.Person // fairqueue.Server for the server's own
+	edits int
+	run   func(kv.Txn, namespace.Env)
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)
@@ -54,11 +58,7 @@ type batch struct {
 }
 
 func (o *office) submit(j *job) {
-	lane := ""
-	if j.from != nil {
-		lane = j.from.share.lane()
-	}
-	if o.ctx.Err() != nil || !o.jobs.Put(lane, j) {
+	if o.ctx.Err() != nil || !o.jobs.Put(j.who, j) {
 		j.turnAway(wire.WrongServer)
 	}
 }
@@ -69,10 +69,17 @@ func (o *office) submit(j *job) {
 // is worth it only when the sequencer is far behind.
 func (o *office) rehearse(c call) {
 	farBehind := o.jobs.Len() >= batchJobs/2 && c.cost <= batchBytes
-	if !farBehind && (c.GetCreate() == nil || len(o.batches) == 0) || !c.from.share.tryTurn() {
+	began := o.holder.Now()
+	if !farBehind && (c.GetCreate() == nil || len(o.batches) == 0) || began < c.from.rehearseFrom || !o.limits.turns.TryAcquire(c.person(), 1) {
 		return
 	}
-	defer c.from.share.endTurn()
+	defer func() {
+		o.limits.turns.Release(c.person(), 1)
+		// The stream goes unread meanwhile, so costly changes are mostly left to the sequencer.
+		if took := o.holder.Now() - began; took > batchTime {
+			c.from.rehearseFrom = began + 100*took
+		}
+	}()
 	view := o.ledger.View(ledger.Latest)
 	defer view.Close()
 	if !namespace.Prefetch(view, c.Request) {
@@ -88,7 +95,7 @@ func (o *office) sequence() {
 	defer close(o.batches)
 	var last time.Time
 	for o.ctx.Err() == nil {
-		if j := o.jobs.Take(); j != nil {
+		if j := o.jobs.Take(o.holder.Now()); j != nil {
 			if len(o.batches) > 0 && o.jobs.Len() < batchJobs {
 				time.Sleep(time.Until(last.Add(recordGap)))
 			}
@@ -96,13 +103,18 @@ func (o *office) sequence() {
 			o.runBatch(j)
 			continue
 		}
+		var restEnds <-chan time.Time
+		if at, resting := o.jobs.NextRestEnds(); resting {
+			restEnds = time.After(at - o.holder.Now())
+		}
 		select {
 		case <-o.jobs.Filled():
+		case <-restEnds:
 		case <-o.ctx.Done():
 		}
 	}
 	o.jobs.Close()
-	for j := o.jobs.Take(); j != nil; j = o.jobs.Take() {
+	for j := o.jobs.Take(0); j != nil; j = o.jobs.Take(0) {
 		j.turnAway(wire.WrongServer)
 	}
 }
@@ -118,14 +130,13 @@ func (o *office) runBatch(first *job) {
 	env.Record = b.view.Seq() + 1
 	tx.Restart(b.view)
 	defer tx.Restart(nil)
-	for j := first; j != nil; j = o.nextInBatch(b, tx) {
-		began, size := o.holder.Now(), tx.Size()
-		if j.from != nil && (j.from.turnedAway.Load() || j.from.mayHaveGivenUp(began)) {
+	closesAt := o.holder.Now() + batchTime
+	for j := first; j != nil; j = o.nextInBatch(b, tx, closesAt) {
+		if j.from != nil && (j.from.turnedAway.Load() || j.from.mayHaveGivenUp(o.holder.Now())) {
 			j.turnAway(wire.WrongServer)
 			continue
 		}
-		j.run(tx, env)
-		o.jobs.Charge(o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0)))
+		o.runJob(j, tx, env)
 		b.jobs = append(b.jobs, j)
 	}
 	if err = b.view.Close(); err != nil {
@@ -147,9 +158,18 @@ func (o *office) runBatch(first *job) {
 	o.batches <- b
 }
 
-func (o *office) nextInBatch(b *batch, tx *kv.Draft) *job {
-	if len(b.jobs) < batchJobs && tx.Size() < batchBytes {
-		return o.jobs.Take()
+// runJob charges the job's person for it, whatever its outcome.
+func (o *office) runJob(j *job, tx *kv.Draft, env namespace.Env) {
+	began, size := o.holder.Now(), tx.Size()
+	metered := &meter{Txn: tx, explained: perEdit * time.Duration(j.edits)}
+	j.run(metered, env)
+	took := o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
+	o.jobs.Charge(took, min(took, metered.explained))
+}
+
+func (o *office) nextInBatch(b *batch, tx *kv.Draft, closesAt time.Duration) *job {
+	if now := o.holder.Now(); len(b.jobs) < batchJobs && tx.Size() < batchBytes && now < closesAt {
+		return o.jobs.Take(now)
 	}
 	return nil
 }

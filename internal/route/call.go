@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -15,6 +16,7 @@ type Call struct {
 	only    *line // the one server that may answer, if it matters
 	current bool  // no stale answer will do, as a change is to rest on it
 	session uint64
+	cost    int64 // of a change, in the Router's window
 	started time.Time
 	done    chan struct{}
 
@@ -30,6 +32,8 @@ type Call struct {
 func (r *Router) newCall(req *wire.Request) *Call {
 	return &Call{router: r, req: req, class: req.Class(), session: req.Session, started: time.Now(), done: make(chan struct{})}
 }
+
+func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()) }
 
 // Wait returns what Do would. If ctx ends first, a change that has been sent
 // carries on without its caller, and the error is Unknown.
@@ -85,7 +89,7 @@ func (r *Router) finish(c *Call, reply *wire.Reply, err error) {
 		if c == r.opening {
 			r.opened(reply, err)
 		} else {
-			<-r.window
+			r.window.Release(c.caller(), c.cost)
 		}
 	}
 	c.complete(reply, err)

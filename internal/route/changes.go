@@ -35,9 +35,7 @@ func (r *Router) startChange(ctx context.Context, c *Call) {
 		return
 	}
 	r.authored.note(c.req)
-	select {
-	case r.window <- struct{}{}:
-	case <-ctx.Done():
+	if r.window.Acquire(ctx, c.caller(), c.cost) != nil {
 		c.complete(nil, gaveUp(ctx))
 		return
 	}
@@ -48,9 +46,11 @@ func (r *Router) startChange(ctx context.Context, c *Call) {
 
 // prepare gives a change its session, and a new inode its number.
 func (r *Router) prepare(ctx context.Context, c *Call) error {
-	if size := c.req.SizeVT(); size > maxRequest {
+	size := c.req.SizeVT()
+	if size > maxRequest {
 		return wire.Errorf(wire.TooLarge, "a request of %d bytes", size)
 	}
+	c.cost = wire.ChangeCost + int64(size)
 	create := c.req.GetCreate()
 	unnumbered := create != nil && create.Ino == 0
 	if c.session != 0 && !unnumbered {

@@ -7,7 +7,8 @@
 //
 // Invariants:
 //   - Changes reach a primary in the order of their ids, all on one stream. When
-//     they must move, that stream is ended and all are sent again in order.
+//     they must move, that stream is ended and all are sent again in order. The
+//     primary keeps that order for each caller, but lets one caller pass another.
 //   - A change that has been sent keeps its place until it has an outcome, even
 //     if its caller leaves. When the Router gives one up, it gives up every
 //     earlier one too, so the floor of later changes fences its stragglers.
@@ -29,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -65,7 +67,8 @@ const (
 	reservedPause = 50 * time.Millisecond // between tries at a name that is reserved
 	reservedLimit = 30 * time.Second
 
-	maxChanges = 8192 // in flight
+	// callerWindow leaves room for the other users of a shared client.
+	callerWindow = wire.ChangeWindow * 2 / 3
 )
 
 // Options configures a Router.
@@ -84,9 +87,9 @@ type Router struct {
 	repassing   time.Duration
 	log         *slog.Logger
 	lines       []*line
-	window      chan struct{} // a token for each change in flight
-	wake        wait.Bell     // tells the watcher that calls are waiting
-	runningLow  wait.Bell     // tells refill that the session needs more inode numbers
+	window      *limits.Pool // the cost of the changes in flight
+	wake        wait.Bell    // tells the watcher that calls are waiting
+	runningLow  wait.Bell    // tells refill that the session needs more inode numbers
 	session     atomic.Pointer[Session]
 	reported    atomic.Pointer[report] // nil unless the last KeepAlive was answered
 	sites       atomic.Uint32
@@ -136,7 +139,7 @@ func start(o Options, lines []*line) *Router {
 		repassing:   o.repassing,
 		log:         cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		lines:       lines,
-		window:      make(chan struct{}, maxChanges),
+		window:      limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),
 		wake:        wait.NewBell(),
 		runningLow:  wait.NewBell(),
 		secrets:     map[uint64]uint64{},
@@ -199,7 +202,7 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	return reply, err
 }
 
-// Start queues a request. Changes take effect in the order that they were
+// Start queues a request. One caller's changes take effect in the order that they were
 // started. It blocks only to open a session, or while too many are in flight.
 func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
 	c := r.newCall(req)

@@ -15,6 +15,11 @@ const (
 	// MaxOutcomes is how far the ids of a session's changes may run ahead of its floor,
 	// and so how many outcomes a primary remembers for it.
 	MaxOutcomes = 1 << 17
+	// ChangeWindow is how much a client's unanswered changes may cost in all, each its size
+	// and ChangeCost. A primary reads on while a stream keeps to that, so its KeepAlives and
+	// pings never wait behind its changes.
+	ChangeWindow = 48 << 20
+	ChangeCost   = 4 << 10
 	// StateXattrs starts the names of the extended attributes that show a file's state.
 	// A mount answers them itself, and the namespace refuses to store them.
 	StateXattrs = "user.twinfs."

@@ -29,7 +29,7 @@ const (
 // Meta is what a metadata server offers to clients and stores.
 type MetaClient interface {
 	// Calls carries any number of requests at once, answered in any order. The
-	// changes on one stream are numbered in the order that they were sent.
+	// changes of one caller on one stream are numbered in the order that they were sent.
 	Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Replies], error)
 }
 
@@ -61,7 +61,7 @@ type Meta_CallsClient = grpc.BidiStreamingClient[Requests, Replies]
 // Meta is what a metadata server offers to clients and stores.
 type MetaServer interface {
 	// Calls carries any number of requests at once, answered in any order. The
-	// changes on one stream are numbered in the order that they were sent.
+	// changes of one caller on one stream are numbered in the order that they were sent.
 	Calls(grpc.BidiStreamingServer[Requests, Replies]) error
 	mustEmbedUnimplementedMetaServer()
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -60,16 +61,27 @@ func (g *target) holdEverything(t *testing.T) {
 	untilOverLimit(t, m, 40, func() []*wire.Request { return []*wire.Request{m.request(keep)} })
 }
 
+// A person may start 20 clients a second, and save that up for 100 s.
 func (g *target) churnSessions(t *testing.T) {
-	m := g.connect(t, "mallory")
-	next := m.session + 1
-	untilOverLimit(t, m, 40, func() (batch []*wire.Request) {
-		for range 500 {
-			m.session, next = next, next+1
-			batch = append(batch, m.request(&wire.OpenSession{}), m.request(&wire.CloseSession{}))
+	m, began := g.connect(t, "mallory"), time.Now()
+	for range 2100 / 100 {
+		var opens, closes []*wire.Request
+		for range 100 {
+			opens = append(opens, m.request(&wire.OpenSession{}))
 		}
-		return batch
-	})
+		opened, err := m.send(opens...)
+		succeed(t, err)
+		for _, reply := range opened {
+			succeed(t, reply.Failure.Err())
+			m.session, m.secret = reply.Session, reply.Secret
+			closes = append(closes, m.request(&wire.CloseSession{}))
+		}
+		_, err = m.send(closes...)
+		succeed(t, err)
+	}
+	if time.Since(began) < 4*time.Second {
+		t.Error("there was no limit")
+	}
 }
 
 // sendNonsense fills every kind of request with extremes, and with enough that is

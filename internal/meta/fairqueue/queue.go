@@ -1,127 +1,269 @@
-// Package fairqueue orders the work of the primary's sequencer. Each account has a lane,
-// and the lane that has had the least of the sequencer goes next.
+// Package fairqueue orders the work of the primary's sequencer, by start-time fair queueing.
+// Each person has a lane. The account that has had least of the sequencer's time goes next,
+// and within it the lane that has had least. A job costs its time whether or not it succeeds.
+//
+// Equal shares are not enough, since a job cannot be interrupted: a flood of long ones would
+// make everyone else's every job wait for one. So while others are at work, a lane rests after
+// a long job. Others' total wait for a job grows as the square of its length, and so does the rest.
 //
 // Invariants:
 //   - A lane's jobs keep their order.
-//   - A flood, or a run of costly jobs, delays another account by one job.
-//   - A lane that is full holds up only its own account.
+//   - A flood delays another account's job by one of its own.
+//   - Put never waits. Whoever calls it bounds the jobs.
+//   - Nothing here reads a clock.
 //
 // There is one lock, and no job runs under it.
 package fairqueue
 
 import (
 	"container/heap"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/wait"
 )
 
-// laneJobs is how many jobs one account may have waiting before its streams do.
-const laneJobs = 4096
+const (
+	// A job that is longer than briefJob by x earns a rest of x²/restScale: 36 ms for a job
+	// of 5 ms, 0.7 s for one of 15 ms, and maxRest for one of 37 ms.
+	briefJob  = 2 * time.Millisecond
+	restScale = 250 * time.Microsecond
+	maxRest   = 5 * time.Second
+	// restForgiven is how much rest a person can have taken in advance, so that a long job now
+	// and then costs no waiting.
+	restForgiven = time.Second
+	// atWorkFor is how long after a job its person counts as at work.
+	atWorkFor = 2 * time.Second
+
+	// maxWeight is for how many people an account counts at most. A centre's users each get
+	// a full share up to there, and a centre that makes up users gains no more.
+	maxWeight = 16
+)
+
+// Server is the lane of the server's own jobs. Nobody rests for its sake.
+var Server limits.Person
 
 // A Queue holds jobs of type J. Anyone may Put, but only one goroutine may Take and Charge.
 type Queue[J any] struct {
-	length atomic.Int64
+	ready  atomic.Int64 // jobs in lanes that are not resting
 	filled wait.Bell
-	cost   time.Duration // not yet added to the serving lane's
 
-	mu      sync.Mutex
-	lanes   map[string]*lane[J] // those used since the queue was last empty
-	waiting laneHeap[J]         // those with jobs, less the serving one
-	serving *lane[J]
-	level   time.Duration // what the last lane to be served had had
-	closed  bool
+	mu       sync.Mutex
+	root     flow[J] // its children are the accounts, and theirs the lanes
+	accounts map[string]*flow[J]
+	lanes    map[limits.Person]*lane[J]
+	resting  []*lane[J]
+	pruneAt  int
+	closed   bool
+
+	now     time.Duration // of the last Take
+	serving *lane[J]      // whose job that returned
+	// The last two people to have had a job.
+	latest, previous visit
+}
+
+type visit struct {
+	who limits.Person
+	at  time.Duration
+}
+
+// A flow is a lane, an account or the whole queue. It is in its parent's heap while it has a job to run.
+type flow[J any] struct {
+	parent   *flow[J]
+	children flowHeap[J]
+	lane     *lane[J]      // nil unless it is one
+	had      time.Duration // of the sequencer
+	level    time.Duration // what the last child to be served had had
+	index    int           // in the parent's heap, plus one; zero if it is not there
 }
 
 type lane[J any] struct {
-	jobs []*J
-	had  time.Duration
-	room sync.Cond
+	flow[J]
+	who        limits.Person
+	jobs       []*J
+	isResting  bool
+	restedFrom time.Duration // when it will have taken all the rest that it has earned
 }
 
 // New returns an empty queue.
 func New[J any]() *Queue[J] {
-	return &Queue[J]{filled: wait.NewBell(), lanes: map[string]*lane[J]{}}
+	return &Queue[J]{filled: wait.NewBell(), accounts: map[string]*flow[J]{}, lanes: map[limits.Person]*lane[J]{}}
 }
 
-// Len returns how many jobs are waiting.
-func (q *Queue[J]) Len() int { return int(q.length.Load()) }
+// Len returns how many jobs could be taken just now.
+func (q *Queue[J]) Len() int { return int(q.ready.Load()) }
 
 // Filled is rung by each Put.
 func (q *Queue[J]) Filled() <-chan struct{} { return q.filled }
 
-// Put waits while the lane is full, and reports false if the queue is closed.
-func (q *Queue[J]) Put(account string, j *J) bool {
+// Put reports false if the queue is closed.
+func (q *Queue[J]) Put(who limits.Person, j *J) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	// Whoever is woken goes in, even if another was quicker, or it might starve.
-	if l := q.lanes[account]; l != nil && len(l.jobs) >= laneJobs && !q.closed {
-		l.room.Wait()
-	}
 	if q.closed {
 		return false
 	}
-	l := q.lanes[account]
-	if l == nil {
-		l = &lane[J]{room: sync.Cond{L: &q.mu}}
-		q.lanes[account] = l
+	l := q.laneOf(who)
+	l.jobs = append(l.jobs, j)
+	if !l.isResting {
+		l.enter()
+		q.ready.Add(1)
+		q.filled.Ring()
 	}
-	if l.jobs = append(l.jobs, j); len(l.jobs) == 1 && l != q.serving {
-		l.had = max(l.had, q.level) // idleness earns no credit
-		heap.Push(&q.waiting, l)
-	}
-	q.length.Add(1)
-	q.filled.Ring()
 	return true
 }
 
-// Charge says what the job that was last taken has cost.
-func (q *Queue[J]) Charge(cost time.Duration) { q.cost = cost }
+func (q *Queue[J]) laneOf(who limits.Person) *lane[J] {
+	if l := q.lanes[who]; l != nil {
+		return l
+	}
+	if len(q.lanes) >= q.pruneAt {
+		q.prune()
+	}
+	if q.accounts[who.Account] == nil {
+		q.accounts[who.Account] = &flow[J]{parent: &q.root}
+	}
+	l := &lane[J]{who: who, restedFrom: q.now - restForgiven}
+	l.parent, l.lane = q.accounts[who.Account], l
+	q.lanes[who] = l
+	return l
+}
+
+// prune forgets those who have no job, and no rest to take.
+func (q *Queue[J]) prune() {
+	maps.DeleteFunc(q.lanes, func(_ limits.Person, l *lane[J]) bool {
+		return len(l.jobs) == 0 && !l.isResting && l != q.serving && l.restedFrom <= q.now-restForgiven
+	})
+	clear(q.accounts)
+	for who, l := range q.lanes {
+		q.accounts[who.Account] = l.parent
+	}
+	q.pruneAt = 2*len(q.lanes) + 64
+}
 
 // Take returns the next job, or nil.
-func (q *Queue[J]) Take() *J {
+func (q *Queue[J]) Take(now time.Duration) *J {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if l := q.serving; l != nil {
-		if l.had, q.cost, q.serving = l.had+q.cost, 0, nil; len(l.jobs) > 0 {
-			heap.Push(&q.waiting, l)
-		}
-	}
-	if len(q.waiting) == 0 {
-		clear(q.lanes)
+	q.now = now
+	q.endRests()
+	if len(q.root.children) == 0 {
 		return nil
 	}
-	l := heap.Pop(&q.waiting).(*lane[J])
+	account := q.root.children[0]
+	l := account.children[0].lane
+	q.root.level, account.level, q.serving = account.had, l.had, l
 	j := l.jobs[0]
-	l.jobs[0], l.jobs = nil, l.jobs[1:]
-	q.serving, q.level = l, l.had
-	q.length.Add(-1)
-	if len(l.jobs) == 0 {
-		l.room.Broadcast()
-	} else if len(l.jobs) < laneJobs {
-		l.room.Signal()
+	if l.jobs[0], l.jobs = nil, l.jobs[1:]; len(l.jobs) == 0 {
+		l.leave()
+	}
+	q.ready.Add(-1)
+	if l.who != Server {
+		if l.who != q.latest.who {
+			q.previous = q.latest
+		}
+		q.latest = visit{l.who, now}
 	}
 	return j
 }
 
-// Close refuses further jobs. Those that are waiting must still be taken.
+// Charge says how long the job that was last taken ran, and how much of that was surely
+// its own doing. Only that part can earn a rest.
+func (q *Queue[J]) Charge(took, own time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := q.serving
+	l.parent.charge(took / time.Duration(min(max(len(l.parent.children), 1), maxWeight)))
+	l.charge(took)
+	othersAtWork := q.previous.who != Server && q.now-q.previous.at < atWorkFor
+	if own <= briefJob || l.who == Server || !othersAtWork {
+		return
+	}
+	excess, ended := min(own-briefJob, time.Second), q.now+took
+	l.restedFrom = max(l.restedFrom, ended-restForgiven) + min(excess*excess/restScale, maxRest)
+	if l.restedFrom > ended {
+		l.leave()
+		l.isResting, q.resting = true, append(q.resting, l)
+		q.ready.Add(-int64(len(l.jobs)))
+	}
+}
+
+func (q *Queue[J]) endRests() {
+	q.resting = slices.DeleteFunc(q.resting, func(l *lane[J]) bool {
+		if l.restedFrom > q.now && !q.closed {
+			return false
+		}
+		if l.isResting = false; len(l.jobs) > 0 {
+			l.enter()
+			q.ready.Add(int64(len(l.jobs)))
+		}
+		return true
+	})
+}
+
+// NextRestEnds returns when to Take again though nothing was Put, if ever.
+func (q *Queue[J]) NextRestEnds() (at time.Duration, resting bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, l := range q.resting {
+		if !resting || l.restedFrom < at {
+			at, resting = l.restedFrom, true
+		}
+	}
+	return at, resting
+}
+
+// Close refuses further jobs, and ends all rests. The jobs that are waiting must still be taken.
 func (q *Queue[J]) Close() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.closed = true
 }
 
-type laneHeap[J any] []*lane[J]
+func (f *flow[J]) enter() {
+	if f.parent != nil && f.index == 0 {
+		f.had = max(f.had, f.parent.level) // idleness earns no credit
+		heap.Push(&f.parent.children, f)
+		f.parent.enter()
+	}
+}
 
-func (h laneHeap[J]) Len() int           { return len(h) }
-func (h laneHeap[J]) Less(i, j int) bool { return h[i].had < h[j].had }
-func (h laneHeap[J]) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *laneHeap[J]) Push(l any)        { *h = append(*h, l.(*lane[J])) }
+func (f *flow[J]) leave() {
+	if f.index != 0 {
+		heap.Remove(&f.parent.children, f.index-1)
+		if len(f.parent.children) == 0 {
+			f.parent.leave()
+		}
+	}
+}
 
-func (h *laneHeap[J]) Pop() any {
-	l := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return l
+func (f *flow[J]) charge(cost time.Duration) {
+	if f.had += cost; f.index != 0 {
+		heap.Fix(&f.parent.children, f.index-1)
+	}
+}
+
+type flowHeap[J any] []*flow[J]
+
+func (h flowHeap[J]) Len() int           { return len(h) }
+func (h flowHeap[J]) Less(i, j int) bool { return h[i].had < h[j].had }
+
+func (h flowHeap[J]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i+1, j+1
+}
+
+func (h *flowHeap[J]) Push(f any) {
+	*h = append(*h, f.(*flow[J]))
+	(*h)[len(*h)-1].index = len(*h)
+}
+
+func (h *flowHeap[J]) Pop() any {
+	f := (*h)[len(*h)-1]
+	*h, f.index = (*h)[:len(*h)-1], 0
+	return f
 }

@@ -2,50 +2,137 @@ package fairqueue
 
 import (
 	"slices"
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/net/limits"
 )
 
-// A job must have a size, or all pointers to one might be equal.
-type job int
+var (
+	ada, mallory = limits.Of("user/ada"), limits.Of("user/mallory")
+	centre       = limits.Of("centre/harwell")
+)
 
-func TestACostlyFloodDelaysAnotherAccountByOneJob(t *testing.T) {
-	q := New[job]()
-	fill := func(account string) (jobs []*job) {
-		for range 100 {
-			jobs = append(jobs, new(job))
-			q.Put(account, jobs[len(jobs)-1])
+type job struct {
+	who       limits.Person
+	took, own time.Duration
+	put       time.Duration
+}
+
+// A sequencer runs a queue by a clock of its own.
+type sequencer struct {
+	*Queue[job]
+	now time.Duration
+}
+
+func newSequencer() *sequencer { return &sequencer{Queue: New[job](), now: time.Hour} }
+
+func (s *sequencer) put(n int, who limits.Person, cost time.Duration) (jobs []*job) {
+	for range n {
+		jobs = append(jobs, &job{who, cost, cost, s.now})
+		s.Put(who, jobs[len(jobs)-1])
+	}
+	return jobs
+}
+
+func (s *sequencer) step() *job {
+	j := s.Take(s.now)
+	if j != nil {
+		s.Charge(j.took, j.own)
+		s.now += j.took
+	}
+	return j
+}
+
+func (s *sequencer) drain() (order []*job) {
+	for {
+		if j := s.step(); j != nil {
+			order = append(order, j)
+		} else if at, resting := s.NextRestEnds(); resting {
+			s.now = max(s.now, at)
+		} else {
+			return order
 		}
-		return jobs
-	}
-	flood := fill("user/mallory")
-	order := []*job{q.Take()}
-	q.Charge(time.Second)
-	honest := fill("user/ada")
-	for j := q.Take(); j != nil; j = q.Take() {
-		order = append(order, j)
-		q.Charge(time.Millisecond)
-	}
-	if !slices.Equal(order, slices.Concat(flood[:1], honest, flood[1:])) {
-		t.Error("Ada waited for more than one of Mallory's jobs, or a lane lost its order")
 	}
 }
 
-func TestAFullLaneHoldsUpOnlyItsOwnAccount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := New[job]()
-		var streams sync.WaitGroup
-		for range laneJobs + 10 {
-			streams.Go(func() { q.Put("user/mallory", new(job)) })
+func TestACostlyFloodDelaysAnotherPersonByOneJob(t *testing.T) {
+	for _, pair := range [][2]limits.Person{{mallory, ada}, {centre.For(1), centre.For(2)}, {centre.For(1), Server}} {
+		s := newSequencer()
+		flood := s.put(100, pair[0], time.Second)
+		order := []*job{s.step()}
+		honest := s.put(100, pair[1], time.Millisecond)
+		if !slices.Equal(append(order, s.drain()...), slices.Concat(flood[:1], honest, flood[1:])) {
+			t.Errorf("%v waited for more than one job, or a lane lost its order", pair[1])
 		}
-		synctest.Wait()
-		if q.Put("user/ada", new(job)); q.Len() != laneJobs+1 {
-			t.Errorf("%d jobs are queued", q.Len())
+	}
+}
+
+func TestACentreThatMakesUpUsersGainsLittle(t *testing.T) {
+	s := newSequencer()
+	for uid := range uint32(10_000) {
+		s.put(1, centre.For(uid), time.Millisecond)
+	}
+	last := s.put(100, ada, time.Millisecond)[99]
+	if place := slices.Index(s.drain(), last); place > 100*(maxWeight+1) {
+		t.Errorf("Ada's last job was number %d", place)
+	}
+}
+
+func TestFewOfAnothersJobsMeetAFloodOfLongOnes(t *testing.T) {
+	for _, cost := range []time.Duration{3, 10, 15, 20, 30, 50} {
+		s := newSequencer()
+		s.put(100_000, mallory, cost*time.Millisecond)
+		const jobs, every = 10_000, 7 * time.Millisecond
+		late := 0
+		for due, done := s.now, 0; done < jobs; {
+			for ; due <= s.now; due += every {
+				s.put(1, ada, 50*time.Microsecond)[0].put = due
+			}
+			switch j := s.step(); {
+			case j == nil:
+				s.now += 100 * time.Microsecond
+			case j.who == ada:
+				if done++; s.now-j.put > 15*time.Millisecond {
+					late++
+				}
+			}
 		}
-		for q.Close(); q.Take() != nil; {
+		if late > jobs/100 {
+			t.Errorf("beside jobs of %d ms, %d of %d waited over 15 ms", cost, late, jobs)
 		}
-		streams.Wait()
-	})
+	}
+}
+
+func TestNobodyRestsAloneOrForAPause(t *testing.T) {
+	s := newSequencer()
+	busy := func(jobs []*job) {
+		t.Helper()
+		began, sum := s.now, time.Duration(0)
+		for _, j := range jobs {
+			sum += j.took
+		}
+		if s.drain(); s.now-began != sum {
+			t.Errorf("jobs of %v in all took %v", sum, s.now-began)
+		}
+	}
+	busy(append(s.put(10, ada, time.Second), s.put(10, Server, time.Second)...))
+	paused := append(s.put(10, ada, time.Second), s.put(10, mallory, time.Second)...)
+	for _, j := range paused {
+		j.own = time.Millisecond
+	}
+	busy(paused)
+}
+
+func TestClosingEndsRests(t *testing.T) {
+	s := newSequencer()
+	s.put(1, ada, 0)
+	s.step()
+	s.put(2, mallory, time.Second)
+	if s.step(); s.step() != nil || s.Len() != 0 {
+		t.Fatal("Mallory did not rest")
+	}
+	if s.Close(); s.Take(s.now) == nil || s.Put(ada, new(job)) {
+		t.Error("a closed queue must give up its jobs, and take no more")
+	}
 }

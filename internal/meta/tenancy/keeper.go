@@ -23,8 +23,12 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// maxHolds is how many files one session may hold.
-const maxHolds = 1 << 18
+const (
+	// maxHolds is how many files one session may hold.
+	maxHolds = 1 << 18
+	// holdsAtOnce is how many are dealt with under the lock, which others' KeepAlives need.
+	holdsAtOnce = 512
+)
 
 // A Primary runs transactions, and tells the time in nanoseconds since 1970.
 type Primary interface {
@@ -52,7 +56,11 @@ type Keeper struct {
 type tenant struct {
 	heard    time.Time
 	reported bool
-	holds    []*wire.Hold
+	excused  int // reasons not to expect to hear from it
+
+	reporting sync.Mutex // taken before Keeper.mu
+	holds     []*wire.Hold
+	gone      bool
 }
 
 // New returns a keeper whose term begins now.
@@ -63,46 +71,111 @@ func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Keeper {
 	}
 }
 
-// Keep notes that a session is alive, and replaces the list of what it holds.
-func (k *Keeper) Keep(session uint64, holds []*wire.Hold) error {
+func (k *Keeper) heard(session uint64) *tenant {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if t := k.tenants[session]; t != nil && t.reported && slices.EqualFunc(t.holds, holds, (*wire.Hold).EqualVT) {
-		t.heard = time.Now()
-		return nil
+	t := k.tenants[session]
+	if t == nil {
+		t = k.newTenant(session)
 	}
-	k.forget(session)
-	kept := holds[:min(len(holds), maxHolds)]
-	k.tenants[session] = &tenant{heard: time.Now(), reported: true, holds: kept}
-	for _, hold := range kept {
-		holders := k.holds[hold.GetIno()]
-		if holders == nil {
-			holders = map[uint64]uint64{}
-			k.holds[hold.GetIno()] = holders
-		}
-		if version, ok := holders[session]; !ok || hold.GetVersion() < version {
-			holders[session] = hold.GetVersion()
-		}
+	t.heard = time.Now()
+	return t
+}
+
+func (k *Keeper) newTenant(session uint64) *tenant {
+	// Only a session from before this term can hold files unreported.
+	t := &tenant{reported: k.surveyed}
+	if !t.reported {
+		k.silent++
 	}
-	if len(kept) < len(holds) {
+	k.tenants[session] = t
+	return t
+}
+
+// Excuse keeps a session alive until the function that it returns is called. One that has not
+// said what it holds in this term has no excuse, since nothing is deleted until it does.
+func (k *Keeper) Excuse(session uint64) (end func()) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	t := k.tenants[session]
+	if t == nil || !t.reported {
+		return func() {}
+	}
+	t.excused++
+	return func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		t.excused, t.heard = t.excused-1, time.Now()
+	}
+}
+
+// Keep notes that a session is alive, and replaces the list of what it holds.
+func (k *Keeper) Keep(session uint64, holds []*wire.Hold) error {
+	t := k.heard(session)
+	t.reporting.Lock()
+	defer t.reporting.Unlock()
+	if !t.gone {
+		k.replaceHolds(session, t, holds[:min(len(holds), maxHolds)])
+	}
+	if len(holds) > maxHolds {
 		return wire.Errorf(wire.OverLimit, "a client may keep %d files open", maxHolds)
 	}
 	return nil
 }
 
-func (k *Keeper) forget(session uint64) {
-	t := k.tenants[session]
-	if t == nil {
-		return
+// replaceHolds works in steps, and no file that is in both lists is ever seen not to be held.
+// The caller holds t.reporting.
+func (k *Keeper) replaceHolds(session uint64, t *tenant, holds []*wire.Hold) {
+	if !slices.EqualFunc(t.holds, holds, (*wire.Hold).EqualVT) {
+		oldest := make(map[uint64]uint64, len(holds))
+		for _, h := range holds {
+			if version, ok := oldest[h.GetIno()]; !ok || h.GetVersion() < version {
+				oldest[h.GetIno()] = h.GetVersion()
+			}
+		}
+		k.inSteps(holds, func(ino uint64) {
+			if k.holds[ino] == nil {
+				k.holds[ino] = map[uint64]uint64{}
+			}
+			k.holds[ino][session] = oldest[ino]
+		})
+		k.inSteps(t.holds, func(ino uint64) {
+			if _, still := oldest[ino]; still {
+				return
+			}
+			if delete(k.holds[ino], session); len(k.holds[ino]) == 0 {
+				delete(k.holds, ino)
+			}
+		})
+		t.holds = holds
 	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	if !t.reported {
+		t.reported = true
 		k.silent--
 	}
-	for _, hold := range t.holds {
-		if delete(k.holds[hold.GetIno()], session); len(k.holds[hold.GetIno()]) == 0 {
-			delete(k.holds, hold.GetIno())
+}
+
+// inSteps visits the holds' inodes with the lock held.
+func (k *Keeper) inSteps(holds []*wire.Hold, visit func(ino uint64)) {
+	for some := range slices.Chunk(holds, holdsAtOnce) {
+		k.mu.Lock()
+		for _, h := range some {
+			visit(h.GetIno())
 		}
+		k.mu.Unlock()
 	}
+}
+
+// forget drops a session that has ended.
+func (k *Keeper) forget(session uint64, t *tenant) {
+	t.reporting.Lock()
+	defer t.reporting.Unlock()
+	t.gone = true
+	k.replaceHolds(session, t, nil)
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	delete(k.tenants, session)
 }
 
@@ -174,25 +247,31 @@ func (k *Keeper) expire(ctx context.Context) error {
 // survey matches the tenants to the sessions that were open at a time, and
 // returns those that have been silent for too long.
 func (k *Keeper) survey(open map[uint64]bool, at time.Time) (silent []uint64) {
+	for id, t := range k.ended(open, at) {
+		k.forget(id, t)
+	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for id, t := range k.tenants {
-		if !open[id] && t.heard.Before(at) {
-			k.forget(id)
-		}
-	}
 	for id := range open {
 		switch t := k.tenants[id]; {
 		case t == nil:
-			// Only a session from before this term can hold files unreported.
-			k.tenants[id] = &tenant{heard: at, reported: k.surveyed}
-			if !k.surveyed {
-				k.silent++
-			}
-		case at.Sub(t.heard) > k.tuning.SessionTimeout:
+			k.newTenant(id).heard = at
+		case t.excused == 0 && at.Sub(t.heard) > k.tuning.SessionTimeout:
 			silent = append(silent, id)
 		}
 	}
 	k.surveyed = true
 	return silent
+}
+
+func (k *Keeper) ended(open map[uint64]bool, at time.Time) map[uint64]*tenant {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	ended := map[uint64]*tenant{}
+	for id, t := range k.tenants {
+		if !open[id] && t.heard.Before(at) {
+			ended[id] = t
+		}
+	}
+	return ended
 }

@@ -40,3 +40,22 @@ func TestANewPrimaryHoldsEverythingUntilOldSessionsHaveReported(t *testing.T) {
 		expect(7, 5, true)
 	})
 }
+
+func TestASessionThatTheServerIsNotReadingStaysAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tuning, open := config.DefaultTuning(), map[uint64]bool{1: true, 2: true}
+		k := New(nil, tuning, slog.New(slog.DiscardHandler))
+		k.survey(open, time.Now())
+		k.Keep(1, nil)
+		end := k.Excuse(1)
+		k.Excuse(2) // which has yet to report, and so holds every file
+		for _, want := range [][]uint64{{2}, {1, 2}} {
+			time.Sleep(2 * tuning.SessionTimeout)
+			if silent := k.survey(open, time.Now()); !slices.Equal(slices.Sorted(slices.Values(silent)), want) {
+				t.Fatalf("the silent sessions are %v, not %v", silent, want)
+			}
+			end()
+			end = func() {}
+		}
+	})
+}

@@ -20,6 +20,7 @@ const (
 	// A transaction takes this many steps, so that it holds up saves only briefly,
 	// and this many are in flight.
 	stepsPerTxn  = 16
+	bytesPerTxn  = 16 << 10 // after steps that wrote this much, it takes no more
 	txnsInFlight = 16
 )
 
@@ -36,6 +37,10 @@ func (o *orphanage) reclaim(ctx context.Context) error {
 	counted := map[uint64]bool{}
 	err := o.primary.View(ctx, func(r kv.Reader) error {
 		namespace.Orphans(r, 0, func(ino uint64, inUse bool) bool {
+			// Those that need nothing done take no place, or one user's could crowd out all others.
+			if inUse && o.reportedOpen(ino) {
+				return true
+			}
 			if orphans = append(orphans, ino); inUse {
 				counted[ino] = true
 			}
@@ -90,10 +95,11 @@ func finishAll[ID any](ctx context.Context, p Primary, ids []ID, perTxn int, ste
 		group.Go(func() error {
 			for len(todo) > 0 {
 				err := p.Update(ctx, func(tx kv.Txn, env catalog.Env) error {
-					for done := true; done && len(todo) > 0; {
+					for done, wrote := true, 0; done && wrote < bytesPerTxn && len(todo) > 0; {
 						draft := kv.NewDraft(tx)
 						var err error
 						if done, err = step(draft, env, todo[0]); err == nil {
+							wrote += draft.Size()
 							draft.MergeInto(tx)
 						} else {
 							once.Do(func() { failure = err })

@@ -1,0 +1,41 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/procs"
+)
+
+// clientLimits bound what clients may use of one server. Administrators and the grid's own
+// nodes have none.
+type clientLimits struct {
+	// These belong to streams, which a centre's users share. So here a centre is one person,
+	// and its clients keep each user to a part of a stream (wire.ChangeWindow).
+	streams *limits.Pool
+	memory  *limits.Pool // the cost of unanswered requests
+	holds   *limits.Rate // listed in long KeepAlives, and then kept in memory
+
+	// turns are requests being worked on outside the sequencer.
+	turns *limits.Pool
+	// ranges of inode numbers are finite, and each session takes one.
+	ranges *limits.Rate
+}
+
+func newClientLimits() clientLimits {
+	// A user's tokens are people of their own, so that no one of them can use up the account.
+	byStream := func(user, centre int64) limits.Policy {
+		return limits.ByRole(map[auth.Role]limits.Limit{auth.RoleUser: {Person: user, Account: 4 * user}, auth.RoleCentre: {Account: centre}})
+	}
+	turns := int64(max(2, procs.Most()/2))
+	return clientLimits{
+		streams: limits.NewPool(0, byStream(1024, 16384)),
+		memory:  limits.NewPool(0, byStream(256<<20, 2<<30)),
+		holds:   limits.NewRate(4*time.Second, byStream(1<<17, 1<<19)),
+		turns: limits.NewPool(0, limits.ByRole(map[auth.Role]limits.Limit{
+			auth.RoleUser: {Person: turns, Account: 2 * turns}, auth.RoleCentre: {Person: turns, Account: 4 * turns},
+		})),
+		ranges: limits.NewRate(100*time.Second, byStream(20, 200)),
+	}
+}

@@ -136,7 +136,7 @@ func (c *call) setLock(op *wire.SetLock) (result, error) {
 	lock := op.GetLock()
 	if lock.GetKind() == wire.Lock_UNLOCK {
 		// It can only touch the session's own locks, even on a file that is gone.
-		return result{}, locks.Set(c.tx, op.GetFile().GetIno(), c.session, lock)
+		return result{}, locks.Set(c.tx, op.GetFile().GetIno(), c.session, c.who.UID, lock)
 	}
 	n, err := c.load(op.File)
 	if err != nil {
@@ -152,5 +152,5 @@ func (c *call) setLock(op *wire.SetLock) (result, error) {
 	if n.kind() == typeFile {
 		res.show |= showLayout
 	}
-	return res, locks.Set(c.tx, n.ino, c.session, lock)
+	return res, locks.Set(c.tx, n.ino, c.session, c.who.UID, lock)
 }

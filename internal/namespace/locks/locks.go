@@ -7,12 +7,13 @@
 // Keys:
 //
 //	l ino          the file's locks
-//	k session      how many locks the session has
+//	k session      how many locks each of the session's users has
 //	k session ino  present while the session has a lock on the file
 package locks
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -21,10 +22,11 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// The most locks that a file and a session may have.
+// The most locks that a file may have, and one user of a session. A shared mount's users
+// do not use up one another's.
 const (
-	MaxPerFile    = 4096
-	MaxPerSession = 16384
+	MaxPerFile = 4096
+	MaxPerUser = 16384
 )
 
 // releaseBytes bounds how much of the files' tables one ReleaseSession handles.
@@ -37,14 +39,14 @@ type lock struct {
 	flock          bool
 	start, end     uint64 // inclusive
 	session, owner uint64
-	pid            uint32
+	pid, uid       uint32
 }
 
 func parse(session uint64, l *wire.Lock) (lock, error) {
 	if l == nil || l.Kind < wire.Lock_UNLOCK || l.Kind > wire.Lock_EXCLUSIVE {
 		return lock{}, wire.Errorf(wire.Invalid, "unknown kind of lock")
 	}
-	parsed := lock{l.Kind, l.Flock, l.Start, min(l.End, lastByte), session, l.Owner, l.Pid}
+	parsed := lock{l.Kind, l.Flock, l.Start, min(l.End, lastByte), session, l.Owner, l.Pid, 0}
 	if l.Flock {
 		parsed.start, parsed.end = 0, lastByte
 	}
@@ -107,7 +109,7 @@ func (t table) encode() []byte {
 		if l.flock {
 			head |= 1
 		}
-		w = w.Uint(head).Uint(l.start).Uint(l.end).Uint(l.session).Uint(l.owner).Uint32(l.pid)
+		w = w.Uint(head).Uint(l.start).Uint(l.end).Uint(l.session).Uint(l.owner).Uint32(l.pid).Uint32(l.uid)
 	}
 	return w
 }
@@ -117,7 +119,7 @@ func decode(value []byte) (table, error) {
 	r := codec.NewReader(value)
 	for r.More() {
 		head := r.Uint32()
-		t = append(t, lock{wire.Lock_Kind(head >> 1), head&1 != 0, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint32()})
+		t = append(t, lock{wire.Lock_Kind(head >> 1), head&1 != 0, r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint32(), r.Uint32()})
 	}
 	return t, r.Close("table of locks")
 }
@@ -158,12 +160,13 @@ func Test(r kv.Reader, ino, session uint64, l *wire.Lock) (*wire.Lock, error) {
 	}, nil
 }
 
-// Set takes, converts or releases a lock. On an error the owner keeps what it had.
-func Set(tx kv.Txn, ino, session uint64, l *wire.Lock) error {
+// Set takes, converts or releases a lock, which counts against uid. On an error the owner keeps what it had.
+func Set(tx kv.Txn, ino, session uint64, uid uint32, l *wire.Lock) error {
 	wanted, err := parse(session, l)
 	if err != nil {
 		return err
 	}
+	wanted.uid = uid
 	before, err := load(tx, ino)
 	if err != nil {
 		return err
@@ -179,22 +182,57 @@ func replace(tx kv.Txn, ino, session uint64, before, after table) error {
 	if slices.Equal(before, after) {
 		return nil
 	}
-	count := int64(len(after) - len(before))
-	if value, ok := tx.Get(countKey(session)); ok {
-		r := codec.NewReader(value)
-		count += r.Int()
-		if err := r.Close("count of locks"); err != nil {
-			return err
-		}
+	counts, err := loadCounts(tx, session)
+	if err != nil {
+		return err
 	}
-	if len(after) > MaxPerFile || count > MaxPerSession {
-		return wire.Errorf(wire.OverLimit, "a file may have %d locks, and a client %d", MaxPerFile, MaxPerSession)
+	counts.add(before, session, -1)
+	counts.add(after, session, +1)
+	over := func(l lock) bool { return l.session == session && counts[l.uid] > MaxPerUser }
+	if len(after) > MaxPerFile || slices.ContainsFunc(after, over) {
+		return wire.Errorf(wire.OverLimit, "a file may have %d locks, and each user of a client %d", MaxPerFile, MaxPerUser)
 	}
-	putIf(tx, count > 0, countKey(session), codec.NewWriter(4).Int(count))
+	putIf(tx, len(counts) > 0, countKey(session), counts.encode())
 	putIf(tx, len(after) > 0, fileKey(ino), after.encode())
 	holds := slices.ContainsFunc(after, func(l lock) bool { return l.session == session })
 	putIf(tx, holds, indexKey(session, ino), nil)
 	return nil
+}
+
+// counts are how many locks a session has, by user.
+type counts map[uint32]int64
+
+func loadCounts(r kv.Reader, session uint64) (counts, error) {
+	c := counts{}
+	value, ok := r.Get(countKey(session))
+	if !ok {
+		return c, nil
+	}
+	fields := codec.NewReader(value)
+	for fields.More() {
+		uid := fields.Uint32()
+		c[uid] = fields.Int()
+	}
+	return c, fields.Close("count of locks")
+}
+
+func (c counts) add(t table, session uint64, sign int64) {
+	for _, l := range t {
+		if l.session != session {
+			continue
+		}
+		if c[l.uid] += sign; c[l.uid] == 0 {
+			delete(c, l.uid)
+		}
+	}
+}
+
+func (c counts) encode() []byte {
+	w := codec.NewWriter(1 + 8*len(c))
+	for _, uid := range slices.Sorted(maps.Keys(c)) {
+		w = w.Uint32(uid).Int(c[uid])
+	}
+	return w
 }
 
 func putIf(tx kv.Txn, keep bool, key, value []byte) {

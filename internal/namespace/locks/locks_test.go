@@ -12,7 +12,7 @@ import (
 )
 
 func set(keys *kv.Memory, ino, session uint64, l *wire.Lock) error {
-	return keys.Update(func(tx kv.Txn) error { return Set(tx, ino, session, l) })
+	return keys.Update(func(tx kv.Txn) error { return Set(tx, ino, session, 0, l) })
 }
 
 func TestRangesBehaveAsALockOnEveryByte(t *testing.T) {
@@ -85,7 +85,7 @@ func TestLocksAreBounded(t *testing.T) {
 	for i := range full {
 		full[i] = lock{kind: wire.Lock_SHARED, session: 1, owner: uint64(i)}
 	}
-	for ino := range uint64(MaxPerSession / MaxPerFile) {
+	for ino := range uint64(MaxPerUser / MaxPerFile) {
 		if err := keys.Update(func(tx kv.Txn) error { return replace(tx, ino, 1, nil, full) }); err != nil {
 			t.Fatal(err)
 		}
@@ -95,6 +95,9 @@ func TestLocksAreBounded(t *testing.T) {
 	}
 	if err := set(&keys, 99, 1, shared); !errors.Is(err, wire.OverLimit) {
 		t.Errorf("one more for a full session: %v", err)
+	}
+	if err := keys.Update(func(tx kv.Txn) error { return Set(tx, 98, 1, 2001, shared) }); err != nil {
+		t.Errorf("one for another user of that session: %v", err)
 	}
 	if err := errors.Join(set(&keys, 0, 1, &wire.Lock{}), set(&keys, 99, 1, shared)); err != nil {
 		t.Errorf("after an unlock: %v", err)

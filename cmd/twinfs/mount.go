@@ -69,6 +69,9 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
 	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
 	defer o.Router.Close()
+	if err := o.Router.CheckBuild(ctx); err != nil {
+		return err
+	}
 	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
 		return fmt.Errorf("cannot learn the grid's users: %w; see `twinfs status`", err)
 	}

@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 func init() { register("", versionCommand) }
@@ -13,20 +15,20 @@ func init() { register("", versionCommand) }
 func versionCommand(*app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "version",
-		Short:   "Show the version",
+		Short:   "Show the version, and the versions of the protocol that it speaks",
 		Example: "  twinfs version",
 		Args:    argCount(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		version, platform := "(devel)", runtime.GOOS+"/"+runtime.GOARCH
-		if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-			version = build.Main.Version // Go takes it from the tag or commit
-		}
+		version, platform := transport.Build(), runtime.GOOS+"/"+runtime.GOARCH
 		if *asJSON {
-			return writeJSON(cmd.OutOrStdout(), map[string]string{"version": version, "go": runtime.Version(), "platform": platform})
+			return writeJSON(cmd.OutOrStdout(), map[string]any{
+				"version": version, "go": runtime.Version(), "platform": platform,
+				"oldest_protocol": wire.OldestProtocol, "newest_protocol": wire.NewestProtocol,
+			})
 		}
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), "twinfs", version, runtime.Version(), platform)
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), "twinfs", version, runtime.Version(), platform+",", transport.Protocols())
 		return err
 	}
 	return cmd

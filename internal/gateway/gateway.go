@@ -92,6 +92,7 @@ func Run(ctx context.Context, o Options) error {
 		},
 	}
 	defer monitor.Watch(s.pool)()
+	defer startHeartbeats(ctx, dialer, o.Log)()
 	o.Log.Info("serving", "url", o.Gateway.URL())
 	return s.serve(ctx, web, netutil.LimitListener(listener, maxConnections))
 }

@@ -75,7 +75,8 @@ func (l *lab) serversReady(ctx context.Context) error {
 	var late []string
 	for _, n := range report.Nodes {
 		// An operator may have drained or removed a store in an earlier run.
-		if n.State != status.Up && n.State != status.Draining && n.State != status.Gone {
+		// Gateways are started later.
+		if n.Role != "gateway" && n.State != status.Up && n.State != status.Draining && n.State != status.Gone {
 			late = append(late, n.Name+" is "+n.State)
 		}
 	}

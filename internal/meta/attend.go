@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/replica"
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -194,6 +195,7 @@ func (s *server) status(c call) (*wire.Reply, error) {
 		return nil, wire.WrongServer
 	}
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.silentStores())
+	status.Build, status.Peers = transport.Build(), s.holder.Server.Peers()
 	var storesErr, debtsErr, policyErr error
 	view := s.ledger.View(ledger.Latest)
 	status.Stores, storesErr = catalog.Stores(view)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -210,6 +211,9 @@ func (r *Router) converse(ctx context.Context, l *line) (served bool) {
 			r.log.Info("lost a metadata server", "server", l.name, "error", err)
 			r.probeAll(time.Now())
 		}
+		if errors.Is(err, transport.ErrIncompatible) && !errors.Is(l.err, transport.ErrIncompatible) {
+			r.log.Error("cannot work with a metadata server", "error", err)
+		}
 		r.hangUp(l, err)
 		r.reconsider(time.Now())
 	}
@@ -360,14 +364,14 @@ func (r *Router) resolveDoubt(now time.Time) {
 	}
 }
 
-// rejection returns the servers' refusal of the credential, if no server is
-// left that might accept it.
+// rejection returns the servers' refusal of the credential or of this build, if no
+// server is left that might accept it.
 func (r *Router) rejection() (err error) {
 	for _, l := range r.lines {
 		if !l.silent() {
 			return nil
 		}
-		if errors.Is(l.err, wire.Unauthorized) {
+		if errors.Is(l.err, wire.Unauthorized) || errors.Is(l.err, transport.ErrIncompatible) {
 			err = l.err
 		}
 	}

@@ -26,6 +26,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -237,6 +238,24 @@ func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wi
 		}
 	}
 	return nil, wire.Errorf(wire.Invalid, "the grid has no metadata server named %q", server)
+}
+
+// CheckBuild waits for the first word of the servers, and fails if those that can be reached
+// cannot work with this build. Silence is no failure, and is not waited for long.
+func (r *Router) CheckBuild(ctx context.Context) error {
+	for {
+		r.mu.Lock()
+		heard := slices.ContainsFunc(r.lines, (*line).live)
+		dialling := slices.ContainsFunc(r.lines, func(l *line) bool { return !l.silent() })
+		err := r.rejection()
+		r.mu.Unlock()
+		switch {
+		case errors.Is(err, transport.ErrIncompatible):
+			return err
+		case heard || !dialling || !wait.Sleep(ctx, tick/10):
+			return nil
+		}
+	}
 }
 
 // Sites returns the sites that a save must reach, as a primary last said.

@@ -2,10 +2,12 @@ package route
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -177,6 +179,8 @@ func (r *Router) describeServers() string {
 	for i, l := range r.lines {
 		var state string
 		switch {
+		case errors.Is(l.err, transport.ErrIncompatible):
+			state = "runs an incompatible build"
 		case l.err != nil:
 			state = "is out of reach"
 		case !l.live():

@@ -29,11 +29,15 @@ func are(names []string) string {
 // explain fills in the report's words from its figures.
 func (s *survey) explain(r *Report) {
 	switch {
+	case len(s.answers) == 0 && len(s.incompatible) > 0:
+		s.explainIncompatibility(r)
+		return
 	case len(s.answers) == 0:
 		s.explainSilence(r)
 		return
 	case r.Mode == ReadOnly && s.best.Epoch == 0:
 		explainNewGrid(r)
+		s.explainBuilds(r)
 		return
 	case r.Mode == ReadOnly:
 		s.explainReadOnly(r)
@@ -60,6 +64,8 @@ func (s *survey) explain(r *Report) {
 	}
 	explainWitness(r)
 	explainDebts(r)
+	s.explainBuilds(r)
+	explainGateways(r)
 }
 
 func (s *survey) explainSilence(r *Report) {

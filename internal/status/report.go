@@ -30,6 +30,9 @@ const (
 	Draining   = "draining"
 	Gone       = "gone"    // a store whose copies have been given up
 	Unknown    = "unknown" // nobody who could tell has answered
+
+	// Incompatible is a node whose build shares no version of the protocol with the others.
+	Incompatible = "incompatible"
 )
 
 // Report is the state of a grid. Scripts rely on its JSON names.
@@ -87,6 +90,9 @@ type Node struct {
 	Role  string `json:"role"`
 	State string `json:"state"`
 
+	// Version is its build of twinfs, as last seen. It is empty if no server has seen it.
+	Version string `json:"version"`
+
 	// For a metadata server.
 	InSync  bool    `json:"in_sync,omitempty"`
 	Journal uint64  `json:"journal_seq,omitempty"`
@@ -98,9 +104,9 @@ type Node struct {
 	Full     bool   `json:"full,omitempty"`
 }
 
-// Healthy reports whether saves reach both sites and every node is up.
+// Healthy reports whether saves reach both sites and every node that keeps data is up.
 func (r *Report) Healthy() bool {
-	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.State != Up })
+	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role != "gateway" && n.State != Up })
 }
 
 func (s *survey) report() *Report {
@@ -151,6 +157,8 @@ func (s *survey) report() *Report {
 		r.CatchUp = CatchUp{Files: r.CatchUp.Files, Bytes: r.CatchUp.Bytes}
 	}
 	r.Nodes = append(r.Nodes, s.stores(r)...)
+	r.Nodes = append(r.Nodes, s.gateways()...)
+	s.addBuilds(r)
 	s.explain(r)
 	if r.StoresInSurvey > 0 {
 		r.SingleSiteFiles = max(r.SingleSiteFiles, 1) // scripts take zero to mean safe
@@ -265,7 +273,7 @@ func (r *Report) names(role, site string, states ...string) (names []string) {
 }
 
 // down reports whether nobody hears either of a site's metadata servers.
-func (r *Report) down(site string) bool { return len(r.names("meta", site, Down)) == 2 }
+func (r *Report) down(site string) bool { return len(r.names("meta", site, Down, Incompatible)) == 2 }
 
 // unproven reports whether a site has restarted, and has yet to show that it still has
 // the journal. The roster counts it in sync meanwhile, even if its disks are empty.

@@ -8,10 +8,12 @@ package status
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -51,12 +53,15 @@ type survey struct {
 	answers []*wire.Status
 	best    *wire.Status // the answer to believe; empty if there was none
 	refusal error        // set if a server turned the credential away
+	// incompatible has the servers that cannot work with this build, by name.
+	incompatible map[string]error
 }
 
 func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
 	ctx, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	type outcome struct {
+		server string
 		status *wire.Status
 		err    error
 	}
@@ -65,15 +70,17 @@ func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
 	for _, server := range servers {
 		go func() {
 			reply, err := asker.Ask(ctx, server.Name, &wire.Request{Op: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
-			outcomes <- outcome{reply.GetStatus(), err}
+			outcomes <- outcome{server.Name, reply.GetStatus(), err}
 		}()
 	}
 
-	s := &survey{grid: grid, best: &wire.Status{}}
+	s := &survey{grid: grid, best: &wire.Status{}, incompatible: map[string]error{}}
 	for range servers {
 		o := <-outcomes
 		if o.status == nil {
-			if o.err != nil && refused(o.err) {
+			if errors.Is(o.err, transport.ErrIncompatible) {
+				s.incompatible[o.server] = o.err
+			} else if o.err != nil && refused(o.err) {
 				s.refusal = o.err
 			}
 			continue

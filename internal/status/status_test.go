@@ -221,7 +221,7 @@ func TestJSONKeepsItsPromisedNames(t *testing.T) {
 	encoded, _ := json.Marshal(r)
 	for _, want := range []string{
 		`{"mode":"two-site","epoch":3,"primary":"northgate-meta1","lease_site":"northgate","single_site_files":0,"console":""`,
-		`{"name":"witness","site":"witness","role":"witness","state":"up"}`,
+		`{"name":"witness","site":"witness","role":"witness","state":"up","version":""}`,
 	} {
 		if !strings.Contains(string(encoded), want) {
 			t.Errorf("%s\nlacks %s", encoded, want)

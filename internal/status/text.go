@@ -50,6 +50,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		gateways = append(gateways, fmt.Sprintf("%s (%s)", r.Gateways[name], name))
 	}
 	section("Gateways", gateways...)
+	section("Version", r.versions()...)
 	fmt.Fprintln(w)
 	r.writeNodes(w)
 	return w.Flush()
@@ -99,7 +100,7 @@ func (r *Report) writeNode(w io.Writer, n Node) {
 	switch {
 	case n.Name == r.Primary:
 		detail = "primary"
-	case n.State == Down || n.State == Unknown || n.State == Gone:
+	case n.State == Down || n.State == Unknown || n.State == Gone || n.State == Incompatible:
 	case n.Role == "meta" && n.InSync:
 		detail = "in sync"
 	case n.Role == "meta":
@@ -108,6 +109,9 @@ func (r *Report) writeNode(w io.Writer, n Node) {
 		detail = "full"
 	case n.Role == "store":
 		detail = space(n.Free, n.Capacity)
+	}
+	if len(r.versions()) > 1 && n.Version != "" {
+		detail = strings.TrimPrefix(detail+"; "+n.Version, "; ")
 	}
 	fmt.Fprintf(w, "%s\t%s\n", n.Name, strings.TrimSpace(fmt.Sprintf("%-11s  %s", n.State, detail)))
 }
@@ -122,7 +126,7 @@ func writeStoreTotals(w io.Writer, site string, stores []Node) {
 		}
 	}
 	var parts []string
-	for _, state := range []string{Up, Draining, CutOff, Down, Gone, Unknown} {
+	for _, state := range []string{Up, Draining, CutOff, Down, Incompatible, Gone, Unknown} {
 		if counts[state] > 0 {
 			parts = append(parts, human.Number(counts[state])+" "+state)
 		}

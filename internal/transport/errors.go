@@ -43,6 +43,10 @@ func FromError(err error) error {
 	switch s.Code() {
 	case codes.Unavailable, codes.DeadlineExceeded:
 		kind, detail = wire.Unreachable, plainCause(detail)
+		// gRPC keeps only the text of a handshake's error.
+		if why, ok := strings.CutPrefix(detail, ErrIncompatible.Error()); ok {
+			return incompatible(why)
+		}
 	case codes.Canceled:
 		kind = wire.Interrupted
 	case codes.ResourceExhausted:
@@ -56,6 +60,12 @@ func FromError(err error) error {
 	}
 	return &wire.Error{Kind: kind, Detail: detail}
 }
+
+// incompatible is ErrIncompatible with its particulars.
+type incompatible string
+
+func (e incompatible) Error() string   { return ErrIncompatible.Error() + string(e) }
+func (e incompatible) Unwrap() []error { return []error{wire.Unreachable, ErrIncompatible} }
 
 // plainCause takes gRPC's wrapping off the reason why a connection failed.
 func plainCause(message string) string {

@@ -22,12 +22,14 @@ import (
 
 // handshaker secures connections for gRPC.
 type handshaker struct {
-	cred *auth.Credential
+	cred   *auth.Credential
+	speaks versions
 
 	// For a server only:
 	serving   context.Context
 	turnstile *turnstile
 	limits    *peerLimits
+	peers     *peers
 
 	// For a dialer only:
 	to    config.Node
@@ -39,6 +41,7 @@ type handshaker struct {
 type peerInfo struct {
 	credentials.CommonAuthInfo
 	identity auth.Identity
+	choice   string  // the offer of a version that the server took
 	intake   *intake // nil unless the peer has limits
 }
 
@@ -58,7 +61,7 @@ func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept 
 	info.SecurityLevel = credentials.PrivacyAndIntegrity
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{"h2"},
+		NextProtos:                  h.speaks.offers(),
 		Certificates:                []tls.Certificate{h.cred.Certificate()},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
@@ -87,6 +90,8 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	socket := newSocket(raw)
 	defer socket.endTurn()
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		info.choice = h.speaks.choose(hello.SupportedProtos)
+		settings.NextProtos = []string{info.choice}
 		socket.leave, err = h.turnstile.enter(hello.ServerName)
 		return nil, err
 	}
@@ -99,6 +104,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		}
 		return nil, nil, err
 	}
+	h.peers.noteHandshake(info)
 	who := limits.Of(info.identity.Holder())
 	if !h.limits.connections.TryAcquire(who, 1) {
 		return nil, nil, overLimit(who, "has too many connections")
@@ -129,6 +135,10 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
 	} else if err != nil {
 		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
+	}
+	if err := h.speaks.checkChoice(h.to.Name, secure.ConnectionState().NegotiatedProtocol); err != nil {
+		socket.Close()
+		return nil, nil, err
 	}
 	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
 	c := newConn(secure, socket, time.Until(info.identity.Expires))

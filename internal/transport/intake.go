@@ -118,7 +118,7 @@ type tab struct {
 
 type tabKey struct{}
 
-// admitCall is a tap.ServerInHandle.
+// admitCall opens a tab for a call.
 func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	p, _ := peer.FromContext(ctx)
 	in := p.AuthInfo.(peerInfo).intake

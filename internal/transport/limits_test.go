@@ -45,7 +45,7 @@ func limited(t *testing.T, connections, calls, bytes int64) func(user string) *g
 	check(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
-	server := newServer(cred, &peerLimits{pool(connections), pool(calls), pool(bytes)})
+	server := newServer(cred, &peerLimits{pool(connections), pool(calls), pool(bytes)}, spoken())
 	wire.RegisterMetaServer(server, sink{})
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)

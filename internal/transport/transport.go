@@ -3,6 +3,7 @@
 // Both ends of every connection hold current certificates from the same grid,
 // and a dialer also knows that it reached the very node that it asked for. A
 // connection ends when its peer's certificate expires, or its peer is replaced.
+// They also agree on a version of the protocol, or no call is made (version.go).
 // What a client can make a server buffer is bounded for each account. What a
 // peer's role lets it do is for each service to decide, from Peer.
 package transport
@@ -55,6 +56,7 @@ var reconnect = grpc.ConnectParams{
 type Server struct {
 	*grpc.Server
 	hangUp context.CancelFunc
+	peers  *peers
 }
 
 // Stop closes every connection. By itself, gRPC would first wait out the
@@ -67,14 +69,15 @@ func (s *Server) Stop() {
 // NewServer returns a server that admits any current credential of cred's grid.
 // Options given here override the defaults.
 func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
-	return newServer(cred, newPeerLimits(), opts...)
+	return newServer(cred, newPeerLimits(), spoken(), opts...)
 }
 
-func newServer(cred *auth.Credential, limits *peerLimits, opts ...grpc.ServerOption) *Server {
+func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts ...grpc.ServerOption) *Server {
 	serving, hangUp := context.WithCancel(context.Background())
-	return &Server{hangUp: hangUp, Server: grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred, serving: serving, turnstile: newTurnstile(), limits: limits}),
-		grpc.InTapHandle(admitCall),
+	peers := newPeers(speaks)
+	return &Server{hangUp: hangUp, peers: peers, Server: grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(&handshaker{cred: cred, speaks: speaks, peers: peers, serving: serving, turnstile: newTurnstile(), limits: limits}),
+		grpc.InTapHandle(peers.admitCall),
 		grpc.StreamInterceptor(keepTab),
 		grpc.ConnectionTimeout(2 * handshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
@@ -134,8 +137,9 @@ type Dialer struct {
 	Cred *auth.Credential
 	Site string // where this process is
 
-	class Class
-	idle  func() bool
+	class  Class
+	idle   func() bool
+	speaks versions // if not this build's
 }
 
 // Resting returns a dialer whose connections are seldom probed while idle reports
@@ -220,7 +224,10 @@ func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
 	probe := func(ctx context.Context) { Ping(ctx, channel) }
 	channel, err := grpc.NewClient("passthrough:///"+to.Name,
 		grpc.WithContextDialer(d.connector(to)),
-		grpc.WithTransportCredentials(&handshaker{cred: d.Cred, to: to, probe: probe, idle: d.idle, meter: d.meterTo(to)}),
+		grpc.WithTransportCredentials(&handshaker{
+			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to),
+		}),
+		grpc.WithUserAgent(agent+Build()),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithIdleTimeout(0),
 		grpc.WithDisableServiceConfig(),

@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PeerBuild_Fit int32
+
+const (
+	PeerBuild_COMPATIBLE PeerBuild_Fit = 0
+	PeerBuild_TOO_OLD    PeerBuild_Fit = 1
+	PeerBuild_TOO_NEW    PeerBuild_Fit = 2
+)
+
+// Enum value maps for PeerBuild_Fit.
+var (
+	PeerBuild_Fit_name = map[int32]string{
+		0: "COMPATIBLE",
+		1: "TOO_OLD",
+		2: "TOO_NEW",
+	}
+	PeerBuild_Fit_value = map[string]int32{
+		"COMPATIBLE": 0,
+		"TOO_OLD":    1,
+		"TOO_NEW":    2,
+	}
+)
+
+func (x PeerBuild_Fit) Enum() *PeerBuild_Fit {
+	p := new(PeerBuild_Fit)
+	*p = x
+	return p
+}
+
+func (x PeerBuild_Fit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PeerBuild_Fit) Descriptor() protoreflect.EnumDescriptor {
+	return file_status_proto_enumTypes[0].Descriptor()
+}
+
+func (PeerBuild_Fit) Type() protoreflect.EnumType {
+	return &file_status_proto_enumTypes[0]
+}
+
+func (x PeerBuild_Fit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PeerBuild_Fit.Descriptor instead.
+func (PeerBuild_Fit) EnumDescriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1, 0}
+}
+
 // Status is the grid as one metadata server sees it.
 type Status struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -43,6 +92,8 @@ type Status struct {
 	HungUpStores  []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"` // their streams have ended since they were last heard
 	LinkPolicy    *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
 	LinkUse       []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
+	Build         string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
+	Peers         []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +261,97 @@ func (x *Status) GetLinkUse() []*LinkUse {
 	return nil
 }
 
+func (x *Status) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Status) GetPeers() []*PeerBuild {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+// PeerBuild is a node that has called this server, or a client that it has lately refused.
+type PeerBuild struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Build         string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"` // if it is compatible
+	Fit           PeerBuild_Fit          `protobuf:"varint,4,opt,name=fit,proto3,enum=twinfs.v1.PeerBuild_Fit" json:"fit,omitempty"`
+	QuietNanos    int64                  `protobuf:"varint,5,opt,name=quiet_nanos,json=quietNanos,proto3" json:"quiet_nanos,omitempty"` // since it last began a call, or was refused
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerBuild) Reset() {
+	*x = PeerBuild{}
+	mi := &file_status_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerBuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerBuild) ProtoMessage() {}
+
+func (x *PeerBuild) ProtoReflect() protoreflect.Message {
+	mi := &file_status_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerBuild.ProtoReflect.Descriptor instead.
+func (*PeerBuild) Descriptor() ([]byte, []int) {
+	return file_status_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerBuild) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *PeerBuild) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PeerBuild) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *PeerBuild) GetFit() PeerBuild_Fit {
+	if x != nil {
+		return x.Fit
+	}
+	return PeerBuild_COMPATIBLE
+}
+
+func (x *PeerBuild) GetQuietNanos() int64 {
+	if x != nil {
+		return x.QuietNanos
+	}
+	return 0
+}
+
 // Traffic is a server's totals since it started. Rates come from two of them.
 type Traffic struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +365,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +377,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[1]
+	mi := &file_status_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +390,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{1}
+	return file_status_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Traffic) GetBoot() uint64 {
@@ -290,7 +432,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +444,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[2]
+	mi := &file_status_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +457,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{2}
+	return file_status_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Bucket) GetSeconds() float64 {
@@ -347,7 +489,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +501,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[3]
+	mi := &file_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +514,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{3}
+	return file_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VoterStatus) GetName() string {
@@ -435,7 +577,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +589,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_status_proto_msgTypes[4]
+	mi := &file_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +602,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_status_proto_rawDescGZIP(), []int{4}
+	return file_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Event) GetTime() int64 {
@@ -489,7 +631,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xbc\x05\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xfe\x05\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -513,7 +655,21 @@ const file_status_proto_rawDesc = "" +
 	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x126\n" +
 	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
 	"linkPolicy\x12-\n" +
-	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\"\x88\x01\n" +
+	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\x12\x14\n" +
+	"\x05build\x18F \x01(\tR\x05build\x12*\n" +
+	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\"\xc7\x01\n" +
+	"\tPeerBuild\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05build\x18\x03 \x01(\tR\x05build\x12*\n" +
+	"\x03fit\x18\x04 \x01(\x0e2\x18.twinfs.v1.PeerBuild.FitR\x03fit\x12\x1f\n" +
+	"\vquiet_nanos\x18\x05 \x01(\x03R\n" +
+	"quietNanos\"/\n" +
+	"\x03Fit\x12\x0e\n" +
+	"\n" +
+	"COMPATIBLE\x10\x00\x12\v\n" +
+	"\aTOO_OLD\x10\x01\x12\v\n" +
+	"\aTOO_NEW\x10\x02\"\x88\x01\n" +
 	"\aTraffic\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x124\n" +
@@ -550,35 +706,40 @@ func file_status_proto_rawDescGZIP() []byte {
 	return file_status_proto_rawDescData
 }
 
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_status_proto_goTypes = []any{
-	(*Status)(nil),      // 0: twinfs.v1.Status
-	(*Traffic)(nil),     // 1: twinfs.v1.Traffic
-	(*Bucket)(nil),      // 2: twinfs.v1.Bucket
-	(*VoterStatus)(nil), // 3: twinfs.v1.VoterStatus
-	(*Event)(nil),       // 4: twinfs.v1.Event
-	(*StoreInfo)(nil),   // 5: twinfs.v1.StoreInfo
-	(*Debts)(nil),       // 6: twinfs.v1.Debts
-	(*Position)(nil),    // 7: twinfs.v1.Position
-	(*LinkPolicy)(nil),  // 8: twinfs.v1.LinkPolicy
-	(*LinkUse)(nil),     // 9: twinfs.v1.LinkUse
+	(PeerBuild_Fit)(0),  // 0: twinfs.v1.PeerBuild.Fit
+	(*Status)(nil),      // 1: twinfs.v1.Status
+	(*PeerBuild)(nil),   // 2: twinfs.v1.PeerBuild
+	(*Traffic)(nil),     // 3: twinfs.v1.Traffic
+	(*Bucket)(nil),      // 4: twinfs.v1.Bucket
+	(*VoterStatus)(nil), // 5: twinfs.v1.VoterStatus
+	(*Event)(nil),       // 6: twinfs.v1.Event
+	(*StoreInfo)(nil),   // 7: twinfs.v1.StoreInfo
+	(*Debts)(nil),       // 8: twinfs.v1.Debts
+	(*Position)(nil),    // 9: twinfs.v1.Position
+	(*LinkPolicy)(nil),  // 10: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),     // 11: twinfs.v1.LinkUse
 }
 var file_status_proto_depIdxs = []int32{
-	3,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	5,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	6,  // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
-	4,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	7,  // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
-	1,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
-	8,  // 6: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
-	9,  // 7: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
-	2,  // 8: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	7,  // 9: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
+	7,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	8,  // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
+	6,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
+	9,  // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	3,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
+	10, // 6: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	11, // 7: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	2,  // 8: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
+	0,  // 9: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	4,  // 10: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	9,  // 11: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -594,13 +755,14 @@ func file_status_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   5,
+			NumEnums:      1,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_status_proto_goTypes,
 		DependencyIndexes: file_status_proto_depIdxs,
+		EnumInfos:         file_status_proto_enumTypes,
 		MessageInfos:      file_status_proto_msgTypes,
 	}.Build()
 	File_status_proto = out.File

@@ -32,11 +32,24 @@ groups:
           summary: "{{ $value }} files cannot be read."
           runbook: docs/runbook.md#the-lease-holder-dies-before-the-other-site-has-all-contents
       - alert: TwinfsMetadataDiskFull
-        expr: twinfs_ledger_nearly_full == 1
+        expr: twinfs_metadata_full == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has room only for deletions, so new files are refused."
-          runbook: docs/runbook.md#a-metadata-server-dies-or-hangs
+          summary: A metadata server that cannot be spared has room only for deletions, so new files are refused.
+          runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
+      - alert: TwinfsDiskFault
+        # A disk that fails again whenever its node comes back is at fault only part of the time.
+        expr: max_over_time(twinfs_disk_fault[5m]) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is {{ $labels.kind }}, or has just been; `twinfs status` says more."
+          runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
+      - alert: TwinfsMetadataDamaged
+        expr: twinfs_damaged_ledgers > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found its metadata damaged, and set it aside; check its disk."
+          runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
       - alert: TwinfsCatchUpStuck
         expr: >-
           min_over_time(twinfs_debt_files[30m]) >= twinfs_debt_files offset 30m > 0

@@ -50,3 +50,19 @@ tests:
             exp_annotations:
               summary: The list of missing copies has not shrunk in half an hour.
               runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
+
+  - name: a disk that fails now and then raises one steady alert
+    interval: 1m
+    input_series:
+      - {series: 'twinfs_disk_fault{instance="a",kind="failing"}', values: "0 1 0 0 1 0+0x10"}
+      - {series: 'twinfs_disk_fault{instance="a",kind="full"}', values: "0+0x15"}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: TwinfsDiskFault}
+      - eval_time: 3m
+        alertname: TwinfsDiskFault
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, kind: failing}
+            exp_annotations:
+              summary: "The disk of a is failing, or has just been; `twinfs status` says more."
+              runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
+      - {eval_time: 12m, alertname: TwinfsDiskFault}

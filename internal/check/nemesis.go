@@ -15,6 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/lab/link"
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -243,7 +244,7 @@ func (n *nemesis) mend() {
 				return fmt.Errorf("%s has crashed; see %s", p.Name, lab.LogPath(n.grid.Dir, p.Name))
 			}
 		}
-		return errors.Join(n.lab.Heal(n.ctx), n.lab.SetLink(n.ctx, n.link),
+		return errors.Join(n.lab.Heal(n.ctx), n.lab.SetLink(n.ctx, n.link), n.lab.BreakDisk(n.ctx, faultfs.None, everything...),
 			n.lab.Do(n.ctx, lab.Resume, everything...), n.lab.Do(n.ctx, lab.Start, everything...))
 	})
 	n.awaitHealth()

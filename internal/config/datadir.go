@@ -99,6 +99,16 @@ func (l dirLock) Close() error {
 	return errors.Join(syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN), l.dir.Close())
 }
 
+// CheckStamped reads either of a data folder's stamps, and says why it cannot, if it cannot.
+func CheckStamped(disk vfs.FS, dir string) (err error) {
+	for _, name := range []string{stampCopy, StampFile} {
+		if _, err = durable.ReadFile(disk, disk.PathJoin(dir, name)); err == nil {
+			break
+		}
+	}
+	return err
+}
+
 // checkStamp makes sure that the folder is the node's, and then that both its stamps say so.
 func checkStamp(disk vfs.FS, dir string, want stamp) error {
 	var lacking []string

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // TempPrefix starts the name of a file that a crash in WriteFile may leave.
@@ -66,6 +67,14 @@ func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 	}
 	defer f.Close()
 	return io.ReadAll(f)
+}
+
+// DropCache makes the next reads of a file come from the disk, as far as the kernel heeds
+// advice. After a failed sync the page cache may hold, as clean, what the disk does not.
+func DropCache(f vfs.File) {
+	if fd := f.Fd(); fd != vfs.InvalidFd {
+		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
+	}
 }
 
 // MkdirAll makes a directory and its missing parents, and syncs their names.

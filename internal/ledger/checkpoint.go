@@ -25,8 +25,8 @@ const (
 )
 
 // checkpoints are earlier states of the keys, each a Pebble of its own that shares its
-// tables with the ledger's through hard links. No change depends on one, so trouble with
-// one never stops the ledger: that checkpoint is dropped.
+// tables with the ledger's through hard links. No change depends on one, so trouble in
+// reading one never stops the ledger: that checkpoint is dropped.
 type checkpoints struct {
 	changing sync.Mutex   // held while one is made or removed
 	mu       sync.RWMutex // held for reading while any is read
@@ -66,7 +66,8 @@ func (l *Ledger) Checkpoint() error {
 	}
 	// It is built where a crash leaves nothing behind.
 	staged := l.fs.PathJoin(l.path(stagingDir), name)
-	if err := l.buildCheckpoint(staged, end, unapplied); err != nil {
+	err := l.buildCheckpoint(staged, end, unapplied)
+	if err = cmp.Or(l.reason(), err); err != nil {
 		return errors.Join(err, l.fs.RemoveAll(staged))
 	}
 	if err := l.fs.Rename(staged, l.checkpointPath(name)); err != nil {
@@ -93,7 +94,7 @@ func (l *Ledger) buildCheckpoint(dir string, end position, unapplied []*wire.Rec
 	}
 	failed := make(chan error, 1)
 	options := l.checkpointOptions()
-	options.ReadOnly = false
+	options.ReadOnly, options.FS = false, l.tuning.FS
 	options.EventListener.BackgroundError = func(err error) {
 		select {
 		case failed <- err:
@@ -138,7 +139,7 @@ func (l *Ledger) checkpointOptions() *pebble.Options {
 	o := l.pebbleOptions()
 	o.ReadOnly, o.DisableAutomaticCompactions, o.DisableTableStats = true, true, true
 	o.CacheSize, o.MemTableSize, o.MaxOpenFiles = checkpointCacheBytes, checkpointCacheBytes/2, 128
-	o.L0StopWritesThreshold = math.MaxInt32
+	o.L0StopWritesThreshold, o.FS = math.MaxInt32, l.fs
 	// Damage also fails the read that meets it, which is enough.
 	o.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	return o

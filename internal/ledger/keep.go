@@ -27,9 +27,12 @@ func (l *Ledger) followerAwaited() bool {
 
 // journalLimit is raised while a server catches up from an export. If the journal
 // wrapped meanwhile, it would need another export, which reads the whole index again,
-// and under load it might never arrive.
+// and under load it might never arrive. On a full disk the journal reuses the files that it has.
 func (l *Ledger) journalLimit() (int64, error) {
-	if !l.followerAwaited() || l.NearlyFull() {
+	if l.NearlyFull() {
+		return min(l.options.JournalBytes, l.journal.Extent().Bytes), nil
+	}
+	if !l.followerAwaited() {
 		return l.options.JournalBytes, nil
 	}
 	stateBytes, err := l.db.EstimateDiskUsage(stateStart, stateEnd)
@@ -41,12 +44,11 @@ func (l *Ledger) keep() (more bool, err error) {
 	l.mu.Lock()
 	racing := l.lastHalfSegment < racingTime && time.Since(l.halfSegmentBegan) < racingTime
 	l.mu.Unlock()
-	if !racing {
+	if !racing && !l.NearlyFull() {
 		if err := l.journal.Provision(); err != nil {
 			l.options.Log.Warn("cannot prepare the next journal segment", "error", err)
 		}
 	}
-	l.measureDisk()
 	l.keepMu.Lock()
 	defer l.keepMu.Unlock()
 	if err := l.pruneIndex(); err != nil {
@@ -99,6 +101,9 @@ func (l *Ledger) dropSegment() (dropped bool, err error) {
 		} else if err != nil {
 			return false, err
 		}
+	}
+	if err := l.reason(); err != nil {
+		return false, err // what Pebble says that it has flushed may not be on the disk
 	}
 	return true, l.journal.DropOldest(limit)
 }

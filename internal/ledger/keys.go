@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,7 +60,7 @@ func decodeEpochs(b []byte) (e epochs, err error) {
 	return e, err
 }
 
-var errBookkeeping = wire.Errorf(wire.Damaged, "the ledger's bookkeeping is malformed")
+var errBookkeeping = fmt.Errorf("%w: the ledger's bookkeeping is malformed", ErrDamaged)
 
 // encodeNumbers is the form of every bookkeeping value. Pebble adds the checksums.
 func encodeNumbers(numbers ...uint64) []byte {

@@ -11,7 +11,8 @@
 //     effect of exactly the records up to the position stored in it, and the
 //     journal holds every record after the position that Pebble has flushed.
 //   - The tail and the overlay hold every record after applied.
-//   - After a failure of the disk the ledger stops for good: Synced never rises.
+//   - After a failure of the disk the ledger stops for good: Synced never rises, and
+//     Pebble changes nothing more on the disk (guard.go).
 //
 // Append, Commit, Cut, Retain, SetWhole and Import are for one caller at a time.
 // Anyone may call the rest.
@@ -32,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/kv/compactor"
 	"github.com/twinfs/twinfs/internal/ledger/journal"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -57,13 +59,14 @@ const (
 
 // A Ledger is a history of records and the keys that they add up to.
 type Ledger struct {
-	fs      vfs.FS
-	dir     string
-	options Options
-	journal *journal.Journal
-	db      *pebble.DB
-	tuning  *pebble.Options
-	rows    rows
+	fs          vfs.FS
+	dir         string
+	options     Options
+	journal     *journal.Journal
+	db          *pebble.DB
+	tuning      *pebble.Options
+	compactions *compactor.Scheduler
+	rows        rows
 
 	checkpoints checkpoints
 
@@ -72,6 +75,7 @@ type Ledger struct {
 	stopped                             chan struct{}  // closed when err is set
 	users                               sync.WaitGroup // snapshots and calls that need db open
 	whole                               atomic.Bool
+	failed                              atomic.Bool               // something has gone wrong; err is set by then
 	followerSeen                        atomic.Pointer[time.Time] // when an export, or the reads after one, last got on
 	counters                            counters
 
@@ -261,6 +265,9 @@ func (l *Ledger) stop(reason error) error {
 	if l.err == nil {
 		l.err = reason
 		close(l.stopped)
+	}
+	if reason != ErrClosed {
+		l.failed.Store(true) // even while it is closing, as a compaction may be ending
 	}
 	return l.err
 }

@@ -175,12 +175,6 @@ func TestNoRoomToFlushKeepsTheJournal(t *testing.T) {
 	}
 }
 
-func TestNearlyFullDiskIsNoticed(t *testing.T) {
-	fs := vfs.NewMem()
-	fs.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: reserveBytes - 1, TotalBytes: 1 << 40})
-	eventually(t, "the reserve is reached", openLedger(t, fs, small).NearlyFull)
-}
-
 func TestSyncedIsHeldWhilePebbleLags(t *testing.T) {
 	l, err := open(vfs.NewMem(), "disk", Options{Log: small.Log}.withDefaults()) // with no goroutines
 	must(t, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,6 @@ import (
 	"github.com/twinfs/twinfs/internal/kv/compactor"
 	"github.com/twinfs/twinfs/internal/ledger/journal"
 	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // What a ledger's directory holds.
@@ -30,8 +30,6 @@ const (
 // closeTimeout bounds how long Close waits for a disk that has failed.
 const closeTimeout = 5 * time.Second
 
-var errStateDamaged = wire.Errorf(wire.Damaged, "the namespace on disk")
-
 // Options say how to run a ledger. The callbacks come from its own goroutines,
 // with none of its locks held, and must not call Close.
 type Options struct {
@@ -40,6 +38,8 @@ type Options struct {
 	Log          *slog.Logger
 	OnSynced     func()      // Synced has risen
 	OnError      func(error) // the ledger has stopped for good; called at most once
+	// NearlyFull says whether the disk is down to its reserve. It may be called under locks.
+	NearlyFull func() bool
 
 	readOnly bool
 }
@@ -50,6 +50,9 @@ func (o Options) withDefaults() Options {
 	o.Log = cmp.Or(o.Log, slog.Default())
 	if o.OnSynced == nil {
 		o.OnSynced = func() {}
+	}
+	if o.NearlyFull == nil {
+		o.NearlyFull = func() bool { return false }
 	}
 	if o.OnError == nil {
 		o.OnError = func(error) {}
@@ -92,8 +95,9 @@ func open(fs vfs.FS, dir string, o Options) (*Ledger, error) {
 		fs: fs, dir: dir, options: o, rows: newRows(o.rowBytes()), stopped: make(chan struct{}),
 		wakeWriter: wait.NewBell(), wakeApplier: wait.NewBell(), wakeKeeper: wait.NewBell(),
 	}
-	if err := l.load(); err != nil {
-		l.stop(ErrClosed)
+	err := l.load()
+	if err = cmp.Or(l.reason(), err); err != nil {
+		l.stop(err)
 		return nil, errors.Join(fmt.Errorf("opening the ledger in %s: %w", dir, err), l.closeFiles())
 	}
 	return l, nil
@@ -107,17 +111,16 @@ func (l *Ledger) load() (err error) {
 			return err
 		}
 	}
-	// Pebble's lock keeps a second process away from the rest too.
-	l.tuning = l.pebbleOptions()
-	compactions := compactor.New()
-	l.tuning.Experimental.CompactionScheduler = compactions
-	if l.db, err = pebble.Open(l.path(stateDir), l.tuning); err != nil {
-		return err
-	}
-	compactions.Start()
 	if err := l.loadWhole(); err != nil {
 		return err
 	}
+	// Pebble's lock keeps a second process away from the rest too.
+	l.tuning, l.compactions = l.pebbleOptions(), compactor.New()
+	l.tuning.Experimental.CompactionScheduler = l.compactions
+	if l.db, err = pebble.Open(l.path(stateDir), l.tuning); err != nil {
+		return l.blame(err)
+	}
+	l.compactions.Start()
 	if !l.options.readOnly {
 		err := errors.Join(l.fs.RemoveAll(l.path(stagingDir)), l.fs.MkdirAll(l.path(stagingDir), 0o700),
 			durable.SyncDirVia(l.fs.OpenDir, l.dir), durable.SyncDirVia(l.fs.OpenDir, l.fs.PathDir(l.dir)))
@@ -195,7 +198,7 @@ func (l *Ledger) loadWhole() error {
 	} else if err != nil {
 		return err
 	}
-	if names, err := l.fs.List(l.path(journalDir)); err != nil || len(names) == 0 {
+	if names, err := l.fs.List(l.path(journalDir)); err != nil || !slices.ContainsFunc(names, journal.IsSegment) {
 		return cmp.Or(err, fmt.Errorf("%w: its files are missing", ErrDamaged))
 	}
 	l.whole.Store(true)
@@ -255,7 +258,7 @@ func (l *Ledger) Close() error {
 	if failure == ErrClosed {
 		return <-done
 	}
-	// Writes to a Pebble that cannot flush never return, and have to be abandoned.
+	// Work that waits for a disk that hangs has to be abandoned.
 	select {
 	case <-done:
 	case <-time.After(closeTimeout):

@@ -1,19 +1,26 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
+// fullPause is how long compactions rest after one has run out of space.
+const fullPause = 10 * time.Second
+
 func (l *Ledger) pebbleOptions() *pebble.Options {
 	memtable := l.options.memtableBytes()
 	o := &pebble.Options{
-		FS:                 l.fs,
+		FS: guardedFS{l.fs, l},
+		// Pebble would take a database that has lost its manifest for none, and delete its tables.
+		ErrorIfNotExists:   l.Whole(),
 		ReadOnly:           l.options.readOnly,
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
@@ -29,16 +36,19 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		Logger:                     pebbleLog{l},
 		EventListener: &pebble.EventListener{
-			// Pebble would try again for ever, on a full disk too.
+			// Pebble would try again at once, and for ever.
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					l.stop(fmt.Errorf("writing the namespace: %w", err))
+				switch {
+				case errors.Is(err, pebble.ErrCancelledCompaction):
+				case errors.Is(err, syscall.ENOSPC):
+					l.options.Log.Warn("there is no room to compact the namespace", "error", err)
+					l.compactions.Pause(fullPause)
+				default:
+					l.stop(l.blame(err))
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				l.stop(fmt.Errorf("%w: %w", errStateDamaged, info.Details))
-			},
-			FlushEnd: func(pebble.FlushInfo) { l.wakeKeeper.Ring() },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { l.stop(l.blame(info.Details)) },
+			FlushEnd:       func(pebble.FlushInfo) { l.wakeKeeper.Ring() },
 		},
 	}
 	for i := range o.Levels {
@@ -55,13 +65,21 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 	return o
 }
 
+// blame explains an error of Pebble's. If the disk has given none, the files are at fault.
+func (l *Ledger) blame(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+		return cmp.Or(l.reason(), err)
+	}
+	return cmp.Or(l.reason(), fmt.Errorf("%w: %v", ErrDamaged, err))
+}
+
 // flush makes all that has been applied durable in Pebble.
 func (l *Ledger) flush() error {
 	flushed, err := l.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
-	return l.await(context.Background(), flushed)
+	return cmp.Or(l.await(context.Background(), flushed), l.reason())
 }
 
 type pebbleLog struct{ *Ledger }

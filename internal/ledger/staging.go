@@ -103,7 +103,7 @@ func (s *staging) ingest() error {
 		return s.ledger.stop(err)
 	}
 	s.paths = nil
-	return nil
+	return s.ledger.reason()
 }
 
 // discard removes whatever was not ingested. What it misses goes at the next Open.

@@ -5,15 +5,11 @@ import (
 	"time"
 )
 
-// reserveBytes of free disk let Pebble flush and compact while files are deleted.
-const reserveBytes = 256 << 20
-
 type counters struct {
 	syncs, syncNanos                     atomic.Uint64
 	exportKeys, exportBytes, importBytes atomic.Uint64
 	viewKeys                             atomic.Uint64
 	tables                               atomic.Uint64
-	nearlyFull                           atomic.Bool
 }
 
 // Stats are a ledger's figures. The totals count from when it was opened.
@@ -66,9 +62,4 @@ func (l *Ledger) Stats() Stats {
 
 // NearlyFull reports that the disk is down to its reserve. A full disk stops the
 // ledger, so from then on only changes that free space should be made. It is cheap.
-func (l *Ledger) NearlyFull() bool { return l.counters.nearlyFull.Load() }
-
-func (l *Ledger) measureDisk() {
-	usage, err := l.fs.GetDiskUsage(l.dir)
-	l.counters.nearlyFull.Store(err == nil && usage.AvailBytes < min(reserveBytes, usage.TotalBytes/4))
-}
+func (l *Ledger) NearlyFull() bool { return l.options.NearlyFull() }

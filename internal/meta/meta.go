@@ -23,7 +23,6 @@ package meta
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -38,7 +37,6 @@ import (
 	"github.com/twinfs/twinfs/internal/ledger"
 	"github.com/twinfs/twinfs/internal/meta/ferry"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
-	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/pace"
 	"github.com/twinfs/twinfs/internal/recovery/salvage"
 	"github.com/twinfs/twinfs/internal/replica"
@@ -80,6 +78,9 @@ type server struct {
 	limits    clientLimits
 	stores    [2]storeNews
 
+	storeFaults    storeFaults
+	damagedLedgers atomic.Pointer[[]string]
+
 	editions storelist.Editions
 	audience *audience
 
@@ -92,43 +93,28 @@ type server struct {
 	lags    [roster.Witness]lagGauge
 }
 
-// Run serves until ctx ends or the disk fails. A primary hands over before it
-// returns.
+// Run serves until ctx ends. A primary hands over before it returns. While its disk
+// does not work, the server stands aside.
 func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
 	return run(ctx, grid, name, fs, log, time.Now)
 }
 
 func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger, wall func() time.Time) error {
-	for {
-		holder, err := seat.Take(grid, name, config.RoleMeta, fs, log)
-		if err != nil {
-			return err
+	o := seat.Options{Grid: grid, Name: name, Role: config.RoleMeta, FS: fs, Space: wantedSpace(grid.Tuning), Log: log}
+	var failure error // of the last run
+	return seat.Supervise(ctx, o, func(ctx context.Context, holder *seat.Holder) error {
+		if last := failure; badSector(holder, last) {
+			failure = nil
+			return setAside(holder, damaged, last)
 		}
-		err = serve(ctx, grid, holder, wall)
-		var why string
-		switch {
-		case errors.Is(err, replica.ErrDiverged):
-			why = salvage.Diverged
-		case errors.Is(err, ledger.ErrDamaged):
-			why = "damaged"
-		default:
-			return errors.Join(err, holder.Close())
+		switch failure = serve(ctx, grid, holder, wall); {
+		case errors.Is(failure, replica.ErrDiverged):
+			return setAside(holder, salvage.Diverged, failure)
+		case errors.Is(failure, ledger.ErrDamaged):
+			return setAside(holder, damaged, failure)
 		}
-		if err := errors.Join(setAside(holder, why, err), holder.Close()); err != nil {
-			return err
-		}
-	}
-}
-
-// setAside keeps a ledger that cannot be used, so that the server can start again
-// with an empty one and catch up from the others.
-func setAside(holder *seat.Holder, why string, cause error) error {
-	kept := filepath.Join(holder.Node.Data, why+"-"+time.Now().UTC().Format("20060102T150405.000"))
-	holder.Log.Error("setting the ledger aside, to fetch the namespace from the other servers", "kept", kept, "error", cause)
-	if err := holder.FS.Rename(filepath.Join(holder.Node.Data, LedgerDir), kept); err != nil {
-		return fmt.Errorf("set the ledger aside after %w: %w", cause, err)
-	}
-	return nil
+		return failure
+	})
 }
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall func() time.Time) error {
@@ -145,7 +131,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	}
 	s.ledger, err = ledger.Open(holder.FS, filepath.Join(holder.Node.Data, LedgerDir), ledger.Options{
 		CacheBytes: grid.Tuning.Cache(), JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
-		OnSynced: func() { s.step((*replica.Replica).Synced) }, OnError: s.fail,
+		OnSynced: func() { s.step((*replica.Replica).Synced) }, OnError: s.fail, NearlyFull: holder.Disk.Full,
 	})
 	if err != nil {
 		return err
@@ -174,7 +160,9 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	s.tasks.Go(func() { s.clocks.Run(s.ctx) })
 	s.tasks.Go(func() { s.checkpointer.run(s.ctx) })
 	s.tasks.Go(func() { s.retireOn(stop) })
-	unwatch := monitor.Watch(s)
+	s.damagedLedgers.Store(new(damagedLedgers(holder)))
+	s.tasks.Go(s.listDamagedLedgers)
+	unwatch := holder.Watch(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
 
 	unwatch()

@@ -65,6 +65,7 @@ type storeNews struct {
 
 func (s *server) noteHeartbeat(peer auth.Identity, beat *wire.StoreHeartbeat) {
 	if site, ok := s.grid.SiteIndex(peer.Site); ok && peer.Role == auth.RoleStore {
+		s.storeFaults.note(s.holder.Now(), peer, beat)
 		s.stores[site].due.Store(int64(s.holder.Now() + heartbeatLate))
 		s.stores[site].crossed.Add(beat.GetLinkSent())
 		s.stores[1-site].crossed.Add(beat.GetLinkReceived())
@@ -137,6 +138,8 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	if status.Serving {
 		s.debtFigures(sheet)
 	}
+	sheet.Flag("twinfs_metadata_full", "1 if this server is primary, and refuses new files for want of room for metadata.", status.Full)
+	sheet.Gauge("twinfs_damaged_ledgers", "Ledgers that this server could not read, and has set aside.", float64(len(*s.damagedLedgers.Load())))
 	ledgerFigures(sheet, s.ledger)
 	s.linkFigures(sheet)
 }
@@ -173,7 +176,6 @@ func ledgerFigures(sheet monitor.Sheet, l *ledger.Ledger) {
 	sheet.Gauge("twinfs_ledger_compaction_debt_bytes", "What Pebble has yet to compact.", float64(st.CompactionDebt))
 	sheet.Counter("twinfs_ledger_compacted_bytes_total", "Bytes written by compactions.", float64(st.CompactedBytes))
 	sheet.Gauge("twinfs_ledger_cache_bytes", "The size of the block cache.", float64(st.CacheBytes))
-	sheet.Flag("twinfs_ledger_nearly_full", "1 if the disk has room only for deletions.", l.NearlyFull())
 	sheet.Counter("twinfs_ledger_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))
 	sheet.Counter("twinfs_ledger_cache_misses_total", "Blocks read from disk.", float64(st.CacheMisses))
 	sheet.Counter("twinfs_ledger_keys_read_total", "Keys read from the namespace.", float64(st.KeysRead))

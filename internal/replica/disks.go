@@ -44,6 +44,7 @@ func (p *primary) watchDisks(now time.Duration) {
 	if p.phase != serving {
 		return
 	}
+	p.tryStalledDisks(now)
 	var slow roster.Seats
 	var seat roster.Seat
 	for s := range p.waitFor.All() {
@@ -62,6 +63,19 @@ func (p *primary) watchDisks(now time.Duration) {
 	}
 	p.laggard = slow
 	if !p.drafting && p.waited(now, p.lastSeq()-1) >= roster.Beat && p.waited(now, p.syncedAt(seat)) < stall {
+		p.number(now, nil)
+		p.stream(now)
+	}
+}
+
+// tryStalledDisks gives an idle grid a record to sync when some server suspects its own
+// disk. If that does hang, it is then found out as above, and not at a writer's expense.
+func (p *primary) tryStalledDisks(now time.Duration) {
+	stalled := p.journal.DiskStalled()
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		stalled = stalled || p.peers[seat].stalled
+	}
+	if stalled && len(p.window) == 0 && !p.drafting && now >= p.nextBeat {
 		p.number(now, nil)
 		p.stream(now)
 	}
@@ -92,4 +106,62 @@ func (r *Replica) stillHung() bool {
 // then need not wait to find out for itself.
 func (p *primary) resignedHung(now time.Duration, f *follower) bool {
 	return now-f.since > LetGo && p.voter.Gossip(f.seat).GetJournal().GetHung()
+}
+
+// A server whose disk is nearly full steps aside if the grid can spare it, and nobody
+// notices. If it cannot be spared it stays, and changes that take space are refused. A full
+// disk thus never costs a site, and files can always be deleted.
+
+func (p *primary) isFull(seat roster.Seat) bool {
+	if seat == p.Seat {
+		return p.journal.NearlyFull()
+	}
+	return p.peers[seat].full
+}
+
+// sound reports whether a server is in sync, and gives no reason but space to think
+// that it will not stay so.
+func (p *primary) sound(now time.Duration, seat roster.Seat) bool {
+	if !p.staysAt(seat) || p.excluded(seat) {
+		return false
+	}
+	f := p.peers[seat]
+	return seat == p.Seat || f.last != nil && !f.leaving && p.ailment(now, f) == ""
+}
+
+// sparedAsFull reports whether a server is full, and both sites would be in sync without
+// it. The primary also needs its standby to be willing to take over.
+func (p *primary) sparedAsFull(now time.Duration, seat roster.Seat) bool {
+	neighbour := seat ^ 1
+	if !p.isFull(seat) || p.isFull(neighbour) || !p.sound(now, neighbour) {
+		return false
+	}
+	if seat == p.Seat && !p.voter.Gossip(neighbour).GetJournal().GetWilling() {
+		return false
+	}
+	for far := range roster.AtSite(1 - seat.Site()).All() {
+		if p.sound(now, far) {
+			return true
+		}
+	}
+	return false
+}
+
+// full reports whether a server that must stay is running out of disk. One that has been
+// dropped is awaited a little longer, but only for its read lease.
+func (p *primary) full(now time.Duration) bool {
+	for seat := range roster.InSync(p.Roster()).All() {
+		if p.isFull(seat) && !p.sparedAsFull(now, seat) {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldIfFull hands over to the standby, which will then drop this server.
+func (p *primary) yieldIfFull(now time.Duration) {
+	if p.phase == serving && p.sparedAsFull(now, p.Seat) {
+		p.Log.Warn("handing over, as this server's disk is full")
+		p.resign(now, roster.Seats(0).With(p.Seat^1))
+	}
 }

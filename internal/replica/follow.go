@@ -170,6 +170,7 @@ func (r *Replica) ack(now time.Duration, refused bool) {
 	ack := &wire.Ack{
 		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
 		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused, NearlyFull: r.journal.NearlyFull(),
+		DiskStalled: r.journal.DiskStalled(),
 	}
 	if refused {
 		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -25,6 +26,9 @@ type membership struct {
 func (p *primary) fault(now time.Duration, f *follower) string {
 	if p.dispensable(now, f.seat) && !p.excluded(p.Seat) {
 		return "is left out at an operator's wish"
+	}
+	if p.sparedAsFull(now, f.seat) {
+		return cmp.Or(p.ailment(now, f), "has a full disk")
 	}
 	return p.ailment(now, f)
 }
@@ -68,17 +72,6 @@ func (p *primary) faulty(now time.Duration) roster.Seats {
 // writable reports whether a change could be committed, at worst after a drop.
 func (p *primary) writable(now time.Duration) bool {
 	return p.phase == serving && now < p.voter.LeaseEnd() && p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
-}
-
-// full reports whether a server that commits wait for is running out of disk. It is
-// better to refuse new files than to lose that server, and perhaps its site.
-func (p *primary) full() bool {
-	for seat := range p.waitFor.Without(p.Seat).All() {
-		if p.peers[seat].full {
-			return true
-		}
-	}
-	return p.journal.NearlyFull()
 }
 
 // mayShrinkTo reports whether the grid may go on with only these servers: on two
@@ -129,7 +122,7 @@ func (p *primary) mayJoin(now time.Duration, f *follower) bool {
 	if p.excluded(f.seat) && !p.waitFor.Sites().Has(site) {
 		usable = !p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
 	}
-	return p.phase != resigning && usable && !f.revoked && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
+	return p.phase != resigning && usable && !p.sparedAsFull(now, f.seat) && !f.revoked && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
 		f.matched && f.synced >= p.first && f.next > p.lastSeq() && f.inFlight < flightBytes/2
 }
 

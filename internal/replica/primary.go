@@ -94,6 +94,7 @@ func (p *primary) review(now time.Duration) {
 		p.candidacy.hungOn = p.journal.Synced() + 1
 		p.resign(now, 0)
 	}
+	p.yieldIfFull(now)
 	if p.yieldIfExcluded(now); p.primary != p {
 		return
 	}

@@ -46,6 +46,8 @@ type Journal interface {
 	Whole() bool
 	SetWhole() error
 	NearlyFull() bool
+	// DiskStalled says that the disk is keeping something waiting, records or not.
+	DiskStalled() bool
 }
 
 // A Host does the rest of a replica's I/O.

@@ -23,7 +23,7 @@ type Standing struct {
 	Parted   uint64
 	Writable bool
 	LeftOut  bool
-	// Full means that an awaited server's disk has room only for deletions.
+	// Full means that a server which cannot be spared has room only for deletions.
 	Full bool
 	// Until is when a primary's or follower's lease ends. An answer is current if
 	// the lease still holds, in the same epoch, after the answer has been read.
@@ -53,7 +53,7 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	switch p, f := r.primary, &r.following; {
 	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
 		s.Role, s.Until = wire.Standing_PRIMARY, r.voter.LeaseEnd()
-		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now), p.full()
+		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now), p.full(now)
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
@@ -80,7 +80,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		Serving: standing.Role == wire.Standing_PRIMARY, Writable: standing.Writable,
 		Sites: uint32(roster.InSync(committed).Sites()), Events: committed.Events,
 		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
-		ReadLease: standing.Role == wire.Standing_FOLLOWER, OnlySite: committed.OnlySite,
+		ReadLease: standing.Role == wire.Standing_FOLLOWER, OnlySite: committed.OnlySite, Full: standing.Full,
 	}
 	for seat := range roster.Seat(roster.Voters) {
 		g := r.voter.Gossip(seat)

@@ -21,12 +21,13 @@ type follower struct {
 	since time.Duration // when the primary met this process
 
 	// From its Acks.
-	last   *wire.Position // nil until it has answered
-	whole  bool
-	full   bool
-	synced uint64
-	asked  int64 // its clock in the last Ack
-	lacks  bool  // it has turned out to lack committed records
+	last    *wire.Position // nil until it has answered
+	whole   bool
+	full    bool
+	stalled bool
+	synced  uint64
+	asked   int64 // its clock in the last Ack
+	lacks   bool  // it has turned out to lack committed records
 
 	round    uint64
 	matched  bool   // next is known to follow on from its journal
@@ -64,6 +65,7 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 		return
 	}
 	f.last, f.whole, f.full, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Sent
+	f.stalled = ack.DiskStalled
 	if ack.Revoked {
 		f.revoked, f.leaseEnd = true, 0
 	}

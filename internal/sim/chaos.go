@@ -25,6 +25,11 @@ var (
 // become healthy, confirm saves again and repair everything by itself. It returns
 // the run's digest.
 func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
+	return runChaos(seed, trace, nil)
+}
+
+// runChaos calls extra, if there is one, beside each fault.
+func runChaos(seed uint64, trace io.Writer, extra func(*chaos)) (digest uint64, err error) {
 	w := New(seed, trace)
 	if w.chance(0.7) {
 		w.Weather = Weather{Loss: 0.1 * w.random.Float64(), Repeat: 0.02, Straggle: 0.02 * w.random.Float64(), SlowSync: 0.01}
@@ -35,6 +40,9 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	w.Run(w.between(0, 2*time.Second))
 	for range 4 + w.random.IntN(24) {
 		c.fault()
+		if extra != nil {
+			extra(c)
+		}
 		if w.chance(0.6) {
 			c.storeFault()
 		}
@@ -54,6 +62,9 @@ func Chaos(seed uint64, trace io.Writer) (digest uint64, err error) {
 	w.Weather = Weather{}
 	w.Audit()
 	c.mend()
+	for _, n := range w.nodes {
+		n.disk.full, n.disk.suspect = false, false
+	}
 	if !w.Until(30*time.Second, c.unconfinedAndHealthy) {
 		w.referee.failf("the grid did not recover:%s", w.describe())
 	}

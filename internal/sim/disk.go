@@ -20,6 +20,8 @@ type disk struct {
 
 	first, synced, committed, retained uint64
 	whole                              bool
+
+	full, suspect bool // as its probe says
 }
 
 func (w *World) newDisk() *disk { return &disk{states: []*kv.Memory{{}}, known: w.states, first: 1} }
@@ -61,7 +63,8 @@ func (d *disk) Commit(seq uint64)        { d.committed = seq }
 func (d *disk) Retain(seq uint64)        { d.retained = seq }
 func (d *disk) Retained() uint64         { return d.retained }
 func (d *disk) Whole() bool              { return d.whole }
-func (d *disk) NearlyFull() bool         { return false }
+func (d *disk) NearlyFull() bool         { return d.full }
+func (d *disk) DiskStalled() bool        { return d.suspect }
 func (d *disk) SetWhole() error          { d.whole = true; return nil }
 
 func (d *disk) Append(records []*wire.Record) {

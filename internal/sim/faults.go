@@ -71,6 +71,11 @@ func (w *World) HangDisks(hung bool, seats ...roster.Seat) {
 	}
 }
 
+// FillDisks leaves the servers' disks with only their reserve, or makes room again.
+func (w *World) FillDisks(full bool, seats ...roster.Seat) {
+	w.each(fmt.Sprint("set full=", full, " at"), seats, func(n *node) { n.disk.full = full })
+}
+
 // Wipe kills the servers and empties their disks.
 func (w *World) Wipe(seats ...roster.Seat) {
 	w.each("wipe", seats, func(n *node) { n.process, n.disk = nil, w.newDisk() })

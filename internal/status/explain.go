@@ -48,6 +48,7 @@ func (s *survey) explain(r *Report) {
 	default:
 		r.Summary = "Every saved file is safe at both sites."
 	}
+	s.explainDisks(r)
 	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {
 			explainServers(r, site)
@@ -158,9 +159,9 @@ func (s *survey) explainLostSite(r *Report, lost int) {
 
 func explainServers(r *Report, site string) {
 	down, cut := r.names("meta", site, Down), r.names("meta", site, CutOff)
-	if len(down) > 0 {
-		r.why("%s down.", are(down))
-		r.todo("Start %s again, on an empty disk if need be, or on another machine after `twinfs node replace`. It catches up by itself.", down[0])
+	if stopped := r.soundNames("meta", site, Down); len(stopped) > 0 {
+		r.why("%s down.", are(stopped))
+		r.todo("Start %s again, on an empty disk if need be, or on another machine after `twinfs node replace`. It catches up by itself.", stopped[0])
 	}
 	if len(cut) > 0 {
 		r.why("%s running, but cut off from the primary.", are(cut))
@@ -175,7 +176,7 @@ func explainServers(r *Report, site string) {
 }
 
 func explainStores(r *Report, site, other string) {
-	if down := r.names("store", site, Down, Gone); len(down) > 0 {
+	if down := r.soundNames("store", site, Down, Gone); len(down) > 0 {
 		r.why("%s down.", are(down))
 		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
 	}
@@ -208,9 +209,10 @@ func explainStores(r *Report, site, other string) {
 
 func explainWitness(r *Report) {
 	switch {
-	case len(r.names("witness", "", Down)) > 0:
+	case len(r.soundNames("witness", "", Down)) > 0:
 		r.why("The witness is down or out of reach.")
 		r.todo("Start the witness again, or mend the paths to it.")
+	case len(r.names("witness", "", Down)) > 0: // for its disk
 	case len(r.names("witness", "", CutOff)) > 0:
 		r.why("The witness is running, but cut off from %s.", r.LeaseSite)
 		r.todo("Mend the path from %s to the witness.", r.LeaseSite)

@@ -25,7 +25,7 @@ const (
 	Up         = "up"
 	CatchingUp = "catching-up" // running, but not yet voting or in sync
 	CutOff     = "cut-off"     // out of the primary's reach, which is not for want of running
-	LeftOut    = "left-out"    // running, and kept out of the roster at an operator's wish
+	LeftOut    = "left-out"    // running, and kept out of the roster at an operator's wish or for a full disk
 	Down       = "down"
 	Draining   = "draining"
 	Gone       = "gone"    // a store whose copies have been given up
@@ -89,6 +89,8 @@ type Node struct {
 	Site  string `json:"site"`
 	Role  string `json:"role"`
 	State string `json:"state"`
+	// Disk is nil unless the node says that something is wrong with its disk.
+	Disk *DiskFault `json:"disk,omitempty"`
 
 	// Version is its build of twinfs, as last seen. It is empty if no server has seen it.
 	Version string `json:"version"`
@@ -104,9 +106,9 @@ type Node struct {
 	Full     bool   `json:"full,omitempty"`
 }
 
-// Healthy reports whether saves reach both sites and every node that keeps data is up.
+// Healthy reports whether saves reach both sites and every node that keeps data is up, on a sound disk.
 func (r *Report) Healthy() bool {
-	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role != "gateway" && n.State != Up })
+	return r.Mode == TwoSite && !slices.ContainsFunc(r.Nodes, func(n Node) bool { return n.Role != "gateway" && (n.State != Up || n.Disk != nil) })
 }
 
 func (s *survey) report() *Report {
@@ -147,7 +149,7 @@ func (s *survey) report() *Report {
 		r.Events = append(r.Events, Event{Time: time.Unix(0, e.Time), Epoch: e.Epoch, Reason: e.Reason})
 	}
 	for _, voter := range s.grid.Voters() {
-		r.Nodes = append(r.Nodes, s.voter(voter))
+		r.Nodes = append(r.Nodes, s.withDisk(s.voter(voter)))
 	}
 	if r.Mode == TwoSite && r.unproven(s.otherSite(r.LeaseSite)) {
 		r.Mode = SingleSite
@@ -239,7 +241,7 @@ func (s *survey) stores(r *Report) (nodes []Node) {
 		case n.State == Up && slices.Contains(s.best.HungUpStores, n.Name):
 			n.State = Unknown // it may be back in a moment, on an empty disk
 		}
-		nodes = append(nodes, n)
+		nodes = append(nodes, s.withDisk(n))
 	}
 	listed := map[string]bool{}
 	for _, store := range s.best.Stores {

@@ -98,6 +98,10 @@ func (r *Report) writeNodes(w io.Writer) {
 func (r *Report) writeNode(w io.Writer, n Node) {
 	var detail string
 	switch {
+	case n.Disk != nil && n.Name == r.Primary:
+		detail = "primary; its disk is " + n.Disk.Kind
+	case n.Disk != nil:
+		detail = "its disk is " + n.Disk.Kind
 	case n.Name == r.Primary:
 		detail = "primary"
 	case n.State == Down || n.State == Unknown || n.State == Gone || n.State == Incompatible:

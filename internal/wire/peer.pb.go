@@ -834,7 +834,8 @@ type Ack struct {
 	Whole         bool                   `protobuf:"varint,6,opt,name=whole,proto3" json:"whole,omitempty"`
 	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,11,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
-	Refused       bool                   `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"` // it lacks prev; the rest says where to start instead
+	DiskStalled   bool                   `protobuf:"varint,60,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // its disk has kept the probe waiting
+	Refused       bool                   `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"`                             // it lacks prev; the rest says where to start instead
 	Committed     uint64                 `protobuf:"varint,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position            `protobuf:"bytes,10,rep,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -923,6 +924,13 @@ func (x *Ack) GetRevoked() bool {
 func (x *Ack) GetNearlyFull() bool {
 	if x != nil {
 		return x.NearlyFull
+	}
+	return false
+}
+
+func (x *Ack) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
 	}
 	return false
 }
@@ -1100,7 +1108,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vgrant_clock\x18\x1e \x01(\x06R\n" +
 	"grantClock\x12$\n" +
 	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\x12\x19\n" +
-	"\bleft_out\x182 \x01(\bR\aleftOut\"\xc2\x02\n" +
+	"\bleft_out\x182 \x01(\bR\aleftOut\"\xe5\x02\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -1110,7 +1118,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x05whole\x18\x06 \x01(\bR\x05whole\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1f\n" +
 	"\vnearly_full\x18\v \x01(\bR\n" +
-	"nearlyFull\x12\x18\n" +
+	"nearlyFull\x12!\n" +
+	"\fdisk_stalled\x18< \x01(\bR\vdiskStalled\x12\x18\n" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +
@@ -1118,9 +1127,11 @@ const file_peer_proto_rawDesc = "" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\bR\x06packed\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from2?\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from2z\n" +
 	"\x04Peer\x127\n" +
-	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x012\x7f\n" +
+	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x01\x129\n" +
+	"\n" +
+	"ReportDisk\x12\x14.twinfs.v1.DiskFault\x1a\x15.twinfs.v1.PeerClosed2\x7f\n" +
 	"\x05State\x12;\n" +
 	"\x06Export\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01\x129\n" +
 	"\x04Ride\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
@@ -1152,7 +1163,8 @@ var file_peer_proto_goTypes = []any{
 	(*Event)(nil),         // 10: twinfs.v1.Event
 	(*Position)(nil),      // 11: twinfs.v1.Position
 	(*Record)(nil),        // 12: twinfs.v1.Record
-	(*StateChunk)(nil),    // 13: twinfs.v1.StateChunk
+	(*DiskFault)(nil),     // 13: twinfs.v1.DiskFault
+	(*StateChunk)(nil),    // 14: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
@@ -1172,13 +1184,15 @@ var file_peer_proto_depIdxs = []int32{
 	11, // 14: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
 	11, // 15: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
 	1,  // 16: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	9,  // 17: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
-	9,  // 18: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
-	0,  // 19: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	13, // 20: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	13, // 21: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
+	13, // 17: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	9,  // 18: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
+	9,  // 19: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
+	0,  // 20: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 21: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	14, // 22: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	14, // 23: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Send_FullMethodName = "/twinfs.v1.Peer/Send"
+	Peer_Send_FullMethodName       = "/twinfs.v1.Peer/Send"
+	Peer_ReportDisk_FullMethodName = "/twinfs.v1.Peer/ReportDisk"
 )
 
 // PeerClient is the client API for Peer service.
@@ -30,6 +31,8 @@ const (
 // delayed or repeated: the protocols recover by themselves.
 type PeerClient interface {
 	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PeerMessage, PeerClosed], error)
+	// ReportDisk is repeated for as long as the caller's disk has a fault, whether or not it votes.
+	ReportDisk(ctx context.Context, in *DiskFault, opts ...grpc.CallOption) (*PeerClosed, error)
 }
 
 type peerClient struct {
@@ -53,6 +56,16 @@ func (c *peerClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.Cl
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_SendClient = grpc.ClientStreamingClient[PeerMessage, PeerClosed]
 
+func (c *peerClient) ReportDisk(ctx context.Context, in *DiskFault, opts ...grpc.CallOption) (*PeerClosed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PeerClosed)
+	err := c.cc.Invoke(ctx, Peer_ReportDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -61,6 +74,8 @@ type Peer_SendClient = grpc.ClientStreamingClient[PeerMessage, PeerClosed]
 // delayed or repeated: the protocols recover by themselves.
 type PeerServer interface {
 	Send(grpc.ClientStreamingServer[PeerMessage, PeerClosed]) error
+	// ReportDisk is repeated for as long as the caller's disk has a fault, whether or not it votes.
+	ReportDisk(context.Context, *DiskFault) (*PeerClosed, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -73,6 +88,9 @@ type UnimplementedPeerServer struct{}
 
 func (UnimplementedPeerServer) Send(grpc.ClientStreamingServer[PeerMessage, PeerClosed]) error {
 	return status.Error(codes.Unimplemented, "method Send not implemented")
+}
+func (UnimplementedPeerServer) ReportDisk(context.Context, *DiskFault) (*PeerClosed, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportDisk not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -102,13 +120,36 @@ func _Peer_Send_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Peer_SendServer = grpc.ClientStreamingServer[PeerMessage, PeerClosed]
 
+func _Peer_ReportDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiskFault)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ReportDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ReportDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ReportDisk(ctx, req.(*DiskFault))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Peer_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "twinfs.v1.Peer",
 	HandlerType: (*PeerServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ReportDisk",
+			Handler:    _Peer_ReportDisk_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Send",

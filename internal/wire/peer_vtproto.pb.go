@@ -254,6 +254,7 @@ func (m *Ack) CloneVT() *Ack {
 	r.Whole = m.Whole
 	r.Revoked = m.Revoked
 	r.NearlyFull = m.NearlyFull
+	r.DiskStalled = m.DiskStalled
 	r.Refused = m.Refused
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
@@ -715,6 +716,9 @@ func (this *Ack) EqualVT(that *Ack) bool {
 		}
 	}
 	if this.NearlyFull != that.NearlyFull {
+		return false
+	}
+	if this.DiskStalled != that.DiskStalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1530,6 +1534,18 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskStalled {
+		i--
+		if m.DiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.NearlyFull {
 		i--
 		if m.NearlyFull {
@@ -2007,6 +2023,9 @@ func (m *Ack) SizeVT() (n int) {
 	}
 	if m.NearlyFull {
 		n += 2
+	}
+	if m.DiskStalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4175,6 +4194,26 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NearlyFull = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -72,30 +72,33 @@ func (PeerBuild_Fit) EnumDescriptor() ([]byte, []int) {
 
 // Status is the grid as one metadata server sees it.
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Primary       string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`    // named by the roster, though it may not hold the lease
-	Serving       bool                   `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`   // this server is the primary, under the lease
-	Writable      bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"` // and it takes changes
-	Sites         uint32                 `protobuf:"varint,6,opt,name=sites,proto3" json:"sites,omitempty"`       // the Sites that the roster counts in sync
-	Voters        []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
-	Stores        []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
-	Debts         *Debts                 `protobuf:"bytes,9,opt,name=debts,proto3" json:"debts,omitempty"`
-	Events        []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                           // the last roster changes, oldest first
-	Committed     *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
-	WaitingFor    string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
-	ReadLease     bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
-	OnlySite      uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the roster
-	Traffic       *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	SilentStores  uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`  // the Sites from which no store's last heartbeat has come here on time
-	HungUpStores  []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"` // their streams have ended since they were last heard
-	LinkPolicy    *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
-	LinkUse       []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
-	Build         string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
-	Peers         []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Server         string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Primary        string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`    // named by the roster, though it may not hold the lease
+	Serving        bool                   `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`   // this server is the primary, under the lease
+	Writable       bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"` // and it takes changes
+	Sites          uint32                 `protobuf:"varint,6,opt,name=sites,proto3" json:"sites,omitempty"`       // the Sites that the roster counts in sync
+	Voters         []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
+	Stores         []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
+	Debts          *Debts                 `protobuf:"bytes,9,opt,name=debts,proto3" json:"debts,omitempty"`
+	Events         []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                           // the last roster changes, oldest first
+	Committed      *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
+	WaitingFor     string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
+	ReadLease      bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
+	OnlySite       uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the roster
+	Traffic        *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	SilentStores   uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
+	HungUpStores   []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
+	DiskFaults     map[string]*DiskFault  `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by node, as each has lately told this server
+	Full           bool                   `protobuf:"varint,61,opt,name=full,proto3" json:"full,omitempty"`                                                                                                        // it is the primary, and refuses what takes space
+	DamagedLedgers []string               `protobuf:"bytes,62,rep,name=damaged_ledgers,json=damagedLedgers,proto3" json:"damaged_ledgers,omitempty"`                                                               // the folders that this server has set aside
+	LinkPolicy     *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
+	LinkUse        []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
+	Build          string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
+	Peers          []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -243,6 +246,27 @@ func (x *Status) GetSilentStores() uint32 {
 func (x *Status) GetHungUpStores() []string {
 	if x != nil {
 		return x.HungUpStores
+	}
+	return nil
+}
+
+func (x *Status) GetDiskFaults() map[string]*DiskFault {
+	if x != nil {
+		return x.DiskFaults
+	}
+	return nil
+}
+
+func (x *Status) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Status) GetDamagedLedgers() []string {
+	if x != nil {
+		return x.DamagedLedgers
 	}
 	return nil
 }
@@ -631,7 +655,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xfe\x05\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xd4\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -652,12 +676,19 @@ const file_status_proto_rawDesc = "" +
 	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +
-	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x126\n" +
+	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x12B\n" +
+	"\vdisk_faults\x18< \x03(\v2!.twinfs.v1.Status.DiskFaultsEntryR\n" +
+	"diskFaults\x12\x12\n" +
+	"\x04full\x18= \x01(\bR\x04full\x12'\n" +
+	"\x0fdamaged_ledgers\x18> \x03(\tR\x0edamagedLedgers\x126\n" +
 	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
 	"linkPolicy\x12-\n" +
 	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\x12\x14\n" +
 	"\x05build\x18F \x01(\tR\x05build\x12*\n" +
-	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\"\xc7\x01\n" +
+	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x1aS\n" +
+	"\x0fDiskFaultsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\"\xc7\x01\n" +
 	"\tPeerBuild\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -707,7 +738,7 @@ func file_status_proto_rawDescGZIP() []byte {
 }
 
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_status_proto_goTypes = []any{
 	(PeerBuild_Fit)(0),  // 0: twinfs.v1.PeerBuild.Fit
 	(*Status)(nil),      // 1: twinfs.v1.Status
@@ -716,30 +747,34 @@ var file_status_proto_goTypes = []any{
 	(*Bucket)(nil),      // 4: twinfs.v1.Bucket
 	(*VoterStatus)(nil), // 5: twinfs.v1.VoterStatus
 	(*Event)(nil),       // 6: twinfs.v1.Event
-	(*StoreInfo)(nil),   // 7: twinfs.v1.StoreInfo
-	(*Debts)(nil),       // 8: twinfs.v1.Debts
-	(*Position)(nil),    // 9: twinfs.v1.Position
-	(*LinkPolicy)(nil),  // 10: twinfs.v1.LinkPolicy
-	(*LinkUse)(nil),     // 11: twinfs.v1.LinkUse
+	nil,                 // 7: twinfs.v1.Status.DiskFaultsEntry
+	(*StoreInfo)(nil),   // 8: twinfs.v1.StoreInfo
+	(*Debts)(nil),       // 9: twinfs.v1.Debts
+	(*Position)(nil),    // 10: twinfs.v1.Position
+	(*LinkPolicy)(nil),  // 11: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),     // 12: twinfs.v1.LinkUse
+	(*DiskFault)(nil),   // 13: twinfs.v1.DiskFault
 }
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	7,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	8,  // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
+	8,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	9,  // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
 	6,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	9,  // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	10, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
 	3,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
-	10, // 6: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
-	11, // 7: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
-	2,  // 8: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	0,  // 9: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	4,  // 10: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	9,  // 11: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 6: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
+	11, // 7: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	12, // 8: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	2,  // 9: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
+	0,  // 10: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	4,  // 11: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	10, // 12: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	13, // 13: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -756,7 +791,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,7 +2,7 @@
 // write lease, and holds no part of the file system.
 //
 // It decides nothing itself: the rules are package roster's. One mutex guards the
-// voter, and the process stops if the voter fails.
+// voter.
 package witness
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -20,18 +21,20 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// Run serves until ctx ends or the disk fails.
+// space is room for the roster's file, many times over.
+var space = diskhealth.Space{Reserve: 1 << 20, Ballast: 256 << 10}
+
+// Run serves until ctx ends. While its disk does not work, the witness stands aside.
 func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
-	holder, err := seat.Take(grid, name, config.RoleWitness, fs, log)
-	if err != nil {
-		return err
-	}
-	defer holder.Close()
+	return seat.Supervise(ctx, seat.Options{Grid: grid, Name: name, Role: config.RoleWitness, FS: fs, Space: space, Log: log}, serve)
+}
+
+func serve(ctx context.Context, holder *seat.Holder) error {
 	saved, err := holder.LoadRoster()
 	if err != nil {
 		return err
 	}
-	voter, err := roster.New(roster.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Log: log}, holder, holder.Now())
+	voter, err := roster.New(roster.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Log: holder.Log}, holder, holder.Now())
 	if err != nil {
 		return err
 	}
@@ -39,7 +42,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	w := &witness{holder: holder, voter: voter, stop: stop}
-	defer monitor.Watch(w)()
+	defer holder.Watch(w)()
 	err = holder.Run(ctx, w.deliver, w.tick)
 	return errors.Join(voter.Err(), err)
 }

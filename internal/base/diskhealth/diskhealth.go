@@ -17,14 +17,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/human"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/wait"
@@ -37,8 +39,27 @@ const (
 	// HangLimit is how long a probe may take. A disk that is merely busy stays well within it.
 	HangLimit = 10 * time.Second
 
+	// stallLimit is how long a probe may take before the disk is under suspicion.
+	stallLimit = 250 * time.Millisecond
+
 	probeBytes = 4 << 10
 )
+
+// diskErrnos are what Linux gives for a disk or file system that is failing, full or read-only.
+var diskErrnos = []error{
+	syscall.EIO, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS, syscall.EUCLEAN, syscall.EBADMSG,
+	syscall.ENODEV, syscall.ENXIO, syscall.ENODATA, syscall.EREMOTEIO, syscall.ESTALE,
+}
+
+// errProbe marks an error that Broken gave.
+var errProbe = errors.New("the probe failed")
+
+// FromDisk reports whether an error is the disk's, and not the program's or the network's.
+func FromDisk(err error) bool {
+	// The errno itself is sought, since a wire.Kind passes for one too.
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains(diskErrnos, error(errno)) || errors.Is(err, errProbe)
+}
 
 // Classify turns an error from a disk into a fault, and nil into nil.
 func Classify(err error) *wire.DiskFault {
@@ -76,15 +97,18 @@ func Figures(sheet monitor.Sheet, fault *wire.DiskFault) {
 
 // A Monitor knows the health of one node's disk.
 type Monitor struct {
-	// MinFree is the free space below which the disk counts as full. Set it before the first probe.
-	MinFree uint64
+	// Space must be set before the first probe.
+	Space Space
 
 	fs  vfs.FS
 	dir string
 	log *slog.Logger
 
+	full atomic.Bool // as fault says, for callers on a hot path
+
 	mu      sync.Mutex
 	fault   *wire.DiskFault
+	cause   error     // of the fault
 	noted   uint64    // how many faults have been noted
 	probing time.Time // when the probe that is under way began, or zero
 }
@@ -111,8 +135,40 @@ func (m *Monitor) Fault() *wire.DiskFault {
 	return m.fault
 }
 
-// Note records an error that the disk gave. It ignores nil.
+// Full reports whether the disk is down to its reserve.
+func (m *Monitor) Full() bool { return m.full.Load() }
+
+// Broken returns the cause if the disk is known not to take writes. One that is full or
+// slow may yet take some.
+func (m *Monitor) Broken() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.fault == nil || m.fault.Kind == wire.DiskFault_FULL {
+		return nil
+	}
+	return probeError{m.cause}
+}
+
+type probeError struct{ error }
+
+func (e probeError) Unwrap() []error { return []error{e.error, errProbe} }
+
+// Stalled reports whether a probe is taking longer than one should. The disk may only be busy.
+func (m *Monitor) Stalled() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.probing.IsZero() && time.Since(m.probing) > stallLimit
+}
+
+// Note records an error that the disk gave. It ignores nil. For want of space, it gives
+// up the ballast, and so waits for the disk.
 func (m *Monitor) Note(err error) {
+	if m.record(err); errors.Is(err, syscall.ENOSPC) {
+		m.dropBallast()
+	}
+}
+
+func (m *Monitor) record(err error) {
 	fault := Classify(err)
 	if fault == nil {
 		return
@@ -122,29 +178,47 @@ func (m *Monitor) Note(err error) {
 	if m.fault == nil || m.fault.Kind != fault.Kind {
 		m.log.Error("the disk is "+fault.Kind.Word(), "error", err)
 	}
-	m.fault = fault
+	m.fault, m.cause = fault, err
+	m.full.Store(fault.Kind == wire.DiskFault_FULL)
 	m.noted++
 }
 
-// Probe tries the disk once, and records the outcome. It is for one caller at a time.
+// Time runs some work on the disk that should be quick, and counts the disk as hung if
+// it is not. Time, Probe and Run are for one caller at a time.
+func (m *Monitor) Time(work func() error) error {
+	m.setProbing(time.Now())
+	defer m.setProbing(time.Time{})
+	return work()
+}
+
+func (m *Monitor) setProbing(since time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probing = since
+}
+
+// Probe tries the disk once, and records the outcome.
 func (m *Monitor) Probe() error {
 	m.mu.Lock()
 	noted := m.noted
-	m.probing = time.Now()
 	m.mu.Unlock()
 
-	err := m.writeAndRead()
-	if err == nil {
-		err = m.checkSpace()
-	}
-	m.Note(err)
+	err := m.Time(func() error {
+		if err := m.writeAndRead(); err != nil {
+			m.Note(err)
+			return err
+		}
+		err := m.checkSpace()
+		m.record(err)
+		return err
+	})
 
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.probing = time.Time{}
 	if m.noted == noted && m.fault != nil {
 		m.log.Info("the disk works again")
-		m.fault = nil
+		m.fault, m.cause = nil, nil
+		m.full.Store(false)
 	}
 	return err
 }
@@ -166,10 +240,7 @@ func (m *Monitor) writeAndRead() (err error) {
 	if err := file.SyncData(); err != nil {
 		return err
 	}
-	if fd := file.Fd(); fd != vfs.InvalidFd {
-		// So that the read is the disk's, and not the page cache's. It is only advice.
-		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
-	}
+	durable.DropCache(file)
 	if _, err := file.ReadAt(read, 0); err != nil {
 		return err
 	}
@@ -177,15 +248,4 @@ func (m *Monitor) writeAndRead() (err error) {
 		return errors.New("it gave back other bytes than it had just synced")
 	}
 	return nil
-}
-
-func (m *Monitor) checkSpace() error {
-	if m.MinFree == 0 {
-		return nil
-	}
-	usage, err := m.fs.GetDiskUsage(m.dir)
-	if err != nil || usage.AvailBytes >= m.MinFree {
-		return nil // not every file system can tell, and this one has just been written to
-	}
-	return fmt.Errorf("%s free, of the %s that it needs: %w", human.Bytes(usage.AvailBytes), human.Bytes(m.MinFree), syscall.ENOSPC)
 }

@@ -19,7 +19,7 @@ func TestAnIdleNodeLearnsOfEachFaultAndOfItsEnd(t *testing.T) {
 		disk := faultfs.Wrap(vfs.NewMem(), "node", &faults)
 		disk.MkdirAll("node", 0o700)
 		m := New(disk, "node", slog.New(slog.DiscardHandler))
-		m.MinFree = 1000
+		m.Space.Reserve = 1000
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go m.Run(ctx)
@@ -29,7 +29,7 @@ func TestAnIdleNodeLearnsOfEachFaultAndOfItsEnd(t *testing.T) {
 			"failing":   func() { faults.Set(faultfs.Fail) },
 			"read-only": func() { faults.Set(faultfs.ReadOnly) },
 			"hung":      func() { faults.Set(faultfs.Hang); time.Sleep(HangLimit) },
-			"full":      func() { faults.Fill(disk, "node", 999) },
+			"full":      func() { faults.Fill(disk, "node", 500) },
 		} {
 			inflict()
 			time.Sleep(2 * ProbeEvery)
@@ -62,4 +62,27 @@ func TestOnlyALaterProbeClearsAFault(t *testing.T) {
 			t.Errorf("after a later one: %v, %v", err, m.Fault())
 		}
 	})
+}
+
+func TestTheBallastGoesOnlyWhenNothingElseIsLeft(t *testing.T) {
+	var faults faultfs.Switch
+	mem := vfs.NewMem()
+	mem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30})
+	mem.MkdirAll("node", 0o700)
+	m := New(faultfs.Wrap(mem, "node", &faults), "node", slog.New(slog.DiscardHandler))
+	m.Space = Space{Reserve: 8000, Ballast: 4000}
+	for _, step := range []struct {
+		free       int64
+		full, held bool
+	}{
+		{20000, false, true}, {8000, false, true}, {7999, true, true}, {9000, true, true}, {10000, false, true},
+		{0, true, false}, {13999, true, false}, {14000, false, true},
+	} {
+		faults.Fill(mem, "node", step.free)
+		m.Probe()
+		_, err := mem.Stat("node/" + BallastFile)
+		if m.Full() != step.full || (err == nil) != step.held || m.Broken() != nil {
+			t.Errorf("%+v: the fault is %v, and the ballast: %v", step, m.Fault(), err)
+		}
+	}
 }

@@ -26,6 +26,7 @@ type Scheduler struct {
 	mu      sync.Mutex
 	open    bool
 	running int
+	resume  time.Time // none begins before
 }
 
 // New returns a scheduler for one database's options.
@@ -50,6 +51,13 @@ func (c *Scheduler) Start() {
 	})
 }
 
+// Pause lets no compaction begin for a while.
+func (c *Scheduler) Pause(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.resume = time.Now().Add(d)
+}
+
 // offer starts waiting compactions for as long as there is room.
 func (c *Scheduler) offer() {
 	for c.reserve() {
@@ -69,7 +77,7 @@ func (c *Scheduler) setOpen(open bool) {
 func (c *Scheduler) reserve() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.open || c.running >= c.db.GetAllowedWithoutPermission() {
+	if !c.open || time.Now().Before(c.resume) || c.running >= c.db.GetAllowedWithoutPermission() {
 		return false
 	}
 	c.running++

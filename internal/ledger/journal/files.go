@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,6 +14,9 @@ const (
 	segmentName = "%016x.segment"
 	spareName   = "%016x.spare"
 )
+
+// IsSegment reports whether a file in a journal's folder holds records, by its name.
+func IsSegment(name string) bool { return strings.HasSuffix(name, ".segment") }
 
 func (j *Journal) path(pattern string, number uint64) string {
 	return j.fs.PathJoin(j.dir, fmt.Sprintf(pattern, number))

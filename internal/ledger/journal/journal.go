@@ -29,7 +29,7 @@ import (
 
 var (
 	// ErrDamaged reports that something which had been synced cannot be read.
-	ErrDamaged = wire.Errorf(wire.Damaged, "the journal")
+	ErrDamaged = wire.Errorf(wire.Damaged, "the metadata on disk")
 	// ErrTrimmed reports that the journal no longer has a record.
 	ErrTrimmed = errors.New("the journal no longer reaches that far back")
 )

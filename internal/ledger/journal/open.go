@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -97,7 +98,7 @@ func (j *Journal) loadSegment(number uint64) (*segment, error) {
 	return &segment{header: h, from: h.first, bytes: max(info.Size(), j.segmentBytes)}, err
 }
 
-// recoverNewest finds where the newest segment's records end, and syncs them.
+// recoverNewest syncs the newest segment, and finds where its records end.
 func (j *Journal) recoverNewest(readOnly bool) error {
 	path := j.path(segmentName, j.head.number)
 	file, err := j.fs.Open(path)
@@ -105,6 +106,12 @@ func (j *Journal) recoverNewest(readOnly bool) error {
 		return err
 	}
 	defer file.Close()
+	if !readOnly {
+		if err := file.SyncData(); err != nil {
+			return err
+		}
+		durable.DropCache(file)
+	}
 	contents := bytes.NewBuffer(make([]byte, 0, j.segments[len(j.segments)-1].bytes+bytes.MinRead))
 	if _, err := contents.ReadFrom(file); err != nil {
 		return err
@@ -112,10 +119,7 @@ func (j *Journal) recoverNewest(readOnly bool) error {
 	if j.last, j.commit, err = findEnd(contents.Bytes(), j.head); err != nil {
 		return fmt.Errorf("%w, in %s", err, path)
 	}
-	if readOnly {
-		return nil
-	}
-	return file.SyncData()
+	return nil
 }
 
 // findEnd returns the last record and the commit mark of a segment whose tail

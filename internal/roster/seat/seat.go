@@ -1,5 +1,6 @@
 // Package seat is what the five voters' processes have in common: a clock, the
-// file that holds the roster's log, and streams to the other four.
+// file that holds the roster's log, streams to the other four, and what to do when
+// the disk fails (supervisor.go).
 //
 // A message is passed on only if the certificate of its connection names the seat
 // that it claims to be from.
@@ -13,11 +14,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/leaseclock"
 	"github.com/twinfs/twinfs/internal/roster"
@@ -29,6 +32,7 @@ type Holder struct {
 	Seat   roster.Seat
 	Node   config.Node
 	FS     vfs.FS
+	Disk   *diskhealth.Monitor
 	Dialer *transport.Dialer
 	Log    *slog.Logger
 	// Boot tells this process from every other that has held the seat.
@@ -41,6 +45,9 @@ type Holder struct {
 	claim    io.Closer
 	listener net.Listener
 	lanes    [roster.Voters]struct{ gossip, journal lane }
+	reports  [roster.Voters]atomic.Pointer[diskReport]
+
+	supervisor *supervisor
 }
 
 // Take claims the named voter's data folder and port.
@@ -52,7 +59,7 @@ func Take(grid *config.Grid, name, role string, fs vfs.FS, log *slog.Logger) (*H
 	var random [8]byte
 	rand.Read(random[:])
 	h := &Holder{
-		Node: node, FS: fs, Dialer: dialer, Log: log, Boot: binary.LittleEndian.Uint64(random[:]) | 1,
+		Node: node, FS: fs, Disk: diskhealth.New(fs, node.Data, log), Dialer: dialer, Log: log, Boot: binary.LittleEndian.Uint64(random[:]) | 1,
 		voters: grid.Voters(), started: leaseclock.Now(),
 	}
 	for seat, voter := range h.voters {

@@ -70,9 +70,13 @@ func (h *Holder) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick 
 	return group.Wait()
 }
 
-// keepSeat fails once the configuration says that another machine has the seat.
+// keepSeat fails once the configuration says that another machine has the seat, or
+// the probe that the disk is broken. So an idle voter steps aside before anyone needs it.
 func (h *Holder) keepSeat(ctx context.Context) error {
 	for tick := time.Tick(roster.Beat); h.Dialer.Grid.Current(h.Node) == h.Node; {
+		if err := h.Disk.Broken(); err != nil {
+			return err
+		}
 		select {
 		case <-tick:
 		case <-ctx.Done():

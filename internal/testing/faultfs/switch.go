@@ -21,6 +21,11 @@ const (
 	Hang           // every operation waits until the fault is changed
 )
 
+// String returns the verb of `twinfs lab disk` that brings the fault about.
+func (f Fault) String() string {
+	return [...]string{None: "mend", Fail: "fail", ReadOnly: "read-only", Hang: "hang"}[f]
+}
+
 // A Switch says how one disk behaves. The zero value is a sound disk. It holds no
 // pointer, so that it can lie in memory that two processes share.
 type Switch struct {

@@ -22,7 +22,7 @@ function drawSite(id, report, site) {
   const stores = here("store");
   const up = stores.filter((n) => n.state === "up");
   const free = up.reduce((sum, n) => sum + (n.free ?? 0), 0);
-  const role = (n) => (n.name === report.primary ? `primary, epoch ${report.epoch}` : n.state === "up" && report.primary ? "in sync" : stateOf(n));
+  const role = (n) => (n.name === report.primary ? `primary, epoch ${report.epoch}` : n.state === "up" && !n.disk && report.primary ? "in sync" : stateOf(n));
   byId(id).className = `card site ${tone}`;
   show(id,
     html("h2", {}, site, html("span", { class: `badge ${tone}` }, words)),

@@ -1,0 +1,121 @@
+package meta
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/durable"
+	"github.com/twinfs/twinfs/internal/roster/seat"
+	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+// reserveBytes of free disk let Pebble flush and compact while files are deleted.
+const reserveBytes = 256 << 20
+
+// wantedSpace makes the ballast at least as large as a memtable, which must fit when it is flushed.
+func wantedSpace(t config.Tuning) diskhealth.Space {
+	return diskhealth.Space{Reserve: reserveBytes, Ballast: uint64(min(t.Cache()/8, reserveBytes))}
+}
+
+// damaged starts the name of a folder that holds a ledger which could not be read.
+const damaged = "damaged"
+
+// setAside keeps a ledger that cannot be used, so that the server can start again
+// with an empty one and catch up from the others.
+func setAside(holder *seat.Holder, why string, cause error) error {
+	kept := filepath.Join(holder.Node.Data, why+"-"+time.Now().UTC().Format("20060102T150405.000"))
+	holder.Log.Error("setting the ledger aside, to fetch the namespace from the other servers", "kept", kept, "error", cause)
+	if err := holder.FS.Rename(filepath.Join(holder.Node.Data, LedgerDir), kept); err != nil {
+		return fmt.Errorf("set the ledger aside after %v: %w", cause, err)
+	}
+	if err := durable.SyncDirVia(holder.FS.OpenDir, holder.Node.Data); err != nil {
+		return err
+	}
+	return seat.ErrAgain
+}
+
+// damagedLedgers lists the folders that have been set aside for damage.
+func damagedLedgers(holder *seat.Holder) []string {
+	names, _ := holder.FS.List(holder.Node.Data) // the probe will tell of a disk that fails
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damaged+"-") })
+	slices.Sort(names)
+	return names
+}
+
+// listDamagedLedgers notices when an operator has deleted them. A status request must not
+// look for itself, as the disk may hang.
+func (s *server) listDamagedLedgers() {
+	for len(*s.damagedLedgers.Load()) > 0 && wait.Sleep(s.ctx, time.Second) {
+		s.damagedLedgers.Store(new(damagedLedgers(s.holder)))
+	}
+}
+
+// badSector reports whether the failure that ended a server's last run lies in one file
+// of its ledger: that still cannot be read, though the disk works. Starting again on that
+// ledger would only fail again.
+func badSector(holder *seat.Holder, failure error) bool {
+	read, ok := errors.AsType[*fs.PathError](failure)
+	if !ok || read.Op != "read" || !strings.HasPrefix(read.Path, filepath.Join(holder.Node.Data, LedgerDir)) {
+		return false
+	}
+	file, err := holder.FS.Open(read.Path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	// The disk may have failed again as a whole, or have been mended, in the meantime.
+	for range 2 {
+		_, err := io.Copy(io.Discard, io.NewSectionReader(file, 0, 1<<62))
+		if !errors.Is(err, syscall.EIO) || config.CheckStamped(holder.FS, holder.Node.Data) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// DiskStalled implements replica.Journal.
+func (j leasedJournal) DiskStalled() bool { return j.server.holder.Disk.Stalled() }
+
+// storeFaultLasts is how long a store's word on its disk is believed, if it says no more.
+const storeFaultLasts = 5 * time.Second
+
+// storeFaults is what stores' heartbeats have told the primary of their disks.
+type storeFaults struct{ byName sync.Map }
+
+type storeFault struct {
+	fault *wire.DiskFault
+	heard time.Duration
+}
+
+func (f *storeFaults) note(now time.Duration, peer auth.Identity, beat *wire.StoreHeartbeat) {
+	switch {
+	case beat == nil:
+	case beat.Disk == nil:
+		f.byName.Delete(peer.Name)
+	default:
+		f.byName.Store(peer.Name, storeFault{wire.NewDiskFault(beat.Disk.Kind, beat.Disk.Reason), now})
+	}
+}
+
+// diskFaults returns what this server has heard of all nodes' disks, by name.
+func (s *server) diskFaults() map[string]*wire.DiskFault {
+	faults := s.holder.DiskFaults()
+	for name, value := range s.storeFaults.byName.Range {
+		if said := value.(storeFault); s.holder.Now()-said.heard < storeFaultLasts {
+			faults[name.(string)] = said.fault
+		}
+	}
+	return faults
+}

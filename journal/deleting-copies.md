@@ -27,3 +27,6 @@ the store is given up or rolled back further. They cost space, and are never rea
 
 **Later.** That gap is closed. The catalog keeps the number of the write that made a store's last deletion, and sweeps
 a disk that has made fewer: see [breaking-it-on-purpose.md](breaking-it-on-purpose.md).
+
+**Later still.** The floor, the spared uploads and the count of writes are gone. Copies were still deleted on inference, and
+some were the last: see [comparing-inventories.md](comparing-inventories.md).

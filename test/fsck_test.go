@@ -28,7 +28,7 @@ func (g *copyGrid) fsck(flags ...string) *fsck.Report {
 	g.t.Helper()
 	output, err := g.Command(append([]string{"fsck", "--json"}, flags...)...).Output()
 	report := &fsck.Report{}
-	if bad := json.Unmarshal(output, report); bad != nil || report.Damaged != (err != nil) {
+	if bad := json.Unmarshal(output, report); bad != nil || (report.Damaged || report.StoresSkipped > 0) != (err != nil) {
 		g.t.Fatalf("fsck: %v, %v\n%s", err, bad, output)
 	}
 	return report

@@ -182,7 +182,9 @@ func TestABackupRestoresAGridThatHasLostAllItsMetadata(t *testing.T) {
 			}
 			g.Run("restore", file, "southmere-meta1")
 			g.Start(voters...)
-			g.WaitHealthy()
+			g.WaitFor("a grid that knows of the deleted contents, and lacks nothing else", func(r *status.Report) bool {
+				return r.Healthy() && r.StoresInSurvey == 0 && r.UnreachableFiles > 0 && r.SingleSiteFiles == r.UnreachableFiles
+			})
 
 			g.files, g.north = backedUp, g.Client(gridtest.North)
 			delete(g.files, "old0")

@@ -27,11 +27,13 @@ func fsckCommand(a *app) *cobra.Command {
 		Long: `Check a live grid, and list the files that are damaged or at risk.
 
 It compares the metadata servers at one record, checks the metadata against its
-own rules, and compares it with what the stores hold. Work goes on meanwhile, and
-nothing is changed. Servers that are down are named and left out.
+own rules, and compares it with what the stores hold. Work goes on meanwhile. Copies
+that it finds missing or damaged are then replaced. Servers that are down are named
+and left out.
 
-It exits non-zero if it finds damage, or a file that cannot be read. A file that
-only waits for its second copy is listed, but is not damage.`,
+It exits non-zero if it finds damage or a file that cannot be read, or if it could
+not examine a store whose copies still count. A file that only waits for its second
+copy is listed, but is not damage.`,
 		Example: "  twinfs fsck\n  twinfs fsck --verify --json | jq -r '.findings[] | select(.kind == \"lost\") | .path'",
 		Args:    argCount(0, 0),
 	}
@@ -54,6 +56,9 @@ only waits for its second copy is listed, but is not damage.`,
 		}
 		if err == nil && report.Damaged {
 			return errors.New("there is damage; the report lists it, and docs/recovery.md says what to do")
+		}
+		if err == nil && report.StoresSkipped > 0 {
+			return errors.New("not every store could be examined; the report names them")
 		}
 		return err
 	}

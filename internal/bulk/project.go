@@ -15,12 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const (
-	// firstSerial is the lowest that a real store gives a copy. Loaded copies are
-	// numbered below it, where a store that has ever held one is taken to have them.
-	firstSerial = 1 << 40
-	firstUID    = 20_000
-)
+const firstUID = 20_000
 
 // A project is one user's tree, made by one session.
 type project struct {
@@ -85,21 +80,7 @@ func prepareStores(tx kv.Txn) (bySite [2][]uint32, standIns kv.Changes, err erro
 	}
 	fresh := kv.NewDraft(&kv.Memory{})
 	for _, s := range table {
-		used := s.Floor > firstSerial
-		err := catalog.EachEntry(tx, s.ID, 0, func(catalog.Entry) bool { used = true; return false })
-		if err == nil && s.Floor < firstSerial {
-			// Below its floor, the catalog forgets that a new store had nothing.
-			_, err = catalog.Sweep(tx, catalog.Env{}, catalog.Listing{Store: s, Through: firstSerial})
-		}
-		if err == nil && !used {
-			err = fmt.Errorf("%s has never held a copy; save some large files first", s.Name)
-		}
-		if err == nil {
-			_, err = catalog.Register(fresh, s.Name, s.Site, &wire.RegisterStore{LastSerial: firstSerial})
-		}
-		if err != nil {
-			return bySite, nil, err
-		}
+		catalog.StandIn(fresh, s)
 		bySite[s.Site] = append(bySite[s.Site], s.ID)
 	}
 	return bySite, fresh.Changes(), nil

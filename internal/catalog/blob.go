@@ -43,11 +43,12 @@ func (d *decoder) blobName() BlobName {
 
 // Copy is one store's copy of a blob.
 type Copy struct {
-	Store   uint32
-	Serial  uint64
-	Site    int
-	Damaged bool // or missing; its good blocks may still be of use
-	Leaving bool // its store is draining
+	Store    uint32
+	Serial   uint64
+	Site     int
+	Damaged  bool // or missing, or unproven: it does not count, but its good blocks are of use
+	Unproven bool // it was taken back, and has not been read through since
+	Leaving  bool // its store is draining
 }
 
 // Good reports whether the copy is sound and will stay.
@@ -159,7 +160,7 @@ func (b *Blob) append(v []byte) []byte {
 	v = appendUints(v, b.Size, b.Size-b.live, uint64(b.Checksum), uint64(b.Inline), b.place, uint64(len(b.Copies)))
 	for _, c := range b.Copies {
 		v = appendUints(v, uint64(c.Store), c.Serial>>wire.LifeShift, c.Serial&(1<<wire.LifeShift-1),
-			packBits(c.Site == 1, c.Damaged, c.Leaving))
+			packBits(c.Site == 1, c.Damaged, c.Leaving, c.Unproven))
 	}
 	return v
 }
@@ -176,7 +177,7 @@ func (d *decoder) blob(ino uint64) *Blob {
 		c.Store = uint32(d.upTo(math.MaxUint32))
 		c.Serial = d.Uint()<<wire.LifeShift | d.upTo(1<<wire.LifeShift-1)
 		var second bool
-		if d.bits(&second, &c.Damaged, &c.Leaving); second {
+		if d.bits(&second, &c.Damaged, &c.Leaving, &c.Unproven); second {
 			c.Site = 1
 		}
 	}

@@ -10,9 +10,13 @@
 //   - Every copy of a blob, and every dead copy, is in its store's index.
 //   - A blob that is short of a copy is in the queue for its Need, put there by
 //     the transaction that caused the need, and is counted in the totals.
-//   - A copy can be committed only if it is not in the index, is not lost, and is
-//     above its store's floor or spared. A copy is deleted only at or below the
-//     floor. So a receipt can never bring back a deleted copy.
+//   - A copy is available only if its store is up, and it was either made by the
+//     store's present incarnation or compared with its present disk.
+//   - A copy is deleted only on the word of judge, which Condemn commits. It is then
+//     at or below its store's Compared, where a receipt is believed only for an orphan
+//     in the index. So a receipt can never bring back a deleted copy.
+//
+// docs/repair.md puts these rules on one page.
 //
 // The keys, with numbers in big-endian order:
 //
@@ -23,11 +27,10 @@
 //	S store                a store
 //	A name                 a store's number
 //	I store serial         the index: which blob a copy is of
-//	U store serial         an uncommitted upload that the sweep spared
 //	Q queue place          work for repair, in order of arrival
-//	D store place          a dead copy, in order of death
+//	D store place          the deletion queue: a dead copy, in order of death
 //	N                      the totals, and the last place given out
-//	T                      how many stores are troubled
+//	T                      which stores are troubled
 //	K site                 nothing may be deleted at this site
 //	L                      the operator's policy for the link
 package catalog
@@ -106,11 +109,12 @@ func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
 // and remembers the first value that was unreadable, so that the rules need no
 // error check at every step.
 type books struct {
-	r      kv.Reader
-	tx     kv.Txn // nil if the call only reads
-	stores []*Store
-	sums   *totals
-	err    error
+	r        kv.Reader
+	tx       kv.Txn // nil if the call only reads
+	stores   map[uint32]*Store
+	sums     *totals
+	troubles *trouble
+	err      error
 }
 
 func reading(r kv.Reader) *books { return &books{r: r} }
@@ -119,6 +123,7 @@ func writing(tx kv.Txn) *books   { return &books{r: tx, tx: tx} }
 // close writes the totals if they were used, and returns the call's outcome.
 func (k *books) close() error {
 	if k.sums != nil && k.tx != nil && k.err == nil {
+		k.sums.noteCatchUp()
 		k.tx.Put(totalsKey, k.sums.encode())
 	}
 	return k.err
@@ -196,7 +201,6 @@ func inlineKey(ino uint64, id BlobID) []byte      { return inoKey('Y', ino, id.S
 func storeKey(store uint32) []byte                { return perStoreKey('S', store) }
 func nameKey(name string) []byte                  { return append([]byte{'A'}, name...) }
 func indexKey(store uint32, serial uint64) []byte { return perStoreKey('I', store, serial) }
-func spareKey(store uint32, serial uint64) []byte { return perStoreKey('U', store, serial) }
 func deadKey(store uint32, place uint64) []byte   { return perStoreKey('D', store, place) }
 func keepKey(site int) []byte                     { return []byte{'K', byte(site)} }
 

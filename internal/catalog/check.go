@@ -26,7 +26,7 @@ func Check(r kv.Reader) error {
 		return len(c.faults) < maxFaults
 	})
 	c.checkStores()
-	c.want.place = c.totals().place
+	c.want.place, c.want.behind = c.totals().place, c.totals().behind
 	c.require(c.want == *c.totals(), "the totals are %+v, and should be %+v", *c.totals(), c.want)
 
 	// Every key that should exist was looked up, so equal counts leave no room for others.
@@ -120,27 +120,25 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 			c.broken(storeKey(held.Store))
 			continue
 		}
-		current := held.Leaving == store.Draining && !store.hasLost(held.Serial)
-		toSurvey := store.survey.After < held.Serial && held.Serial <= store.survey.Through
-		c.require(held.Site == store.Site && (current || toSurvey), "blob %v has not learned the state of %s", b.BlobName, store.Name)
+		c.require(held.Site == store.Site && (held.Leaving == store.Draining || held.Serial > store.marked) &&
+			(!store.GivenUp() || store.doubts(held.Serial)), "blob %v has not learned the state of %s", b.BlobName, store.Name)
+		c.require(b == f.first || f.holders.has(held.Store), "inode %d does not know that it has a copy on %s", f.ino, store.Name)
+	}
+	if surveyed := f.survey.sites; surveyed != 0 && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {
+		c.require(c.whole(b, surveyed) || b.live == c.pending[b.BlobName], "inode %d is taken to be whole, and blob %v is not", f.ino, b.ID)
 	}
 }
 
 func (c *checker) checkStores() {
-	var troubled uint64
+	t := c.trouble()
 	c.eachStore(func(s *Store) {
-		troubled += packBits(s.troubled())
+		c.require(t.stores.has(s.ID) == s.troubled() && t.doubted[s.Site].has(s.ID) == s.InDoubt(), "the summary of the stores is wrong about %s", s.Name)
 		c.requireKey(nameKey(s.Name), appendUints(newValue(4), uint64(s.ID)))
 		c.eachDead(s.ID, everything, func(d Dead) bool {
 			c.expect['D']++
 			c.want.dead++
-			c.requireKey(indexKey(s.ID, d.Serial), Entry{BlobName: d.BlobName, Dead: true}.encode())
-			return true
-		})
-		c.eachEntry(spareKey, s.ID, everything, func(e Entry) bool {
-			c.require(e.Serial <= s.Floor && !c.has(indexKey(s.ID, e.Serial)), "%s: upload %d should not be spared", s.Name, e.Serial)
+			c.requireKey(indexKey(s.ID, d.Serial), Entry{BlobName: d.BlobName, Place: d.Place}.encode())
 			return true
 		})
 	})
-	c.require(troubled == c.troubledStores(), "%d stores are troubled, and %d are counted", troubled, c.troubledStores())
 }

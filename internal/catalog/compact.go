@@ -84,12 +84,12 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 	waiting := 0
 	f.eachBlob(func(b *Blob) bool {
 		// A merge at one site must not take bytes away from the other.
-		if b.Inline != 0 || b.sites() != sites || !b.covers(sites, f.readable) {
+		if b.Inline != 0 || b.sites() != sites || !b.covers(sites, f.available) {
 			waiting++
 			m.Later = m.Later || waiting >= fanIn || b.mostlyDead() || f.pages > 0
 			return true
 		}
-		b = f.withoutLost(b)
+		b = f.asKnown(b)
 		if usable[b.ID] = b; b.live < largeEnough || b.mostlyDead() {
 			candidates = append(candidates, b)
 		}
@@ -197,7 +197,7 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 		if !b.matches(r) || f.blob(b.ID) != nil {
 			return wire.Errorf(wire.Damaged, "the stores disagree about merged blob %v of inode %d", b.ID, m.Ino)
 		}
-		if c, ok := f.committable(r.Copy); ok && !b.soundOn(c.Store) {
+		if c, ok := f.committable(r); ok && !b.soundOn(c.Store) {
 			b.Copies = append(b.Copies, c)
 		}
 	}
@@ -207,11 +207,11 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 			sites |= source.sites()
 		}
 	}
-	if !b.covers(sites, f.readable) {
+	if !b.covers(sites, f.available) {
 		return wire.Errorf(wire.NeedsCopy, "merged blob %v of inode %d is less safe than its sources", b.ID, m.Ino)
 	}
 
-	for _, e := range f.unchanged(m, b.ID) {
+	for _, e := range f.stillMerged(m, b.ID) {
 		f.splice(e.Offset, e.end(), e)
 	}
 	if b.live = f.liveAfter(b); b.live > 0 {
@@ -223,9 +223,9 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 	return f.close()
 }
 
-// unchanged returns the extents of a merged blob that still have the file's
+// stillMerged returns the extents of a merged blob that still have the file's
 // bytes. Neighbours are joined here, as splice does not join them across pages.
-func (f *file) unchanged(m *Merge, id BlobID) (extents []Extent) {
+func (f *file) stillMerged(m *Merge, id BlobID) (extents []Extent) {
 	var at uint64
 	for _, piece := range m.Pieces {
 		for _, now := range f.overlapping(piece.Offset, piece.end()) {

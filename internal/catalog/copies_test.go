@@ -12,15 +12,15 @@ func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
 	w := newWorld(t)
 	old := w.write("old", north1, south1)
 	w.restart(south1, w.serial[south1])
-	if w.store(south1).Surveying() {
-		t.Error("a plain restart started a survey")
+	if w.survey(south1); w.debts().Files != 0 {
+		t.Error("a plain restart lost a copy")
 	}
 	w.write("new", north1, south1)
 
 	w.restart(south1, old.Receipts[1].Copy.Serial)
 	layout := w.layout(ino, 0)
-	if len(layout.Blobs[0].Copies) != 2 || len(layout.Blobs[1].Copies) != 1 || wire.Sites(layout.Sites) != northOnly {
-		t.Errorf("even before the survey, the lost copy should not count: %v", layout)
+	if wire.Sites(layout.Sites) != northOnly {
+		t.Errorf("even before the comparison, the lost copy should not count: %v", layout)
 	}
 	w.survey(south1)
 	if debts := w.debts(); debts.Files != 1 || debts.Bytes != 3 || len(w.queued(Endangered)) != 1 {
@@ -28,33 +28,31 @@ func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
 	}
 }
 
-func TestRegisteringAgainWithTheSameBootKeepsTheLife(t *testing.T) {
+func TestRegisteringAgainWithTheSameBootKeepsTheIncarnation(t *testing.T) {
 	w := newWorld(t)
 	register := func(tx kv.Txn, _ uint32) (*Store, error) {
 		return Register(tx, "new", 0, &wire.RegisterStore{Boot: 5, LastSerial: 9<<wire.LifeShift | 3})
 	}
-	if first, second := w.alter(register, 0), w.alter(register, 0); first.Life != 10 || second.Life != 10 || first.ID != second.ID {
+	if first, second := w.alter(register, 0), w.alter(register, 0); first.Incarnation != 10 || second.Incarnation != 10 || first.ID != second.ID {
 		t.Errorf("%+v, then %+v", first, second)
 	}
 	if !Kept(w.keys, 0) {
-		t.Error("a new store's unknown copies are not protected from the sweep")
+		t.Error("a new store's unknown copies are not protected from deletion")
 	}
 }
 
 func TestAnUploadIsEitherCommittedOrDeleted(t *testing.T) {
 	w := newWorld(t)
 	abandoned, slow, slower := w.upload(ino, []byte("a"), north1, south1), w.upload(ino, []byte("b"), north1, south1), w.upload(ino, []byte("c"), north1, south1)
-	w.sweep(north1, nameOf(slow), nameOf(slower))
+	w.sweep(north1)
+	_, doomed := w.condemn(north1, nameOf(slow), nameOf(slower))
 	w.wantError(w.append(abandoned), wire.NeedsCopy)
 	w.must(w.append(slow))
 
-	spared, err := Spared(w.keys, north1, 0)
-	w.must(err)
-	w.update(func(tx kv.Txn) error { return Condemn(tx, north1, spared) })
-	w.wantError(w.append(slower), wire.NeedsCopy)
-	if n := w.deleteDead(north1); n != 2 || string(w.read(ino)) != "b" {
-		t.Errorf("%d copies were deleted", n)
+	if n := w.deleteDead(north1); len(doomed) != 1 || n != 2 || string(w.read(ino)) != "b" {
+		t.Errorf("%d copies were condemned, and then %d deleted", len(doomed), n)
 	}
+	w.wantError(w.append(slower), wire.NeedsCopy)
 }
 
 func TestAReceiptCannotBringBackADeadCopy(t *testing.T) {
@@ -63,7 +61,7 @@ func TestAReceiptCannotBringBackADeadCopy(t *testing.T) {
 	w.must(w.save(ino, nil, truncate(0)))
 	w.wantError(w.append(u), wire.NeedsCopy)
 	if w.deleteDead(north1) != 0 {
-		t.Error("a copy above the floor was deleted")
+		t.Error("a copy that has not been compared was deleted")
 	}
 	for _, store := range []uint32{north1, south1} {
 		if w.sweep(store); w.deleteDead(store) != 1 {
@@ -92,6 +90,7 @@ func TestKeepStraysStopsDeletionAtOneSite(t *testing.T) {
 	w := newWorld(t)
 	w.upload(ino, []byte("diverged"), north1, south1)
 	w.update(func(tx kv.Txn) error { KeepStrays(tx, 1); return nil })
+	w.hear(south1)
 	w.sweep(north1)
 	w.sweep(south1)
 	if north, south := w.deleteDead(north1), w.deleteDead(south1); north != 1 || south != 0 {
@@ -116,6 +115,7 @@ func TestAStoreThatWasGivenUpBringsBackTheLastCopy(t *testing.T) {
 	}
 	w.hear(south1)
 	w.sweep(south1)
+	w.prove()
 	if w.deleteDead(south1) != 0 || string(w.read(ino)) != "data" || w.debts().UnreachableFiles != 0 {
 		t.Errorf("debts: %v", w.debts())
 	}

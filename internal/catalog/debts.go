@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -74,14 +75,24 @@ func (b *Blob) condition() condition {
 type totals struct {
 	place  uint64 // the last given out, in any queue
 	files  tally
-	bytes  uint64 // of the blobs that are owing
-	untidy uint64 // blobs
-	dead   uint64 // copies
-	inline uint64 // bytes that have yet to settle
+	bytes  uint64     // of the blobs that are owing
+	untidy uint64     // blobs
+	dead   uint64     // copies
+	inline uint64     // bytes that have yet to settle
+	behind wire.Sites // those that missed a save, and have not caught up since
+}
+
+// noteCatchUp clears the mark of a site that lacks only what no site has.
+func (t *totals) noteCatchUp() {
+	for site, lacking := range t.files.lacking {
+		if lacking <= t.files.lost {
+			t.behind &^= wire.SiteSet(site)
+		}
+	}
 }
 
 func (t *totals) encode() []byte {
-	return t.files.append(appendUints(newValue(32), t.place, t.bytes, t.untidy, t.dead, t.inline))
+	return t.files.append(appendUints(newValue(32), t.place, t.bytes, t.untidy, t.dead, t.inline, uint64(t.behind)))
 }
 
 func (k *books) totals() *totals {
@@ -89,6 +100,7 @@ func (k *books) totals() *totals {
 		t := new(totals)
 		k.load(totalsKey, func(d *decoder) {
 			d.uints(&t.place, &t.bytes, &t.untidy, &t.dead, &t.inline)
+			t.behind = wire.Sites(d.upTo(uint64(wire.BothSites)))
 			t.files = d.tally()
 		})
 		k.sums = t
@@ -118,7 +130,7 @@ func AddTotals(tx kv.Txn, before, after kv.Reader) error {
 	k, from, to := writing(tx), reading(before), reading(after)
 	t, minus, plus := k.totals(), from.totals(), to.totals()
 	t.files.replace(minus.files, plus.files)
-	t.place = max(t.place, plus.place)
+	t.place, t.behind = max(t.place, plus.place), t.behind|plus.behind
 	t.bytes += plus.bytes - minus.bytes
 	t.untidy += plus.untidy - minus.untidy
 	t.dead += plus.dead - minus.dead
@@ -168,9 +180,7 @@ func DebtsFor(r kv.Reader, sites wire.Sites) (*wire.Debts, error) {
 			debts.KeptSites |= uint32(wire.SiteSet(site))
 		}
 	}
-	if k.troubled() {
-		k.eachStore(func(s *Store) { debts.StoresInSurvey += uint32(packBits(s.Surveying())) })
-	}
+	k.eachStore(func(s *Store) { debts.StoresInSurvey += uint32(packBits(s.InDoubt() || s.Marking())) })
 	return debts, k.close()
 }
 
@@ -211,7 +221,7 @@ type Debt struct {
 }
 
 func (f *file) debt(b *Blob) Debt {
-	debt := Debt{Blob: f.withoutLost(b), Place: b.place}
+	debt := Debt{Blob: f.asKnown(b), Place: b.place}
 	if b.Inline != 0 {
 		debt.Bytes = f.inlineBytes(b)
 	}
@@ -236,22 +246,12 @@ func EachDebt(r kv.Reader, need Need, span Span, visit func(Debt) bool) error {
 	return k.close()
 }
 
-// Shortfalls returns up to limit of a file's blobs that a save could not build
-// on while it must reach the given sites.
-func Shortfalls(r kv.Reader, ino uint64, sites wire.Sites, limit int) (debts []Debt, err error) {
-	f, _ := reading(r).open(ino)
-	f.eachBlob(func(b *Blob) bool {
-		if !f.whole(b, sites) {
-			debts = append(debts, f.debt(b))
-		}
-		return len(debts) < limit
-	})
-	return debts, f.close()
-}
-
-// EachBlob visits a file's blobs, with the copies that are not known to be lost.
+// EachBlob visits a file's blobs, without the copies that have been given up.
 func EachBlob(r kv.Reader, ino uint64, visit func(*Blob) bool) error {
 	f, _ := reading(r).open(ino)
-	f.eachBlob(func(b *Blob) bool { return visit(f.withoutLost(b)) })
+	f.eachBlob(func(b *Blob) bool {
+		b.Copies = slices.DeleteFunc(b.Copies, func(c Copy) bool { return f.store(c.Store) == nil || f.store(c.Store).GivenUp() })
+		return visit(b)
+	})
 	return f.close()
 }

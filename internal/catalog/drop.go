@@ -44,7 +44,7 @@ func (f *file) dropSome() (done bool) {
 			return len(blobs) < batch
 		})
 		for _, b := range blobs {
-			f.remove(b, f.version)
+			f.remove(b)
 		}
 	}
 	if end != infinity || f.blobs > 0 {

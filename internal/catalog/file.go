@@ -11,20 +11,23 @@ type head struct {
 	version uint64     // of its layout; at least the number of the record that last saved it
 	savedAt wire.Sites // the sites that its last save was meant for
 	blobs   uint64
-	pages   uint64 // besides tail
-	churn   uint64 // blobs added since compaction last looked at it
-	review  uint64 // its place in the queue of fragmented files, or zero
-	short   tally  // of its blobs
-	first   *Blob  // one of its blobs, or nil
+	pages   uint64   // besides tail
+	churn   uint64   // blobs added since compaction last looked at it
+	review  uint64   // its place in the queue of fragmented files, or zero
+	short   tally    // of its blobs
+	holders storeSet // every store that has had a copy of a blob other than first
+	survey  survey
+	first   *Blob // one of its blobs, or nil
 	tail    *page
 }
 
 func (h *head) encode(ino uint64) []byte {
-	plain := h.pages == 0 && h.churn == 0 && h.review == 0 && h.short == tally{}
+	plain := h.pages == 0 && h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
 	v := appendUints(newValue(64+10*len(h.tail.extents)), h.version, h.blobs,
 		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil))
 	if !plain {
 		v = h.short.append(appendUints(v, h.pages, h.churn, h.review))
+		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.ticket), string(h.holders))
 	}
 	if h.first != nil {
 		v = h.first.append(v)
@@ -40,6 +43,8 @@ func (d *decoder) head(ino uint64) (h head) {
 	if !plain {
 		d.uints(&h.pages, &h.churn, &h.review)
 		h.short = d.tally()
+		h.survey = survey{wire.Sites(d.upTo(uint64(wire.BothSites))), d.Uint(), d.Uint()}
+		h.holders = d.Bytes()
 	}
 	if hasBlob {
 		h.first = d.blob(ino)
@@ -190,6 +195,7 @@ func (f *file) add(b *Blob, inline []byte) {
 		f.tx.Put(inlineKey(f.ino, b.ID), inline)
 	}
 	f.requeue(b, condition{}, b.condition())
+	f.checkSurvey(b)
 	f.put(b)
 }
 
@@ -198,21 +204,25 @@ func (f *file) change(b *Blob, do func()) {
 	before := b.condition()
 	do()
 	f.requeue(b, before, b.condition())
+	f.checkSurvey(b)
 	f.put(b)
 }
 
 func (f *file) put(b *Blob) {
 	if b != f.first {
+		for _, c := range b.Copies {
+			f.holders = f.holders.with(c.Store, true)
+		}
 		f.tx.Put(blobKey(f.ino, b.ID), b.append(newValue(48)))
 	}
 }
 
-// remove ends a blob that layouts from the given version on do not have. Inline
+// remove ends a blob that layouts from the present version on do not have. Inline
 // bytes go at once, since readers got them with the layout.
-func (f *file) remove(b *Blob, version uint64) {
+func (f *file) remove(b *Blob) {
 	f.requeue(b, b.condition(), condition{})
 	for _, c := range b.Copies {
-		f.bury(c.Store, Dead{BlobName: b.BlobName, Serial: c.Serial, Version: version})
+		f.buryCopy(b, c)
 	}
 	if b.Inline != 0 {
 		f.tx.Delete(inlineKey(f.ino, b.ID))
@@ -233,7 +243,7 @@ func (f *file) release(uses []use) {
 		}
 		wasted := b.mostlyDead()
 		if b.live += uint64(u.bytes); b.live == 0 {
-			f.remove(b, f.version)
+			f.remove(b)
 			continue
 		}
 		f.put(b)

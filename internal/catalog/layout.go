@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -38,7 +36,7 @@ func Layout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.La
 				f.broken(blobKey(ino, e.Blob))
 				return false
 			}
-			blob := f.withoutLost(b).Wire()
+			blob := f.asKnown(b).Wire()
 			if b.Inline != 0 {
 				if b.Size > inline {
 					return false
@@ -74,12 +72,22 @@ func Sites(r kv.Reader, env Env, ino uint64, c Contents) (wire.Sites, error) {
 
 func (f *file) sites(env Env) wire.Sites {
 	sites := f.recordedAt(env)
-	if f.blobs == 0 || f.short.single == 0 && !f.troubled() {
+	doubted := f.trouble().doubted
+	if f.blobs == 0 || f.short.single == 0 && !f.mayUse(doubted[0]) && !f.mayUse(doubted[1]) {
+		return sites
+	}
+	if f.blobs > fewBlobs { // too many to look at, so a site counts only if the head vouches for it
+		for site := range doubted {
+			vouched := f.short.lacking[site] == 0 && !f.mayUse(doubted[site]) || env.Sites.Has(site) && f.knownWhole(env.Sites)
+			if !vouched {
+				sites &^= wire.SiteSet(site)
+			}
+		}
 		return sites
 	}
 	f.eachBlob(func(b *Blob) bool {
 		if b.Inline == 0 {
-			sites &= f.withoutLost(b).sites()
+			sites &= f.asKnown(b).sites()
 		}
 		return sites != 0
 	})
@@ -99,17 +107,6 @@ func (f *file) recordedAt(env Env) wire.Sites {
 		return env.Sites
 	}
 	return wire.BothSites
-}
-
-// withoutLost returns b, or a duplicate without the copies whose loss is known
-// but has not yet been entered in its record.
-func (k *books) withoutLost(b *Blob) *Blob {
-	if len(b.Copies) == 0 || !k.troubled() || !slices.ContainsFunc(b.Copies, k.lost) {
-		return b
-	}
-	rest := *b
-	rest.Copies = slices.DeleteFunc(slices.Clone(b.Copies), k.lost)
-	return &rest
 }
 
 // peekingStores reads the table of stores as it is committed. An open must not

@@ -117,7 +117,10 @@ func (m *model) dispensable(store uint32) bool {
 	safe := true
 	for ino := range m.want {
 		m.must(EachBlob(m.keys, ino, func(b *Blob) bool {
-			safe = safe && (b.Inline != 0 || slices.ContainsFunc(b.Copies, func(c Copy) bool { return c.Store != store && !c.Damaged }))
+			safe = safe && (b.Inline != 0 || slices.ContainsFunc(b.Copies, func(c Copy) bool {
+				_, there := m.disks[c.Store][c.Serial]
+				return c.Store != store && !c.Damaged && there
+			}))
 			return safe
 		}))
 	}
@@ -155,6 +158,7 @@ func (m *model) upkeep(id uint32) {
 }
 
 func (m *model) repair() {
+	m.prove()
 	for need := Endangered; need <= Untidy; need++ {
 		for _, d := range m.queued(need) {
 			blob := d.Wire()

@@ -117,8 +117,8 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 			return nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
 		}
 		// A copy at a site that has been dropped is of no use without this record, and
-		// would keep the file from being counted as single-site. The sweep finds it.
-		if c, ok := s.committable(r.Copy); ok && s.env.Sites.Has(c.Site) && !b.soundOn(c.Store) {
+		// would keep the file from being counted as single-site. An inventory finds it.
+		if c, ok := s.committable(r); ok && s.env.Sites.Has(c.Site) && !b.soundOn(c.Store) {
 			b.Copies = append(b.Copies, c)
 		}
 	}
@@ -207,12 +207,13 @@ func (s *saving) checkSafety(stored uint64) error {
 	return s.err
 }
 
-// baseIsWhole reports whether what survives of the old generation is safe. In a
-// healthy grid the head knows. Otherwise it takes a look at each blob, of which
-// compaction leaves few, but never at the extents.
+// baseIsWhole reports whether what survives of the old generation is known to be safe.
 func (s *saving) baseIsWhole() bool {
-	if s.env.Sites == wire.BothSites && s.short.single == 0 && !s.troubled() {
+	if s.knownWhole(s.env.Sites) {
 		return true
+	}
+	if s.blobs > fewBlobs {
+		return s.env.Sites == wire.BothSites && !s.mayUse(s.trouble().stores) && s.dropsAllThatIsShort()
 	}
 	whole := true
 	s.eachBlob(func(b *Blob) bool {
@@ -222,13 +223,23 @@ func (s *saving) baseIsWhole() bool {
 	return whole
 }
 
-func (k *books) whole(b *Blob, sites wire.Sites) bool {
-	return b.Inline != 0 || b.covers(sites, k.readable)
+// dropsAllThatIsShort reports whether the save ends every blob that is not at both sites.
+func (s *saving) dropsAllThatIsShort() bool {
+	short := s.short.single
+	for _, u := range s.uses[:min(len(s.uses), batch)] {
+		if b := s.blob(u.id); b != nil && s.liveAfter(b) == 0 {
+			short -= b.condition().short.single
+		}
+	}
+	return short == 0
 }
 
 func (s *saving) commit(uploads []*wire.Upload) {
 	s.version = max(s.version+1, s.env.Record)
 	s.savedAt = s.env.Sites
+	if s.env.Sites != wire.BothSites {
+		s.totals().behind |= wire.BothSites &^ s.env.Sites
+	}
 	s.releaseOrDefer(slices.DeleteFunc(s.uses, func(u use) bool { return s.isFresh(u.id) }))
 	for i, b := range s.fresh {
 		if b.live > 0 {

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"math"
-	"slices"
 
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -14,25 +13,36 @@ type Store struct {
 	Name    string
 	Site    int
 	Address string
-	Life    uint64
 	Room
 
-	Down     bool // silent
-	Gone     bool // silent for so long that its copies are given up
+	State    State
 	Draining bool
-	Removed  bool // gone by an operator's word, and not taken back without it
 
-	// Floor is the serial at or below which only spared uploads can be committed.
-	// It never falls.
-	Floor uint64
-	// Swept is the serial through which its disk has been compared with the index.
-	Swept uint64
+	// Incarnation numbers one run of the store on one disk. A copy's serial begins
+	// with the incarnation that made it, so no two disks ever give the same serial.
+	Incarnation uint64
+	// Compared is the serial through which the index has been compared with the
+	// present disk. Copies of earlier incarnations that lie above it are in doubt.
+	Compared uint64
 
-	boot   uint64
-	erased uint64 // a disk that has made fewer writes than this has copies that were deleted
-	lost   []Span // serials that it came back without
-	survey Span   // serials whose blobs have yet to learn of a change in its state
+	boot uint64 // of the registration that began the incarnation
+	// revision rises whenever an inventory or a verdict that is on its way may have
+	// become false, so that it can be refused when it arrives.
+	revision uint64
+	// marked is the serial through which blobs have been told whether it is draining.
+	marked uint64
 }
+
+// State is whether a store can be counted on.
+type State uint8
+
+// The states, from best to worst.
+const (
+	Up      State = iota
+	Down          // silent, or its disk is failing; its copies are expected back
+	Gone          // down for so long that its copies are given up
+	Removed       // gone by an operator's word, and not taken back without it
+)
 
 // Room is how much a store can take.
 type Room struct {
@@ -40,24 +50,35 @@ type Room struct {
 	Full           bool
 }
 
-// Surveying reports whether Survey has work to do.
-func (s *Store) Surveying() bool { return s.survey.After < s.survey.Through }
-
-// troubled reports whether a blob's record may say too much of a copy here.
-func (s *Store) troubled() bool { return s.Down && !s.Gone || s.Surveying() }
-
-func (s *Store) hasLost(serial uint64) bool {
-	return s.Gone || slices.ContainsFunc(s.lost, func(l Span) bool { return l.After < serial && serial <= l.Through })
-}
-
-func (s *Store) resurvey(span Span) {
-	if s.Surveying() {
-		span = Span{min(span.After, s.survey.After), max(span.Through, s.survey.Through)}
-	}
-	s.survey = span
-}
+// FirstSerial is below every serial that a store gives, as incarnations start at one.
+const FirstSerial = 1 << wire.LifeShift
 
 var everything = Span{0, math.MaxUint64}
+
+// Began returns the serial that the present incarnation's copies come after.
+func (s *Store) Began() uint64 { return s.Incarnation << wire.LifeShift }
+
+// InDoubt reports whether the index may list copies that the disk lacks.
+func (s *Store) InDoubt() bool { return s.Compared < s.Began() }
+
+func (s *Store) doubts(serial uint64) bool { return s.Compared < serial && serial <= s.Began() }
+
+// GivenUp reports whether the store's copies are taken to be lost.
+func (s *Store) GivenUp() bool { return s.State >= Gone }
+
+// Marking reports whether MarkLeaving has work to do.
+func (s *Store) Marking() bool { return s.marked < everything.Through }
+
+// troubled reports whether a blob's record may say too much of a copy here.
+func (s *Store) troubled() bool { return s.State == Down || s.InDoubt() }
+
+// endIncarnation voids every receipt, inventory and order to delete that the store
+// has in flight, and puts in doubt the copies above the given serial. Unless this
+// is part of a registration, the store's next heartbeat is told to register.
+func (s *Store) endIncarnation(trusted uint64) {
+	s.Incarnation, s.boot, s.Compared = s.Incarnation+1, 0, min(s.Compared, trusted)
+	s.revision++
+}
 
 // Info returns what clients know of the store.
 func (s *Store) Info() *wire.StoreInfo {
@@ -66,9 +87,9 @@ func (s *Store) Info() *wire.StoreInfo {
 		Capacity: s.Capacity, Free: s.Free, Full: s.Full,
 	}
 	switch {
-	case s.Gone:
+	case s.GivenUp():
 		info.State = wire.StoreInfo_GONE
-	case s.Down:
+	case s.State == Down:
 		info.State = wire.StoreInfo_DOWN
 	case s.Draining:
 		info.State = wire.StoreInfo_DRAINING
@@ -77,37 +98,31 @@ func (s *Store) Info() *wire.StoreInfo {
 }
 
 func (s *Store) encode() []byte {
-	v := appendUints(newValue(128), uint64(s.ID), uint64(s.Site), s.Life, s.boot, s.Capacity, s.Free,
-		s.Floor, s.Swept, s.erased, s.survey.After, s.survey.Through,
-		packBits(s.Full, s.Down, s.Gone, s.Draining, s.Removed), uint64(len(s.lost)))
-	for _, l := range s.lost {
-		v = appendUints(v, l.After, l.Through)
-	}
+	v := appendUints(newValue(128), uint64(s.ID), uint64(s.Site), uint64(s.State), s.Incarnation, s.Compared,
+		s.boot, s.revision, s.marked, s.Capacity, s.Free, packBits(s.Full, s.Draining))
 	return appendString(appendString(v, s.Name), s.Address)
 }
 
 func (d *decoder) store() *Store {
-	s := &Store{ID: uint32(d.upTo(math.MaxUint32)), Site: int(d.upTo(1))}
-	d.uints(&s.Life, &s.boot, &s.Capacity, &s.Free, &s.Floor, &s.Swept, &s.erased, &s.survey.After, &s.survey.Through)
-	d.bits(&s.Full, &s.Down, &s.Gone, &s.Draining, &s.Removed)
-	for range d.count() {
-		s.lost = append(s.lost, Span{d.Uint(), d.Uint()})
-	}
+	s := &Store{ID: uint32(d.upTo(math.MaxUint32)), Site: int(d.upTo(1)), State: State(d.upTo(uint64(Removed)))}
+	d.uints(&s.Incarnation, &s.Compared, &s.boot, &s.revision, &s.marked, &s.Capacity, &s.Free)
+	d.bits(&s.Full, &s.Draining)
 	s.Name, s.Address = string(d.Bytes()), string(d.Bytes())
 	return s
 }
 
 // store returns a store, or nil if there is none with that number.
 func (k *books) store(id uint32) (s *Store) {
-	for _, s := range k.stores {
-		if s.ID == id {
-			return s
-		}
+	if s := k.stores[id]; s != nil {
+		return s
 	}
 	if !k.load(storeKey(id), func(d *decoder) { s = d.store() }) {
 		return nil
 	}
-	k.stores = append(k.stores, s)
+	if k.stores == nil {
+		k.stores = make(map[uint32]*Store)
+	}
+	k.stores[id] = s
 	return s
 }
 
@@ -121,33 +136,19 @@ func (k *books) eachStore(visit func(*Store)) {
 	})
 }
 
-func (k *books) troubledStores() (n uint64) {
-	k.load(troubleKey, func(d *decoder) { n = d.Uint() })
-	return n
-}
-
-// troubled reports whether any store is. If none is, blobs' records can be
-// believed without a look at the table.
-func (k *books) troubled() bool { return k.troubledStores() > 0 }
-
-func (k *books) lost(c Copy) bool {
+// available reports whether a copy is known to be on a disk that answers. Only
+// such copies make a save safe, or another copy needless.
+func (k *books) available(c Copy) bool {
 	s := k.store(c.Store)
-	return s == nil || s.hasLost(c.Serial)
+	return s != nil && s.State == Up && !s.doubts(c.Serial)
 }
-
-func (k *books) readable(c Copy) bool { return !k.lost(c) && !k.store(c.Store).Down }
 
 // alter runs do, which changes a store, and writes the result.
 func (k *books) alter(s *Store, do func()) {
-	before := s.troubled()
+	before := *s
 	do()
-	if !s.Surveying() {
-		s.lost = slices.DeleteFunc(s.lost, func(l Span) bool { return l.Through <= s.Floor })
-	}
 	k.tx.Put(storeKey(s.ID), s.encode())
-	if s.troubled() != before {
-		k.tx.Put(troubleKey, appendUints(newValue(4), k.troubledStores()+packBits(!before)-packBits(before)))
-	}
+	k.noteTrouble(&before, s)
 }
 
 // changeStore is alter as a call of its own.
@@ -173,7 +174,7 @@ func (k *books) noStore(which any) error {
 func Stores(r kv.Reader) (stores []*wire.StoreInfo, err error) {
 	k := reading(r)
 	k.eachStore(func(s *Store) {
-		if !s.Removed {
+		if s.State != Removed {
 			stores = append(stores, s.Info())
 		}
 	})
@@ -213,100 +214,72 @@ func (k *books) storeNamed(name string) *Store {
 	return k.store(id)
 }
 
-// Register begins a store's new life. Whatever serials lie between the last on
-// its disk and the new life are lost from this transaction on, be they none,
-// as after a restart, or all, as after a wipe.
+// Register begins a store's next incarnation. If its disk bears the stamp of the
+// one before, it is that disk or a backup of it, and what was compared up to its
+// last serial still holds. Of any other disk nothing is assumed.
 func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store, error) {
 	k := writing(tx)
 	s := k.storeNamed(name)
 	if s == nil {
-		s = &Store{ID: 1, Name: name, Site: site}
+		s = &Store{ID: 1, Name: name, Site: site, Compared: FirstSerial, marked: everything.Through}
 		k.eachStore(func(other *Store) { s.ID = other.ID + 1 })
 	}
-	life := max(s.Life, req.LastSerial>>wire.LifeShift) + 1
+	onDisk := max(req.Stamp, req.LastSerial>>wire.LifeShift)
 	switch {
-	case s.Removed:
+	case s.State == Removed:
 		return nil, wire.Errorf(wire.NotPermitted, "store %s was removed from the grid; `twinfs node add` takes it back", name)
 	case s.Site != site || site < 0 || site > 1:
 		return nil, wire.Errorf(wire.Invalid, "store %s cannot move to site %d", name, site)
-	case life >= 1<<(64-wire.LifeShift):
+	case max(s.Incarnation, onDisk) >= 1<<(63-wire.LifeShift):
 		return nil, wire.Errorf(wire.OverLimit, "store %s has run out of serials; give it a new name", name)
 	}
-	if s.Life == 0 {
+	if s.Incarnation == 0 {
 		tx.Put(nameKey(name), appendUints(newValue(4), uint64(s.ID)))
-		if req.LastSerial > 0 {
-			KeepStrays(tx, site) // it has copies from a history that this catalog does not know
-		}
+	}
+	if onDisk > s.Incarnation && req.LastSerial > 0 {
+		tx.Put(keepKey(site), newValue(1)) // the disk is from a history that this catalog does not know
 	}
 	k.alter(s, func() {
-		s.Address = req.Address
-		s.hear(Room{req.Capacity, req.Free, req.Full})
-		if s.boot != req.Boot || s.Life == 0 {
-			s.boot, s.Life = req.Boot, life
-			k.lose(s, Span{req.LastSerial, life << wire.LifeShift})
-			if req.LastWrite < s.erased {
-				s.Swept = 0
-			}
+		s.Address, s.State, s.Room = req.Address, Up, Room{req.Capacity, req.Free, req.Full}
+		if s.boot == req.Boot && s.boot != 0 {
+			return // the same request again
+		}
+		trusted := uint64(FirstSerial)
+		if req.Stamp == s.Incarnation {
+			trusted = max(trusted, req.LastSerial)
+		}
+		s.Incarnation = max(s.Incarnation, onDisk)
+		s.endIncarnation(trusted)
+		s.boot = req.Boot
+		if req.LastSerial <= s.Compared && !k.hasEntries(s.ID, Span{s.Compared, s.Began()}) {
+			s.Compared = s.Began() // neither side has anything to compare
 		}
 	})
 	return s, k.close()
 }
 
-func (k *books) lose(s *Store, span Span) {
-	s.lost = append(slices.DeleteFunc(s.lost, func(l Span) bool { return l.After >= span.After }), span)
-	known := false
-	for _, keyOf := range []func(uint32, uint64) []byte{indexKey, spareKey} {
-		k.scanSpan(span, func(serial uint64) []byte { return keyOf(s.ID, serial) }, func(_, _ []byte) bool {
-			known = true
-			return false
-		})
-	}
-	if known {
-		s.resurvey(span)
-	}
-	if known || span.After < s.Floor {
-		s.Swept = 0 // an old disk also has copies that were deleted since
-	}
-}
-
-func (s *Store) hear(room Room) {
-	if s.Gone {
-		s.Swept = 0 // the sweep takes back the copies that are still of use
-	}
-	s.Room, s.Down, s.Gone = room, false, false
-}
-
-// Heard records a heartbeat from a store in the given life, and takes the store
-// back if it was down or gone. It changes nothing if that life is over.
-func Heard(tx kv.Txn, id uint32, life uint64, room Room) (*Store, error) {
+// Heard records a heartbeat from a store in the given incarnation. It changes
+// nothing if that one is over, as it is once the store has been given up.
+func Heard(tx kv.Txn, id uint32, incarnation uint64, room Room) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
-		if s.Life == life && !s.Removed {
-			s.hear(room)
+		if s.Incarnation == incarnation && !s.GivenUp() {
+			s.State, s.Room = Up, room
 		}
 	})
 }
 
-// MarkDown records that a store is silent.
+// MarkDown records that a store is silent, or that its disk is failing.
 func MarkDown(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) { s.Down = true })
+	return changeStore(tx, id, func(_ *books, s *Store) { s.State = max(s.State, Down) })
 }
 
-// GiveUp stops counting on the copies of a store that is down.
+// GiveUp stops counting on the copies of a store that is down: until it registers
+// again, its inventory is taken to be empty.
 func GiveUp(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
-		if s.Down && !s.Gone {
-			s.Gone = true
-			s.resurvey(everything)
-		}
-	})
-}
-
-// Drain has a store's copies moved to others.
-func Drain(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) {
-		if !s.Draining {
-			s.Draining = true
-			s.resurvey(everything)
+		if s.State == Down {
+			s.State = Gone
+			s.endIncarnation(0)
 		}
 	})
 }
@@ -314,31 +287,56 @@ func Drain(tx kv.Txn, id uint32) (*Store, error) {
 // Remove gives a store up for good.
 func Remove(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
-		s.Removed, s.Gone, s.Down = true, true, true
-		s.resurvey(everything)
+		s.State = Removed
+		s.endIncarnation(0)
 	})
+}
+
+// Drain has a store's copies moved to others.
+func Drain(tx kv.Txn, id uint32) (*Store, error) {
+	return changeStore(tx, id, func(_ *books, s *Store) { s.setDraining(true) })
 }
 
 // Reinstate undoes Drain and Remove.
 func Reinstate(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
-		if s.Draining {
-			s.resurvey(everything)
-		}
-		s.Draining, s.Removed = false, false
+		s.setDraining(false)
+		s.State = min(s.State, Gone)
 	})
 }
 
-// KeepStrays stops all deletion at a site until ReleaseStrays. After a forced
-// promotion, what looks abandoned or dead there may belong to files that only
-// that site knew of.
-func KeepStrays(tx kv.Txn, site int) { tx.Put(keepKey(site), newValue(1)) }
+func (s *Store) setDraining(draining bool) {
+	if s.Draining != draining {
+		s.Draining, s.marked = draining, 0
+	}
+}
 
-// ReleaseStrays undoes KeepStrays.
+// KeepStrays is for a catalog that may be behind a site's disks, as after a restore
+// or a forced promotion. What looks abandoned there may belong to files that it does
+// not know, so nothing is deleted until ReleaseStrays. And the history that it missed
+// may have deleted copies, so every inventory is compared again.
+func KeepStrays(tx kv.Txn, site int) {
+	tx.Put(keepKey(site), newValue(1))
+	k := writing(tx)
+	table, _ := Table(tx) // a damaged row is refused wherever it is used
+	for _, s := range table {
+		if s.Site == site && !s.GivenUp() {
+			k.alter(s, func() { s.endIncarnation(FirstSerial) })
+		}
+	}
+}
+
+// ReleaseStrays lets deletion go on at a site.
 func ReleaseStrays(tx kv.Txn, site int) { tx.Delete(keepKey(site)) }
 
-// Kept reports whether KeepStrays is in force.
+// Kept reports whether deletion is stopped at a site.
 func Kept(r kv.Reader, site int) bool {
 	_, ok := r.Get(keepKey(site))
 	return ok
+}
+
+// StandIn writes a row for s that accepts receipts with serials below FirstSerial.
+// A bulk load, whose files have no real contents, makes its saves against such rows.
+func StandIn(tx kv.Txn, s *Store) {
+	tx.Put(storeKey(s.ID), (&Store{ID: s.ID, Name: s.Name, Site: s.Site, marked: everything.Through}).encode())
 }

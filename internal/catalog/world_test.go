@@ -1,9 +1,9 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -89,22 +89,30 @@ func (w *world) store(id uint32) *Store {
 	return s
 }
 
-// restart brings a store back with only the serials through last.
+// restart brings a store back with only the serials through last. With none, its disk is new.
 func (w *world) restart(id uint32, last uint64) {
-	for serial := range w.disks[id] {
-		if serial > last {
-			delete(w.disks[id], serial)
-		}
+	var stamp uint64
+	if last > 0 {
+		stamp = w.serial[id] >> wire.LifeShift
 	}
-	w.number++
-	w.serial[id] = w.alter(func(tx kv.Txn, id uint32) (*Store, error) {
-		return Register(tx, fmt.Sprint("store", id), siteOf(id), &wire.RegisterStore{Boot: w.number, LastSerial: last})
-	}, id).Life << wire.LifeShift
+	maps.DeleteFunc(w.disks[id], func(serial uint64, _ kept) bool { return serial > last })
+	w.register(id, stamp, last)
 }
 
+func (w *world) register(id uint32, stamp, last uint64) {
+	w.number++
+	w.serial[id] = w.alter(func(tx kv.Txn, id uint32) (*Store, error) {
+		return Register(tx, fmt.Sprint("store", id), siteOf(id), &wire.RegisterStore{Boot: w.number, LastSerial: last, Stamp: stamp})
+	}, id).Began()
+}
+
+// survey tells the blobs of a change in a store's state.
 func (w *world) survey(id uint32) {
-	for w.store(id).Surveying() {
-		w.alter(Survey, id)
+	for s := w.store(id); s.InDoubt() && s.State != Down; s = w.store(id) {
+		w.must(w.reconcile(w.observe(id, Span{s.Compared, s.Began()})))
+	}
+	for w.store(id).Marking() {
+		w.alter(MarkLeaving, id)
 	}
 }
 
@@ -113,8 +121,14 @@ func (w *world) giveUp(id uint32) {
 	w.alter(GiveUp, id)
 }
 
+// hear has a store send a heartbeat, and register if it is told to.
 func (w *world) hear(id uint32) {
-	w.alter(func(tx kv.Txn, id uint32) (*Store, error) { return Heard(tx, id, w.store(id).Life, Room{}) }, id)
+	incarnation := w.serial[id] >> wire.LifeShift
+	if w.store(id).Incarnation != incarnation {
+		w.register(id, incarnation, w.serial[id])
+		return
+	}
+	w.alter(func(tx kv.Txn, id uint32) (*Store, error) { return Heard(tx, id, incarnation, Room{}) }, id)
 }
 
 func (w *world) put(store uint32, name BlobName, data []byte) *wire.Receipt {
@@ -182,6 +196,9 @@ func (w *world) bytesOf(b *wire.Blob) []byte {
 	data := b.Inline
 	for _, c := range b.Copies {
 		copied, ok := w.disks[c.Store][c.Serial]
+		if !ok && w.store(c.Store).doubts(c.Serial) {
+			continue // readers may try it, but it is not counted
+		}
 		if !ok || copied.name.ID != IDOf(b.Id) {
 			w.t.Fatalf("blob %v lists copy %v, which is not there", b.Id, c)
 		}
@@ -244,35 +261,76 @@ func (w *world) addCopy(store uint32, name BlobName, data []byte) {
 	})
 }
 
-func (w *world) sweep(id uint32, inUse ...BlobName) {
-	l := Listing{Store: w.store(id), Through: w.serial[id], InUse: map[BlobName]bool{}}
-	for serial, c := range w.disks[id] {
-		if serial > l.Store.Swept {
-			l.Strays = append(l.Strays, &wire.ListedCopy{
-				Name: &wire.CopyName{Ino: c.name.Ino, Blob: c.name.ID.Wire(), Serial: serial},
-				Size: uint64(len(c.data)), Checksum: wire.Checksum(0, c.data),
+// observe compares the first page of a span with the disk.
+func (w *world) observe(id uint32, span Span) *Comparison {
+	c, err := Expect(w.keys, id, span)
+	w.must(err)
+	var listed []*wire.ListedCopy
+	for _, serial := range slices.Sorted(maps.Keys(w.disks[id])) {
+		if held := w.disks[id][serial]; c.After < serial && serial <= c.Through && !c.Store.GivenUp() {
+			listed = append(listed, &wire.ListedCopy{
+				Name: &wire.CopyName{Ino: held.name.Ino, Blob: held.name.ID.Wire(), Serial: serial},
+				Size: uint64(len(held.data)), Checksum: wire.Checksum(0, held.data),
 			})
 		}
 	}
-	slices.SortFunc(l.Strays, func(a, b *wire.ListedCopy) int { return cmp.Compare(a.Name.Serial, b.Name.Serial) })
-	for _, name := range inUse {
-		l.InUse[name] = true
+	c.Observe(listed, false)
+	return c
+}
+
+func (w *world) reconcile(c *Comparison) error {
+	return w.keys.Update(func(tx kv.Txn) error { _, err := Reconcile(tx, c); return err })
+}
+
+// sweep compares all that a running store has.
+func (w *world) sweep(id uint32) {
+	w.survey(id)
+	for s := w.store(id); s.State == Up && s.Compared < w.serial[id]; s = w.store(id) {
+		w.must(w.reconcile(w.observe(id, Span{s.Compared, w.serial[id]})))
 	}
-	w.alter(func(tx kv.Txn, _ uint32) (*Store, error) { return Sweep(tx, w.env, l) }, id)
+}
+
+// condemn judges a store's whole deletion queue, with every other copy answering.
+func (w *world) condemn(id uint32, inUse ...BlobName) (s *Store, doomed []Dead) {
+	var candidates []Candidate
+	s, err := EachDead(w.keys, w.env.Sites, id, everything, func(c Candidate, _ Verdict) bool {
+		c.InUse = slices.Contains(inUse, c.BlobName)
+		candidates = append(candidates, c)
+		return true
+	})
+	w.must(err)
+	w.update(func(tx kv.Txn) (err error) {
+		doomed, err = Condemn(tx, w.env, s, candidates)
+		return err
+	})
+	return s, doomed
 }
 
 // deleteDead deletes all that the catalog allows, and returns how many.
-func (w *world) deleteDead(id uint32) int {
-	var doomed []Dead
-	w.must(EachDead(w.keys, id, everything, func(d Dead, free bool) bool {
-		if free {
-			doomed = append(doomed, d)
-			delete(w.disks[id], d.Serial)
-		}
-		return true
-	}))
-	w.update(func(tx kv.Txn) error { return Deleted(tx, w.store(id), 0, doomed) })
+func (w *world) deleteDead(id uint32, inUse ...BlobName) int {
+	s, doomed := w.condemn(id, inUse...)
+	for _, d := range doomed {
+		delete(w.disks[id], d.Serial)
+	}
+	if len(doomed) > 0 {
+		w.update(func(tx kv.Txn) error { return Deleted(tx, s, doomed) })
+	}
 	return len(doomed)
+}
+
+// prove has every copy that was taken back read through.
+func (w *world) prove() {
+	var readings []Reading
+	for need := Endangered; need <= Untidy; need++ {
+		for _, d := range w.queued(need) {
+			for _, c := range d.Copies {
+				if _, there := w.disks[c.Store][c.Serial]; c.Unproven {
+					readings = append(readings, Reading{d.BlobName, c, there})
+				}
+			}
+		}
+	}
+	w.update(func(tx kv.Txn) error { return Prove(tx, w.env, readings) })
 }
 
 func (w *world) release() {

@@ -36,7 +36,7 @@ func (s *saver) createAndSave(i int) *wire.Request {
 	for _, store := range s.stores {
 		receipt := &wire.Receipt{
 			Ino: create.Ino, Blob: upload.Id, Size: upload.Size, Checksum: upload.Checksum,
-			Copy: &wire.Copy{Store: store.ID, Serial: store.Life<<40 | uint64(i+1)},
+			Copy: &wire.Copy{Store: store.ID, Serial: store.Began() | uint64(i+1)},
 		}
 		s.env.Seal.SealReceipt(receipt)
 		upload.Receipts = append(upload.Receipts, receipt)

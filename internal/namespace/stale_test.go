@@ -46,7 +46,7 @@ func (g *returning) add(p string, size uint64) {
 	}
 	upload := &wire.Upload{Id: &wire.BlobID{Session: g.session, Number: g.next()}, Size: size}
 	for _, store := range holders {
-		receipt := &wire.Receipt{Ino: file.Ino, Blob: upload.Id, Size: size, Copy: &wire.Copy{Store: store.ID, Serial: store.Life<<wire.LifeShift | g.next()}}
+		receipt := &wire.Receipt{Ino: file.Ino, Blob: upload.Id, Size: size, Copy: &wire.Copy{Store: store.ID, Serial: store.Began() | g.next()}}
 		g.env.Seal.SealReceipt(receipt)
 		upload.Receipts = append(upload.Receipts, receipt)
 	}

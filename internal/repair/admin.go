@@ -48,7 +48,7 @@ func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire
 }
 
 func reportOf(s *catalog.Store) *wire.StoreReport {
-	return &wire.StoreReport{Info: s.Info(), Draining: s.Draining, Removed: s.Removed}
+	return &wire.StoreReport{Info: s.Info(), Draining: s.Draining, Removed: s.State == catalog.Removed}
 }
 
 func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.StoreReport, error) {
@@ -107,7 +107,7 @@ func inspect(rd kv.Reader, name string) (*wire.StoreReport, error) {
 	}
 	report := reportOf(s)
 	err = catalog.EachEntry(rd, s.ID, 0, func(e catalog.Entry) bool {
-		if !e.Dead {
+		if !e.Dead() {
 			report.Copies++
 		}
 		report.MoreCopies = report.Copies == countLimit

@@ -2,6 +2,9 @@ package repair
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -31,7 +34,8 @@ func (r *Repairer) report(ctx context.Context, peer auth.Identity, req *wire.Rep
 		return err
 	}
 	if store := r.scene.Load().stores[s.store]; store != nil && peer.Role == auth.RoleStore && peer.Name == store.Name {
-		return r.markDamaged(ctx, store, s)
+		r.complainOfDamage(store, s)
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.MarkDamaged(tx, s.blob, s.copy()) })
 	}
 	r.suspect(s)
 	return nil
@@ -48,9 +52,8 @@ func (r *Repairer) suspect(s suspect) {
 	}
 }
 
-func (r *Repairer) markDamaged(ctx context.Context, store *catalog.Store, s suspect) error {
+func (r *Repairer) complainOfDamage(store *catalog.Store, s suspect) {
 	r.complain("damage", "a copy is damaged or missing", "store", store.Name, "ino", s.blob.Ino, "blob", s.blob.ID, "serial", s.serial)
-	return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.MarkDamaged(tx, s.blob, s.copy()) })
 }
 
 func (r *Repairer) verify(ctx context.Context) {
@@ -70,25 +73,84 @@ func (r *Repairer) verify(ctx context.Context) {
 }
 
 func (r *Repairer) verifyOne(ctx context.Context, s suspect) error {
-	store := r.scene.Load().stores[s.store]
-	if store == nil || store.Down || r.verified.has(s) {
+	if r.verified.has(s) {
 		return nil
 	}
 	if counted, err := r.countedOn(ctx, s); !counted {
 		return err
 	}
-	name := &wire.CopyName{Ino: s.blob.Ino, Blob: s.blob.ID.Wire(), Serial: s.serial}
-	reply, err := r.command(ctx, store.Info(), 1, &wire.StoreCommand{Verify: []*wire.CopyName{name}})
-	if err != nil {
-		return err
-	}
-	switch err := reply.Results[0].GetFailure().Err(); {
-	case err == nil:
+	// Whether a copy is to be given up must not wait behind repair.
+	readings := r.readThrough(ctx, []catalog.Reading{{BlobName: s.blob, Copy: catalog.Copy{Store: s.store, Serial: s.serial}}}, true)
+	if len(readings) == 1 && readings[0].Intact {
 		r.verified.add(s, time.Minute)
 		return nil
-	case wire.KindOf(err) == wire.Damaged || wire.KindOf(err) == wire.NotFound:
-		return r.markDamaged(ctx, store, s)
-	default:
-		return err
 	}
+	return r.record(ctx, readings)
+}
+
+// readThrough has stores read copies from start to end, and returns the outcomes. A copy
+// whose store did not answer for it is left out.
+func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urgent bool) (answered []catalog.Reading) {
+	sc, byStore := r.scene.Load(), make(map[uint32][]catalog.Reading)
+	for _, reading := range asked {
+		if id := reading.Copy.Store; sc.up(id) {
+			byStore[id] = append(byStore[id], reading)
+		}
+	}
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	for id, readings := range byStore {
+		group.Go(func() {
+			cmd := &wire.StoreCommand{Urgent: urgent}
+			for _, reading := range readings {
+				cmd.Verify = append(cmd.Verify, &wire.CopyName{Ino: reading.Ino, Blob: reading.ID.Wire(), Serial: reading.Copy.Serial})
+			}
+			reply, err := r.command(ctx, sc.stores[id].Info(), len(readings), cmd)
+			r.note(ctx, "verifying copies", err)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, result := range reply.GetResults() {
+				err := result.GetFailure().Err()
+				if readings[i].Intact = err == nil; err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
+					answered = append(answered, readings[i])
+				}
+			}
+		})
+	}
+	group.Wait()
+	return answered
+}
+
+// record commits the outcomes of readThrough.
+func (r *Repairer) record(ctx context.Context, readings []catalog.Reading) error {
+	if len(readings) == 0 {
+		return nil
+	}
+	for _, reading := range readings {
+		if !reading.Intact {
+			r.complainOfDamage(r.scene.Load().stores[reading.Copy.Store], suspect{reading.BlobName, reading.Copy.Store, reading.Copy.Serial})
+		}
+	}
+	return r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.Prove(tx, env, readings) })
+}
+
+// proveTakenBack has the blobs' unproven copies read through, and returns the blobs
+// that have gained no copy by it.
+func (r *Repairer) proveTakenBack(ctx context.Context, debts []catalog.Debt, urgent bool) ([]catalog.Debt, error) {
+	var asked []catalog.Reading
+	for _, d := range debts {
+		for _, c := range d.Copies {
+			if c.Unproven {
+				asked = append(asked, catalog.Reading{BlobName: d.BlobName, Copy: c})
+			}
+		}
+	}
+	if len(asked) == 0 {
+		return debts, nil
+	}
+	readings, gained := r.readThrough(ctx, asked, urgent), make(map[catalog.BlobName]bool)
+	for _, reading := range readings {
+		gained[reading.BlobName] = gained[reading.BlobName] || reading.Intact
+	}
+	return slices.DeleteFunc(slices.Clone(debts), func(d catalog.Debt) bool { return gained[d.BlobName] }), r.record(ctx, readings)
 }

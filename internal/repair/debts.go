@@ -2,9 +2,7 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -71,7 +69,8 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *brake, q
 			changes, took := r.primary.Changes()
 			b.adjust(time.Since(began), r.primary.Sites(), blobs, changes, took)
 		}
-		if len(done) > 0 || inFlight >= min(8+2*r.scene.Load().running, mostInFlight) || b.holds(blobs) {
+		running := r.scene.Load().running
+		if len(done) > 0 || inFlight >= min(8+2*(running[0]+running[1]), mostInFlight) || b.holds(blobs) {
 			inFlight, blobs = inFlight-1, blobs-<-done
 			continue
 		}
@@ -163,52 +162,4 @@ func (r *Repairer) payBatch(ctx context.Context, q *debtor, batch []catalog.Debt
 		q.skip(first)
 		q.skip(last)
 	}
-}
-
-// Urge makes a file whole for the present mode, ahead of all other repair. A
-// save is waiting for it.
-func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
-	const tries, workers = 4, 8
-	var short []catalog.Debt
-	for failures := 0; ; {
-		sites, before := r.primary.Sites(), short
-		var err error
-		short, err = view(ctx, r, func(rd kv.Reader) ([]catalog.Debt, error) {
-			return catalog.Shortfalls(rd, ino, sites, batchBlobs)
-		})
-		if err != nil || len(short) == 0 {
-			return err
-		}
-		if len(before) > 0 && before[0].ID != short[0].ID {
-			failures = 0
-		}
-		// A small blob is copied again rather than wait for a batch in the background.
-		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool {
-			return d.Size > batchBytes && r.busy.has(d.BlobName) || !r.urged.take(d.BlobName)
-		})
-		if len(mine) == 0 { // others are at it
-			if !wait.Sleep(ctx, 10*time.Millisecond) {
-				return ctx.Err()
-			}
-			continue
-		}
-		var group sync.WaitGroup
-		errs := make([]error, workers)
-		for i, part := range slices.Collect(slices.Chunk(mine, (len(mine)+workers-1)/workers)) {
-			group.Go(func() { errs[i] = r.pay(ctx, part, true) })
-		}
-		group.Wait()
-		if err := errors.Join(errs...); failures == tries {
-			return cannotRepair(ino, err)
-		} else if failures++; err != nil && !wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
-}
-
-func cannotRepair(ino uint64, cause error) error {
-	if cause == nil {
-		return wire.Errorf(wire.Unreachable, "inode %d is short of a copy, and new ones do not count", ino)
-	}
-	return wire.Errorf(wire.KindOf(cause), "inode %d is short of a copy that cannot be made: %v", ino, cause)
 }

@@ -1,10 +1,9 @@
 package repair
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -13,34 +12,64 @@ import (
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// A keeper does the work that concerns one store alone: the survey of its lost
-// or leaving copies, the sweep of its abandoned uploads, and deletion.
+// A keeper does the work that concerns one store alone: it compares the store's
+// inventory with the index, and works through its deletion queue. It does one thing
+// at a time, since each step makes the others' findings out of date.
 type keeper struct {
 	*Repairer
-	id      uint32
-	serials delay // of the last on its disk
-	sweepAt time.Duration
-	dead    walk
-	stock   stocktake
+	id   uint32
+	news wait.Bell // the store's row has changed
+
+	serials  delay         // of the last on its disk
+	newestAt time.Duration // when its newest copies are next compared
+	audit    audit
+	dead     walk
+}
+
+// An audit goes round and round what has been compared before, to find what a disk
+// has lost or regained without a word.
+type audit struct {
+	after uint64 // the last serial of the page before
+	at    time.Duration
+	// findings is the store's count of what it has found wrong. When that passes
+	// covered, a whole round is made without a pause.
+	findings atomic.Uint64
+	covered  uint64
+	hurry    bool
 }
 
 const (
-	sweepPage   = 1024
-	deleteBatch = 1024
+	// pagesPerRound bounds each kind of work, so that the others have their turn.
+	pagesPerRound = 64
+	// answerTime bounds the wait for a store to list or delete one page.
+	answerTime = time.Minute
 
 	// In a large grid each keeper's pauses grow, so that all together make at most
-	// 500 rounds and 100 sweeps a second.
-	roundPerStore = 2 * time.Millisecond
-	sweepPerStore = 10 * time.Millisecond
+	// 500 rounds, 100 looks at new copies and 10 pages of audit a second.
+	roundPerStore  = 2 * time.Millisecond
+	newestPerStore = 10 * time.Millisecond
+	auditPerStore  = 100 * time.Millisecond
 )
 
-func (r *Repairer) keep(ctx context.Context, id uint32) {
-	k := &keeper{Repairer: r, id: id, dead: walk{longestPause: min(r.tuning.Grace, 10*time.Second)}}
+func (r *Repairer) newKeeper(id uint32) *keeper {
+	return &keeper{Repairer: r, id: id, news: wait.NewBell(), dead: walk{longestPause: min(r.tuning.Grace, 10*time.Second), retries: &r.retries}}
+}
+
+func (k *keeper) run(ctx context.Context) {
 	// A new primary must not shake hands with a thousand stores at once.
-	wait.Sleep(ctx, 2*watchEvery)
-	k.sweepAt = r.clock.now() + rand.N(r.spread(sweepPerStore)+1)
-	for pause := rand.N(r.spread(roundPerStore) + 1); wait.Sleep(ctx, pause); pause = wait.Coarse(max(2*watchEvery, r.spread(roundPerStore))) {
-		r.note(ctx, "looking after a store", k.round(ctx))
+	k.newestAt = k.clock.now() + 2*watchEvery + rand.N(k.spread(newestPerStore)+1)
+	k.audit.at = k.newestAt + rand.N(k.spread(auditPerStore)+1)
+	timer := time.NewTimer(rand.N(k.spread(roundPerStore) + 1))
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-k.news:
+		case <-ctx.Done():
+			return
+		}
+		k.round(ctx)
+		timer.Reset(wait.Coarse(max(2*watchEvery, k.spread(roundPerStore))))
 	}
 }
 
@@ -49,193 +78,122 @@ func (r *Repairer) spread(perStore time.Duration) time.Duration {
 	return time.Duration(len(r.scene.Load().stores)) * perStore
 }
 
-func (k *keeper) round(ctx context.Context) (err error) {
-	sc := k.scene.Load()
-	s := sc.stores[k.id]
+func (k *keeper) round(ctx context.Context) {
+	s := k.scene.Load().stores[k.id]
 	if s == nil {
-		return nil
+		return
 	}
-	for s.Surveying() {
-		if s, err = k.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Survey(tx, k.id) }); err != nil {
-			return err
-		}
+	k.note(ctx, "comparing a store's inventory", k.settleDoubt(ctx, s))
+	k.note(ctx, "draining a store", k.markLeaving(ctx, s))
+	if s.State != catalog.Up || s.InDoubt() {
+		return
 	}
-	k.note(ctx, "taking stock of a store", k.takeStock(ctx, s))
-	if s.Down && !s.Removed {
-		return nil
+	if now := k.clock.now(); now >= k.newestAt {
+		k.newestAt = now + max(k.tuning.Grace/8, k.spread(newestPerStore))
+		k.note(ctx, "comparing a store's new copies", k.compareNewest(ctx))
 	}
-	if now := k.clock.now(); now >= k.sweepAt && !s.Removed {
-		k.sweepAt = now + max(k.tuning.Grace/8, k.spread(sweepPerStore))
-		err = k.sweep(ctx)
-	}
-	return cmp.Or(err, k.deleteDead(ctx, s))
+	k.note(ctx, "auditing a store", k.auditSome(ctx))
+	k.note(ctx, "deleting dead copies", k.deleteDead(ctx))
 }
 
-// informed reports whether the clients at a site have had time to say what they
-// hold, since the promotion and since the site last came into sync.
-func (r *Repairer) informed(site int) bool {
-	sc := r.scene.Load()
-	return sc.sites.Has(site) && r.clock.now()-sc.since[site] > r.tuning.Grace
+func (k *keeper) markLeaving(ctx context.Context, s *catalog.Store) (err error) {
+	for err == nil && s.Marking() {
+		s, err = k.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.MarkLeaving(tx, k.id) })
+	}
+	return err
 }
 
-func (r *Repairer) inUse(name catalog.BlobName) bool {
-	if r.busy.has(name) || r.urged.has(name) {
-		return true
-	}
-	_, held := r.primary.Held(name.Ino)
-	return held && r.primary.SessionAlive(name.ID.Session)
+func (k *keeper) row(ctx context.Context) (*catalog.Store, error) {
+	return view(ctx, k.Repairer, func(rd kv.Reader) (*catalog.Store, error) { return catalog.StoreByID(rd, k.id) })
 }
 
-// sweep looks once at each copy that has been on the store for a grace period.
-func (k *keeper) sweep(ctx context.Context) error {
-	var kept bool
-	s, err := view(ctx, k.Repairer, func(rd kv.Reader) (*catalog.Store, error) {
-		s, err := catalog.StoreByID(rd, k.id)
-		kept = err == nil && catalog.Kept(rd, s.Site)
-		return s, err
-	})
-	if err != nil || kept {
-		return err
+// settleDoubt compares the copies of earlier incarnations, as fast as it can: until
+// then they do not count.
+func (k *keeper) settleDoubt(ctx context.Context, s *catalog.Store) (err error) {
+	if s.InDoubt() {
+		s, err = k.row(ctx)
 	}
-	probe, err := k.command(ctx, s.Info(), 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Swept, Limit: 1}})
+	for err == nil && s.InDoubt() && s.State != catalog.Down {
+		_, s, err = k.compare(ctx, catalog.Span{After: s.Compared, Through: s.Began()})
+	}
+	return err
+}
+
+// compareNewest compares the copies that have been on the store for a grace period.
+// By then nearly all have been committed, and need no entry as orphans.
+func (k *keeper) compareNewest(ctx context.Context) error {
+	s, err := k.row(ctx)
 	if err != nil {
 		return err
 	}
-	through := max(s.Floor, k.serials.observe(k.clock.now(), probe.LastSerial, k.tuning.Grace))
-	for s.Swept < through && k.informed(s.Site) {
-		before := s.Swept
-		if s, err = k.sweepSome(ctx, s, through); err != nil || s.Swept <= before {
-			return err
-		}
-	}
-	return k.reviewSpared(ctx, s)
-}
-
-func (k *keeper) sweepSome(ctx context.Context, s *catalog.Store, through uint64) (*catalog.Store, error) {
-	list := &wire.ListCopies{After: s.Swept, Through: through, Limit: sweepPage}
-	reply, err := k.command(ctx, s.Info(), 0, &wire.StoreCommand{List: list})
+	probe, err := k.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	listing := catalog.Listing{Store: s, Through: through, InUse: make(map[catalog.BlobName]bool)}
-	if n := len(reply.Copies); reply.More && n > 0 {
-		listing.Through = min(through, reply.Copies[n-1].GetName().GetSerial())
+	through := k.serials.observe(k.clock.now(), probe.LastSerial, k.tuning.Grace)
+	for err == nil && s.Compared < through && s.State == catalog.Up {
+		_, s, err = k.compare(ctx, catalog.Span{After: s.Compared, Through: through})
 	}
-	listing.Strays, err = view(ctx, k.Repairer, func(rd kv.Reader) ([]*wire.ListedCopy, error) {
-		return catalog.Strays(rd, k.id, reply.Copies), nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, stray := range listing.Strays {
-		name := catalog.BlobName{Ino: stray.GetName().GetIno(), ID: catalog.IDOf(stray.GetName().GetBlob())}
-		listing.InUse[name] = k.inUse(name)
-	}
-	return update(ctx, k.Repairer, func(tx kv.Txn, env catalog.Env) (*catalog.Store, error) {
-		return catalog.Sweep(tx, env, listing)
-	})
+	return err
 }
 
-// reviewSpared condemns the uploads that were spared for a writer who has gone.
-func (k *keeper) reviewSpared(ctx context.Context, s *catalog.Store) error {
-	for after := uint64(0); k.informed(s.Site); {
-		spared, err := view(ctx, k.Repairer, func(rd kv.Reader) ([]catalog.Entry, error) { return catalog.Spared(rd, k.id, after) })
-		if err != nil || len(spared) == 0 {
-			return err
-		}
-		after = spared[len(spared)-1].Serial
-		abandoned := slices.DeleteFunc(spared, func(e catalog.Entry) bool { return k.inUse(e.BlobName) })
-		if len(abandoned) == 0 {
-			continue
-		}
-		if err := k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.Condemn(tx, k.id, abandoned) }); err != nil {
-			return err
-		}
+func (k *keeper) auditSome(ctx context.Context) error {
+	a := &k.audit
+	if findings := a.findings.Load(); findings != a.covered && !a.hurry {
+		a.after, a.covered, a.hurry = 0, findings, findings != 0
 	}
-	return nil
-}
-
-// deleteDead does a bounded share of the deletion, so that the rest of the
-// keeper's work has its turn.
-func (k *keeper) deleteDead(ctx context.Context, s *catalog.Store) error {
-	for range 64 {
-		sc := k.scene.Load()
-		span, ok := k.dead.next(sc.ripe, sc.news)
-		if !ok || !k.informed(s.Site) {
+	for range pagesPerRound {
+		now := k.clock.now()
+		if now < a.at && !a.hurry {
 			break
 		}
-		doomed, err := k.takeDead(ctx, span)
+		a.at = now + max(k.tuning.Grace/8, k.spread(auditPerStore))
+		s, err := k.row(ctx)
 		if err != nil {
 			return err
 		}
-		if err := k.delete(ctx, s, doomed); err != nil {
-			k.dead.skip(doomed[0].Place)
-			k.dead.skip(doomed[len(doomed)-1].Place)
+		c, _, err := k.compare(ctx, catalog.Span{After: max(a.after, catalog.FirstSerial), Through: s.Compared})
+		if err != nil {
 			return err
+		}
+		a.after = c.Through
+		if c.Through >= s.Compared {
+			a.after, a.hurry = 0, false
+		} else if c.Differences() > 0 {
+			a.hurry = true // where there is one there are more
 		}
 	}
 	return nil
 }
 
-// takeDead returns the next dead copies that nobody needs.
-func (k *keeper) takeDead(ctx context.Context, span catalog.Span) (doomed []catalog.Dead, err error) {
-	start, through, seen := time.Now(), span.Through, 0
-	err = k.primary.View(ctx, func(rd kv.Reader) error {
-		return catalog.EachDead(rd, k.id, span, func(d catalog.Dead, free bool) bool {
-			if free {
-				doomed = append(doomed, d)
-			} else {
-				k.dead.skip(d.Place)
-			}
-			if seen++; seen == deleteBatch {
-				through = d.Place
-			}
-			return seen < deleteBatch
-		})
-	})
+// compare compares one page, from the start of the span, and records what it finds.
+func (k *keeper) compare(ctx context.Context, span catalog.Span) (*catalog.Comparison, *catalog.Store, error) {
+	c, err := view(ctx, k.Repairer, func(rd kv.Reader) (*catalog.Comparison, error) { return catalog.Expect(rd, k.id, span) })
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	k.dead.visited(through, time.Since(start))
-	return slices.DeleteFunc(doomed, func(d catalog.Dead) bool {
-		version, held := k.primary.Held(d.Ino)
-		if held = held && version < d.Version; held {
-			k.dead.skip(d.Place)
+	reply := new(wire.StoreCommandReply)
+	if !c.Store.GivenUp() && !empty(c.Span) {
+		list := &wire.ListCopies{After: c.After, Through: c.Through, Limit: catalog.InventoryPage}
+		if reply, err = k.order(ctx, c.Store, 0, &wire.StoreCommand{List: list}); err != nil {
+			return nil, nil, err
 		}
-		return held
-	}), nil
+	}
+	c.Observe(reply.Copies, reply.More)
+	if c.Differences() == 0 && c.Through <= c.Store.Compared {
+		return c, c.Store, nil
+	}
+	if c.Missing() > 0 && !c.Store.GivenUp() {
+		k.complain("missing", "a store lacks copies that it was thought to have", "store", c.Store.Name, "copies", c.Missing())
+	}
+	s, err := k.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Reconcile(tx, c) })
+	return c, s, err
 }
 
-// delete names each copy by its serial, so it cannot touch a later copy of the
-// same blob, however late the command arrives.
-func (k *keeper) delete(ctx context.Context, s *catalog.Store, doomed []catalog.Dead) error {
-	if len(doomed) == 0 {
-		return nil
-	}
-	var write uint64
-	if !s.Removed {
-		names := make([]*wire.CopyName, len(doomed))
-		for i, d := range doomed {
-			names[i] = &wire.CopyName{Ino: d.Ino, Blob: d.ID.Wire(), Serial: d.Serial}
-		}
-		reply, err := k.command(ctx, s.Info(), len(names), &wire.StoreCommand{Delete: names})
-		if err != nil {
-			return err
-		}
-		var deleted []catalog.Dead
-		for i, d := range doomed {
-			if reply.Results[i].GetFailure() == nil {
-				deleted = append(deleted, d)
-			} else {
-				k.dead.skip(d.Place)
-			}
-		}
-		doomed, write = deleted, reply.LastWrite
-	}
-	return k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
-		if now, err := catalog.StoreByID(tx, k.id); err == nil && now.Life != s.Life {
-			return wire.Errorf(wire.Unreachable, "store %s restarted during a deletion", s.Name)
-		}
-		return catalog.Deleted(tx, s, write, doomed)
-	})
+// order is command for work that only the incarnation in the given row may do.
+func (k *keeper) order(ctx context.Context, s *catalog.Store, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTime)
+	defer cancel()
+	cmd.Incarnation = s.Incarnation
+	return k.command(ctx, s.Info(), items, cmd)
 }

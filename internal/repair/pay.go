@@ -34,9 +34,14 @@ func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) e
 			claimed.drop(d.BlobName)
 		}
 	}()
+	// A copy that was taken back may be all that a blob lacks. It has another turn if not.
+	short, err := r.proveTakenBack(ctx, debts, urgent)
+	if err != nil {
+		return err
+	}
 	p := &planner{Repairer: r, scene: r.scene.Load(), mode: r.primary.Sites(), urgent: urgent}
 	var surplus []catalog.BlobName
-	for _, d := range debts {
+	for _, d := range short {
 		// An inline blob may have enough copies to settle on, though it would like better ones.
 		if !p.plan(ctx, d) || d.Inline != 0 && len(d.Copies) > 1 {
 			surplus = append(surplus, d.BlobName)
@@ -140,7 +145,7 @@ func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken [
 		store := p.picked[site][i]
 		known := p.scene.stores[store.Id]
 		holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool { return c.Store == store.Id && !c.Damaged })
-		if !holds && !slices.Contains(taken, store) && (known == nil || !known.Draining && !known.Down) {
+		if !holds && !slices.Contains(taken, store) && (known == nil || !known.Draining && known.State == catalog.Up) {
 			return store
 		}
 	}

@@ -7,13 +7,10 @@
 // primary. It decides nothing that is unsafe when stale: every result is checked
 // again by the transaction that records it.
 //
-// A copy is deleted only if all of these hold:
-//
-//   - a committed transaction has made it dead, a grace period ago;
-//   - its site has been in sync for a grace period, so that readers there have
-//     had time to say what they hold;
-//   - no session holds a layout that has it;
-//   - the catalog has no reason to keep it (see catalog.EachDead).
+// Whether a copy may be deleted is for catalog.Condemn to say, in a transaction just
+// before the order. This package supplies what the catalog cannot know: that the copy
+// has been dead for a grace period, whether a client may still use it, and whether
+// the blob's other copies can be read.
 //
 // No lock here is held while another is taken, or across a call to the Primary
 // or a store.
@@ -70,14 +67,16 @@ type Repairer struct {
 	tuning  config.Tuning
 	log     *slog.Logger
 
-	tasks  sync.WaitGroup
-	clock  clock
-	pulses pulses
-	scene  atomic.Pointer[scene]
-	look   wait.Bell // asks the watcher for a new scene now
+	tasks      sync.WaitGroup
+	clock      clock
+	heartbeats heartbeats
+	scene      atomic.Pointer[scene]
+	look       wait.Bell // asks the watcher for a new scene now
 
 	busy     claims[catalog.BlobName] // being copied or composed in the background
 	urged    claims[catalog.BlobName] // being copied for a save that waits
+	urgings  urgings
+	retries  retryBudget
 	hopeless recent[catalog.BlobName] // no source was sound at the last try
 	verified recent[suspect]
 	suspects chan suspect
@@ -101,7 +100,7 @@ func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slo
 		primary: p, sites: sites, near: near, tuning: t, log: log,
 		look: wait.NewBell(), suspects: make(chan suspect, maxSuspects),
 	}
-	r.scene.Store(new(scene))
+	r.scene.Store(&scene{outdated: make(chan struct{})})
 	r.patience.Store(int64(firstPatience))
 	return r
 }
@@ -169,7 +168,7 @@ func (r *Repairer) note(ctx context.Context, doing string, err error) {
 	}
 	const message = "repair failed, and will try again"
 	switch wire.KindOf(err) {
-	case wire.Unreachable, wire.NoSpace, wire.ReadOnly, wire.WrongServer, wire.Deposed, wire.NeedsCopy:
+	case wire.Unreachable, wire.NoSpace, wire.ReadOnly, wire.WrongServer, wire.Deposed, wire.NeedsCopy, wire.Changed:
 		// The status shows the cause, and this would repeat for as long as it lasts.
 		r.log.Debug(message, "doing", doing, "error", err)
 	default:

@@ -340,6 +340,9 @@ func TestCopiesThatAGivenUpHistoryDeletedAreReplaced(t *testing.T) {
 		time.Sleep(aMoment)
 		g.setSites(wire.BothSites)
 		time.Sleep(2 * aMoment)
+		// What was found missing while Southmere was away got a second copy at Northgate.
+		g.wantCopies(files+int(g.debts().DeadCopies), files)
+		time.Sleep(aWhile)
 		g.wantCopies(files, files)
 	})
 }

@@ -42,23 +42,29 @@ type rig struct {
 	seal *auth.Seal
 	stop func()
 
-	mu       sync.Mutex
-	repairer *Repairer
-	keys     kv.Memory
-	epoch    uint64
-	sites    wire.Sites
-	holds    map[uint64]uint64
-	files    map[uint64]*catalog.Contents
-	disks    map[uint32]*disk
-	number   uint64
-	records  int
-	mislays  int           // orders to settle that will never be answered
-	settling time.Duration // how long the others take
-	copied   []uint64      // the inodes of the copies that repair made, in order
+	mu         sync.Mutex
+	repairer   *Repairer
+	keys       kv.Memory
+	epoch      uint64
+	sites      wire.Sites
+	holds      map[uint64]uint64
+	files      map[uint64]*catalog.Contents
+	disks      map[uint32]*disk
+	number     uint64
+	records    int
+	mislays    int           // orders to settle that will never be answered
+	settling   time.Duration // how long the others take
+	copying    time.Duration // how long an order to replicate takes
+	committing time.Duration // and a transaction
+	views      int
+	listed     int      // copies, by all stores
+	copied     []uint64 // the inodes of the copies that repair made, in order
 }
 
 type disk struct {
 	life, last uint64 // a life of zero has yet to register
+	stamp      uint64
+	fault      *wire.DiskFault
 	off, full  bool
 	copies     map[uint64]*held
 }
@@ -125,15 +131,17 @@ func identity(id uint32) auth.Identity {
 func (g *rig) beat(ctx context.Context, r *Repairer, id uint32) {
 	var d disk
 	g.locked(func() { d = *g.disks[id] })
-	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Life: d.life, Full: d.full}}}
+	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Incarnation: d.life, Full: d.full, Disk: d.fault}}}
 	if d.life == 0 {
-		req.Op = &wire.Upkeep_Register{Register: &wire.RegisterStore{Boot: rand.Uint64(), LastSerial: d.last}}
+		req.Op = &wire.Upkeep_Register{Register: &wire.RegisterStore{Boot: rand.Uint64(), LastSerial: d.last, Stamp: d.stamp}}
 	}
 	if d.off {
 		return
 	}
 	if reply, err := r.Handle(ctx, identity(id), req); err == nil && (reply.Register || d.life == 0) {
-		g.locked(func() { g.disks[id].life = reply.Life })
+		g.locked(func() {
+			g.disks[id].life, g.disks[id].stamp = reply.Incarnation, cmp.Or(reply.Incarnation, d.stamp)
+		})
 	}
 }
 
@@ -146,12 +154,14 @@ func (g *rig) Sites() (sites wire.Sites) {
 
 func (g *rig) View(_ context.Context, do func(kv.Reader) error) error {
 	var keys *kv.Memory
-	g.locked(func() { keys = g.keys.Clone() })
+	g.locked(func() { keys, g.views = g.keys.Clone(), g.views+1 })
 	return do(keys)
 }
 
 func (g *rig) Update(_ context.Context, do func(kv.Txn, catalog.Env) error) (err error) {
-	time.Sleep(roundTrip)
+	var busy time.Duration
+	g.locked(func() { busy = g.committing })
+	time.Sleep(roundTrip + busy)
 	g.locked(func() {
 		g.records++
 		err = g.keys.Update(func(tx kv.Txn) error { return do(tx, catalog.Env{Sites: g.sites, Seal: g.seal}) })
@@ -214,6 +224,8 @@ func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
+	case len(cmd.Replicate) > 0:
+		return roundTrip + g.copying
 	case len(cmd.Put) == 0:
 		return roundTrip
 	case g.mislays > 0:
@@ -232,6 +244,9 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 	d := g.disks[store.Id]
 	if d.off || cmd.Epoch != g.epoch {
 		return nil, wire.Unreachable
+	}
+	if cmd.Incarnation != 0 && cmd.Incarnation != d.life {
+		return nil, wire.Changed
 	}
 	reply := &wire.StoreCommandReply{LastSerial: d.last}
 	fail := func(err error) { reply.Results = append(reply.Results, &wire.Placed{Failure: wire.FailureOf(err)}) }
@@ -262,6 +277,7 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 	}
 	if cmd.List != nil {
 		reply.Copies, reply.More = d.list(cmd.List)
+		g.listed += len(reply.Copies)
 	}
 	return reply, nil
 }

@@ -41,31 +41,51 @@ func (d *delay) observe(now time.Duration, value uint64, period time.Duration) u
 // claims is a set of things that somebody is working on.
 type claims[K comparable] struct {
 	mu   sync.Mutex
-	held map[K]bool
+	held map[K]chan struct{} // nil until somebody waits
 }
 
 func (c *claims[K]) take(key K) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.held[key] {
+	if _, taken := c.held[key]; taken {
 		return false
 	}
 	if c.held == nil {
-		c.held = make(map[K]bool)
+		c.held = make(map[K]chan struct{})
 	}
-	c.held[key] = true
+	c.held[key] = nil
 	return true
 }
 
 func (c *claims[K]) has(key K) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.held[key]
+	_, taken := c.held[key]
+	return taken
+}
+
+// dropped returns a channel that is closed once the present claim, if any, is dropped.
+func (c *claims[K]) dropped(key K) <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ch, taken := c.held[key]
+	if ch == nil {
+		ch = make(chan struct{})
+	}
+	if taken {
+		c.held[key] = ch
+	} else {
+		close(ch)
+	}
+	return ch
 }
 
 func (c *claims[K]) drop(key K) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if ch := c.held[key]; ch != nil {
+		close(ch)
+	}
 	delete(c.held, key)
 }
 

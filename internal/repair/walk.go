@@ -13,6 +13,7 @@ import (
 // and takes turns with new entries so that neither holds up the other.
 type walk struct {
 	longestPause time.Duration
+	retries      *retryBudget // if it shares one with other walks
 
 	mu       sync.Mutex
 	fresh    uint64       // every place through this has been visited
@@ -40,7 +41,7 @@ func (w *walk) next(last, news uint64) (span catalog.Span, ok bool) {
 	if empty(w.pass) && !empty(w.skipped) && !time.Now().Before(w.due) {
 		w.pass, w.skipped, w.cost = w.skipped, catalog.Span{}, 0
 	}
-	w.retrying = !empty(w.pass) && (!w.retrying || w.fresh >= last)
+	w.retrying = !empty(w.pass) && (!w.retrying || w.fresh >= last) && w.retries.allows()
 	if w.retrying {
 		return w.pass, true
 	}
@@ -56,10 +57,41 @@ func (w *walk) visited(through uint64, cost time.Duration) {
 		return
 	}
 	w.pass.After = through
+	w.retries.spend(cost)
 	if w.cost += cost; empty(w.pass) {
 		w.pause = min(max(2*w.pause, shortestPause), w.longestPause)
 		w.due = time.Now().Add(max(w.pause, 10*w.cost))
 	}
+}
+
+// wasted returns the share of a look's cost that went on entries which had to be skipped.
+func wasted(cost time.Duration, taken, seen int) time.Duration {
+	return cost - cost*time.Duration(taken)/time.Duration(max(seen, 1))
+}
+
+// A retryBudget keeps the further passes of many walks, together, to a tenth of a
+// processor. A nil one allows everything.
+type retryBudget struct {
+	mu    sync.Mutex
+	until time.Time // when what has been spent is paid for
+}
+
+func (b *retryBudget) allows() bool {
+	if b == nil {
+		return true
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Until(b.until) < time.Second
+}
+
+func (b *retryBudget) spend(cost time.Duration) {
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.until = time.Now().Add(max(time.Until(b.until), 0) + 10*cost)
 }
 
 // skip asks for another visit to a place.

@@ -22,59 +22,77 @@ const (
 
 // A scene is the grid as the watcher last saw it. It is never changed.
 type scene struct {
-	stores  map[uint32]*catalog.Store
-	running int
-	sites   wire.Sites
-	since   [2]time.Duration // when each site was last seen out of sync
-	ripe    uint64           // what died at or before this place has had its grace
-	news    uint64           // rises when work that had to be skipped may have become possible
+	stores map[uint32]*catalog.Store
+	// The stores at each site that are up, and those that are down but not given up.
+	running, silent [2]int
+	sites           wire.Sites
+	since           [2]time.Duration // when each site was last seen out of sync
+	ripe            uint64           // what died at or before this place has had its grace
+	news            uint64           // rises when work that had to be skipped may have become possible
+	// outdated is closed when there is news.
+	outdated chan struct{}
+	keepers  map[uint32]*keeper
 }
 
 // up reports whether a store is worth asking.
-func (s *scene) up(store uint32) bool { return s.stores[store] != nil && !s.stores[store].Down }
+func (s *scene) up(store uint32) bool {
+	return s.stores[store] != nil && s.stores[store].State == catalog.Up
+}
 
-// pulses is when stores were last heard, by the Repairer's clock. One that has
-// not been heard at all counts as heard at the promotion.
-type pulses struct {
+// mayGiveUp reports whether a site's running stores are at least as many as its silent
+// ones. Otherwise the fault is more likely a switch's than the disks', and the few that
+// are left would be flooded with copies for nothing.
+func (s *scene) mayGiveUp(site int) bool { return s.running[site] >= s.silent[site] }
+
+// heartbeats is what the stores last said, and when by the Repairer's clock. One that
+// has not been heard at all counts as heard at the promotion.
+type heartbeats struct {
 	mu     sync.Mutex
-	stores map[string]pulse
+	stores map[string]heartbeat
 	sites  [2]time.Time     // when any store there was last heard
 	back   [2]time.Duration // when one was first heard after all had been silent
 }
 
-type pulse struct{ heard, recorded time.Duration }
-
-func (p *pulses) hear(name string, site int, now time.Duration) (recorded time.Duration, stores int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.stores == nil {
-		p.stores = make(map[string]pulse)
-	}
-	if time.Since(p.sites[site]) >= downAfter {
-		p.back[site] = now
-	}
-	recorded = p.stores[name].recorded
-	p.stores[name], p.sites[site] = pulse{now, recorded}, time.Now()
-	return recorded, len(p.stores)
+type heartbeat struct {
+	heard       time.Duration // the last time with a sound disk
+	recorded    time.Duration
+	incarnation uint64 // zero until it is known
+	room        catalog.Room
+	failing     bool // its disk is
 }
 
-func (p *pulses) record(name string, now time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.stores[name] = pulse{now, now}
+func (all *heartbeats) change(name string, do func(*heartbeat)) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.stores == nil {
+		all.stores = make(map[string]heartbeat)
+	}
+	h := all.stores[name]
+	do(&h)
+	all.stores[name] = h
 }
 
-func (p *pulses) last(s *catalog.Store) (heard, siteBack time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.stores[s.Name].heard, p.back[s.Site]
+func (all *heartbeats) hear(name string, site int, now time.Duration, incarnation uint64, room catalog.Room) {
+	all.change(name, func(h *heartbeat) {
+		if time.Since(all.sites[site]) >= downAfter {
+			all.back[site] = now
+		}
+		all.sites[site] = time.Now()
+		*h = heartbeat{heard: now, recorded: h.recorded, incarnation: incarnation, room: room}
+	})
+}
+
+func (all *heartbeats) last(s *catalog.Store) (h heartbeat, siteBack time.Duration) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return all.stores[s.Name], all.back[s.Site]
 }
 
 // HasStore reports whether a store at the site has just been heard from.
 func (r *Repairer) HasStore(site int) bool {
-	r.pulses.mu.Lock()
-	defer r.pulses.mu.Unlock()
-	return time.Since(r.pulses.sites[site]) < downAfter
+	r.heartbeats.mu.Lock()
+	defer r.heartbeats.mu.Unlock()
+	return time.Since(r.heartbeats.sites[site]) < downAfter
 }
 
 func (r *Repairer) siteOf(peer auth.Identity) (int, error) {
@@ -91,16 +109,18 @@ func (r *Repairer) register(ctx context.Context, peer auth.Identity, req *wire.R
 		return err
 	}
 	// It is heard even if nothing can be recorded: the grid may be read-only until its site rejoins.
-	r.pulses.hear(peer.Name, site, r.clock.now())
+	r.heartbeats.hear(peer.Name, site, r.clock.now(), 0, catalog.Room{})
 	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Register(tx, peer.Name, site, req) })
 	if err != nil {
 		return err
 	}
-	r.log.Info("store registered", "store", s.Name, "life", s.Life, "lost_copies", s.Surveying())
-	reply.Store, reply.Life = s.ID, s.Life
+	r.log.Info("store registered", "store", s.Name, "incarnation", s.Incarnation, "same_disk", req.Stamp+1 == s.Incarnation)
+	reply.Store, reply.Incarnation = s.ID, s.Incarnation
 	return nil
 }
 
+// heartbeat only takes note, and leaves any commit to the watcher: a store must not seem
+// silent because the journal is busy.
 func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.StoreHeartbeat, reply *wire.UpkeepReply) error {
 	site, err := r.siteOf(peer)
 	if err != nil {
@@ -110,22 +130,25 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	if err != nil && wire.KindOf(err) != wire.NotFound {
 		return err
 	}
-	if err != nil || s.Life != req.GetLife() || s.Removed {
+	if fault := req.GetDisk(); fault != nil && fault.Kind != wire.DiskFault_FULL {
+		r.heartbeats.change(peer.Name, func(h *heartbeat) { h.failing = true })
+		if err == nil && s.State == catalog.Up {
+			r.look.Ring()
+		}
+		return nil
+	}
+	if err != nil || s.Incarnation != req.GetIncarnation() || s.GivenUp() {
 		reply.Register = true
 		return nil
 	}
-	now := r.clock.now()
-	recorded, stores := r.pulses.hear(peer.Name, site, now)
-	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full}
-	if !s.Down && !worthRecording(s.Room, room, now-recorded, stores) {
-		return nil
+	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full || req.GetDisk() != nil}
+	r.heartbeats.hear(peer.Name, site, r.clock.now(), s.Incarnation, room)
+	if k := r.scene.Load().keepers[s.ID]; k != nil {
+		k.audit.findings.Store(req.Findings)
 	}
-	r.pulses.record(peer.Name, now)
-	_, err = r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return catalog.Heard(tx, s.ID, s.Life, room) })
-	if err == nil && s.Down {
-		r.log.Info("store is back", "store", s.Name, "was_given_up", s.Gone)
+	if s.State == catalog.Down || s.Full != room.Full {
+		r.look.Ring()
 	}
-	r.note(ctx, "recording a heartbeat", err)
 	return nil
 }
 
@@ -148,7 +171,7 @@ func (r *Repairer) changeStore(ctx context.Context, change func(kv.Txn) (*catalo
 
 // differs reports whether a store has changed in what it can be asked to do.
 func differs(s, was *catalog.Store) bool {
-	return was == nil || s.Life != was.Life || s.Down != was.Down || s.Gone != was.Gone ||
+	return was == nil || s.Incarnation != was.Incarnation || s.State != was.State || s.InDoubt() != was.InDoubt() ||
 		s.Draining != was.Draining || s.Full != was.Full
 }
 
@@ -199,7 +222,8 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 	was, now := r.scene.Load(), r.clock.now()
 	is := &scene{
 		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since,
-		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news,
+		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
+		keepers: make(map[uint32]*keeper, len(table)),
 	}
 	changed := is.sites != was.sites
 	for site := range is.since {
@@ -208,61 +232,91 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 		}
 	}
 	for _, s := range table {
-		is.stores[s.ID] = s
+		is.stores[s.ID], is.keepers[s.ID] = s, was.keepers[s.ID]
 		changed = changed || differs(s, was.stores[s.ID])
-		if !s.Down {
-			is.running++
+		switch s.State {
+		case catalog.Up:
+			is.running[s.Site]++
+		case catalog.Down:
+			is.silent[s.Site]++
 		}
-		if was.stores[s.ID] == nil {
-			r.tasks.Go(func() { r.keep(ctx, s.ID) })
+		if is.keepers[s.ID] == nil {
+			is.keepers[s.ID] = r.newKeeper(s.ID)
 		}
 	}
 	if changed {
-		is.news++
+		is.news, is.outdated = is.news+1, make(chan struct{})
 		r.hopeless.clear()
+		defer close(was.outdated)
 	}
 	r.scene.Store(is)
+	for id, k := range is.keepers {
+		switch {
+		case was.keepers[id] == nil:
+			r.tasks.Go(func() { k.run(ctx) })
+		case differs(is.stores[id], was.stores[id]):
+			k.news.Ring()
+		}
+	}
 	return nil
 }
 
-// verdict returns what a store's silence calls for, if anything. The clock gives
-// a store up only while others at its site are there to take its place. So a
-// site that is away keeps its copies however long it takes to return.
+// verdict returns what a store's heartbeats, or their absence, call for, if anything.
+// The clock gives a store up only while its site is in sync and has others to take its
+// place. So a site that is away keeps its copies however long it takes to return.
 func (r *Repairer) verdict(s *catalog.Store) func(kv.Txn, uint32) (*catalog.Store, error) {
 	sc, now := r.scene.Load(), r.clock.now()
-	heard, siteBack := r.pulses.last(s)
+	h, siteBack := r.heartbeats.last(s)
 	switch {
-	case now-heard < downAfter:
-	case !s.Down:
+	case s.GivenUp():
+	case now-h.heard < downAfter && !h.failing:
+		if h.incarnation == s.Incarnation && (s.State == catalog.Down || worthRecording(s.Room, h.room, now-h.recorded, len(sc.stores))) {
+			return func(tx kv.Txn, id uint32) (*catalog.Store, error) {
+				return catalog.Heard(tx, id, h.incarnation, h.room)
+			}
+		}
+	case s.State == catalog.Up:
 		return catalog.MarkDown
-	case !s.Gone && sc.sites.Has(s.Site) && now-max(heard, sc.since[s.Site], siteBack) > r.tuning.StoreGoneAfter && r.HasStore(s.Site):
+	case sc.sites.Has(s.Site) && now-max(h.heard, sc.since[s.Site], siteBack) > r.tuning.StoreGoneAfter && sc.mayGiveUp(s.Site) && r.HasStore(s.Site):
 		return catalog.GiveUp
 	}
 	return nil
 }
 
+// judge commits a store's verdict, as it is when the transaction runs.
 func (r *Repairer) judge(ctx context.Context, id uint32) {
-	judged := false
+	var was catalog.State
 	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) {
 		s, err := catalog.StoreByID(tx, id)
 		if err != nil {
 			return nil, err
 		}
+		was = s.State
 		if verdict := r.verdict(s); verdict != nil {
-			judged = true
 			return verdict(tx, id)
 		}
 		return s, nil
 	})
-	if r.note(ctx, "recording a store's silence", err); err == nil && judged {
-		r.log.Warn("store is silent", "store", s.Name, "given_up", s.Gone)
+	if err != nil {
+		r.note(ctx, "recording a store's state", err)
+		return
+	}
+	var failing bool
+	r.heartbeats.change(s.Name, func(h *heartbeat) { h.recorded, failing = r.clock.now(), h.failing })
+	switch {
+	case s.State < was:
+		r.log.Info("store is back", "store", s.Name)
+	case s.State > was && failing:
+		r.log.Warn("store's disk is failing", "store", s.Name, "given_up", s.GivenUp())
+	case s.State > was:
+		r.log.Warn("store is silent", "store", s.Name, "given_up", s.GivenUp())
 	}
 }
 
 // UsableStores counts the stores at each site that could take a new copy.
 func (r *Repairer) UsableStores() (usable [2]int) {
 	for _, s := range r.scene.Load().stores {
-		if !s.Down && !s.Gone && !s.Draining && !s.Full {
+		if s.State == catalog.Up && !s.Draining && !s.Full {
 			usable[s.Site]++
 		}
 	}

@@ -66,8 +66,8 @@ func (r *referee) deleted(s *store, d catalog.Dead) {
 func (r *referee) redundant() bool {
 	for _, s := range r.world.stores {
 		row, err := catalog.StoreByID(r.state, s.id)
-		if err != nil || row.Surveying() || slices.ContainsFunc(s.copies, func(c storedCopy) bool { return c.rotten }) ||
-			s == r.harmed && s.life != row.Life {
+		if err != nil || row.InDoubt() || slices.ContainsFunc(s.copies, func(c storedCopy) bool { return c.rotten }) ||
+			s == r.harmed && s.life != row.Incarnation {
 			return false
 		}
 	}

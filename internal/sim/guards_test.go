@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -121,6 +123,10 @@ func TestASitesLastServerIsGivenLongerForItsDisk(t *testing.T) {
 func TestNothingIsCutForAForcedPrimaryBeforeTheRosterNamesIt(t *testing.T) {
 	tell(t, func(s story) {
 		s.Cut(Northgate, Southmere|Witness)
+		primary := s.nodes[N1].process
+		primary.run(func() { // the clients may all be waiting for the stores
+			primary.upkeep.commit(func(tx kv.Txn, _ catalog.Env) error { return catalog.SetLinkPolicy(tx, &wire.LinkPolicy{}) })
+		})
 		s.Run(100 * time.Millisecond)
 		follower, d := s.nodes[N2].process, s.nodes[N2].disk
 		s.expect(d.end() > d.committed, "a record that is not known to be committed")

@@ -34,7 +34,7 @@ type store struct {
 type shelf struct {
 	copies []storedCopy // in order of serial
 	last   uint64       // the highest serial that it has ever had
-	writes uint64       // of deletions; other writes would only add to it
+	stamp  uint64       // the incarnation in which it last ran
 	epoch  uint64
 }
 
@@ -64,7 +64,7 @@ func (s *store) room() catalog.Room {
 }
 
 func (s *store) registration() *wire.RegisterStore {
-	return &wire.RegisterStore{Boot: s.boot, Address: "store:1", LastSerial: s.last, LastWrite: s.writes, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
+	return &wire.RegisterStore{Boot: s.boot, Address: "store:1", LastSerial: s.last, Stamp: s.stamp, Capacity: 1 << 40, Free: 1 << 40, Full: s.full}
 }
 
 // restart has the store register for a new life.
@@ -123,7 +123,6 @@ func (s *store) list(after, through uint64) (listed []*wire.ListedCopy) {
 
 func (s *store) delete(d catalog.Dead) {
 	s.copies = slices.DeleteFunc(s.copies, func(c storedCopy) bool { return c.serial == d.Serial })
-	s.writes++
 	s.world.referee.deleted(s, d)
 }
 
@@ -150,7 +149,9 @@ func (s *store) beat() {
 		}
 		if life == 0 {
 			req := s.registration()
-			tell(func(u *upkeep) { u.register(s, req, func(life uint64) { answer(func() { s.life = life }) }) })
+			tell(func(u *upkeep) {
+				u.register(s, req, func(life uint64) { answer(func() { s.life, s.stamp = life, life }) })
+			})
 			continue
 		}
 		tell(func(u *upkeep) { u.heartbeat(s, life, room, func() { answer(s.restart) }) })
@@ -216,7 +217,7 @@ func (w *World) RollBackStores(indexes ...int) {
 	w.eachStore("roll back", indexes, func(s *store) {
 		old := s.backup.image()
 		for _, c := range old.copies {
-			delete(w.referee.deletions, [2]uint64{uint64(s.id), c.serial}) // the sweep may take it back
+			delete(w.referee.deletions, [2]uint64{uint64(s.id), c.serial}) // an inventory may take it back
 		}
 		s.boot, s.life, s.shelf = 0, 0, old
 	})

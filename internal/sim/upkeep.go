@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -30,7 +31,7 @@ type upkeep struct {
 	epoch  uint64
 	since  time.Duration
 	heard  [storeCount]time.Duration
-	listed [storeCount]uint64 // each store's last serial at the sweep before
+	listed [storeCount]uint64 // each store's last serial at the comparison before
 	ripe   uint64             // the catalog's last place at the round before
 }
 
@@ -60,9 +61,9 @@ func (p *process) HasStore(site int) bool {
 
 func (u *upkeep) state() kv.Reader { return u.disk.states[u.disk.committed] }
 
-// check takes a result from the catalog, which has no reason to fail here.
+// check takes a result from the catalog, which may refuse only what is out of date.
 func (u *upkeep) check(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, wire.Changed) {
 		u.world.referee.failf("the catalog failed at %s: %v", names[u.seat], err)
 	}
 }
@@ -97,16 +98,16 @@ func (u *upkeep) register(s *store, req *wire.RegisterStore, answer func(life ui
 		var err error
 		row, err = catalog.Register(tx, s.name(), s.site(), req)
 		u.check(err)
-	}, func(uint64, uint64) { answer(row.Life) })
+	}, func(uint64, uint64) { answer(row.Incarnation) })
 }
 
 func (u *upkeep) heartbeat(s *store, life uint64, room catalog.Room, registerAgain func()) {
 	row, err := catalog.StoreByID(u.state(), s.id)
-	if u.check(err); err != nil || row.Life != life {
+	if u.check(err); err != nil || row.Incarnation != life {
 		registerAgain()
 		return
 	}
-	if u.heard[s.id-1] = u.clock(); row.Down || row.Room != room {
+	if u.heard[s.id-1] = u.clock(); row.State != catalog.Up || row.Room != room {
 		u.changeStore(s.id, func(tx kv.Txn, id uint32) (*catalog.Store, error) { return catalog.Heard(tx, id, life, room) })
 	}
 }
@@ -159,64 +160,83 @@ func (u *upkeep) reclaim() {
 // keep does the work that concerns one store alone.
 func (u *upkeep) keep(s *catalog.Store, sites wire.Sites) {
 	switch silent := u.clock() - max(u.heard[s.ID-1], u.since); {
-	case s.Surveying():
-		u.changeStore(s.ID, catalog.Survey)
-	case silent > downAfter && !s.Down:
+	case silent > downAfter && s.State == catalog.Up:
 		u.changeStore(s.ID, catalog.MarkDown)
-	case silent > goneAfter && !s.Gone && sites.Has(s.Site) && u.HasStore(s.Site):
+	case silent > goneAfter && s.State == catalog.Down && sites.Has(s.Site) && u.HasStore(s.Site):
 		u.changeStore(s.ID, catalog.GiveUp)
-	case s.Down || !sites.Has(s.Site):
-	case u.world.chance(0.5):
-		u.sweep(s)
+	case s.State == catalog.Down:
+	case s.InDoubt():
+		u.compare(s.ID, catalog.Span{After: s.Compared, Through: s.Began()})
+	case s.GivenUp():
+	case u.world.chance(0.4):
+		u.compare(s.ID, catalog.Span{After: s.Compared, Through: max(s.Compared, u.listed[s.ID-1])})
+	case u.world.chance(0.2):
+		u.compare(s.ID, catalog.Span{Through: s.Compared}) // the audit
 	default:
-		u.deleteDead(s)
+		u.deleteDead(s.ID, sites)
 	}
 }
 
-// sweep guesses which uploads are still in use, since only time depends on that.
-func (u *upkeep) sweep(row *catalog.Store) {
-	through := max(row.Floor, u.listed[row.ID-1])
+// order is command for work that only the incarnation in the given row may do.
+func (u *upkeep) order(row *catalog.Store, do func(*store) (answer func())) {
 	u.command(row.ID, func(s *store) func() {
-		listed, last := s.list(row.Swept, through), s.last
+		if s.life != row.Incarnation {
+			return func() {}
+		}
+		return do(s)
+	})
+}
+
+func (u *upkeep) compare(id uint32, span catalog.Span) {
+	c, err := catalog.Expect(u.state(), id, span)
+	u.check(err)
+	reconcile := func(listed []*wire.ListedCopy) {
+		if c.Observe(listed, false); c.Differences() > 0 || c.Through > c.Store.Compared {
+			u.commit(func(tx kv.Txn, _ catalog.Env) error { _, err := catalog.Reconcile(tx, c); return err })
+		}
+	}
+	if c.Store.GivenUp() {
+		reconcile(nil)
+		return
+	}
+	u.order(c.Store, func(s *store) func() {
+		listed, last := s.list(c.After, c.Through), s.last
 		return func() {
-			u.listed[row.ID-1] = last
-			listing := catalog.Listing{Store: row, Through: through, Strays: catalog.Strays(u.state(), row.ID, listed), InUse: map[catalog.BlobName]bool{}}
-			for _, stray := range listing.Strays {
-				listing.InUse[catalog.BlobName{Ino: stray.Name.Ino, ID: catalog.IDOf(stray.Name.Blob)}] = u.world.chance(0.3)
-			}
-			spared, err := catalog.Spared(u.state(), row.ID, 0)
-			if u.check(err); row.Swept >= through && len(spared) == 0 {
-				return
-			}
-			u.commit(func(tx kv.Txn, env catalog.Env) error {
-				if _, err := catalog.Sweep(tx, env, listing); err != nil {
-					return err
-				}
-				return catalog.Condemn(tx, row.ID, spared)
-			})
+			u.listed[id-1] = last
+			reconcile(listed)
 		}
 	})
 }
 
-func (u *upkeep) deleteDead(row *catalog.Store) {
-	var doomed []catalog.Dead
-	u.check(catalog.EachDead(u.state(), row.ID, catalog.Span{Through: u.ripe}, func(d catalog.Dead, free bool) bool {
-		if free {
-			doomed = append(doomed, d)
+// deleteDead guesses which copies are still in use, since only time depends on that. It
+// takes the others to have answered, so the catalog's own knowledge must be enough.
+func (u *upkeep) deleteDead(id uint32, sites wire.Sites) {
+	var candidates []catalog.Candidate
+	row, err := catalog.EachDead(u.state(), sites, id, catalog.Span{Through: u.ripe}, func(c catalog.Candidate, verdict catalog.Verdict) bool {
+		if c.InUse = c.Orphan && u.world.chance(0.3); verdict != catalog.Keep {
+			candidates = append(candidates, c)
 		}
 		return true
-	}))
-	if len(doomed) == 0 {
+	})
+	if u.check(err); len(candidates) == 0 {
 		return
 	}
-	u.command(row.ID, func(s *store) func() {
-		for _, d := range doomed {
-			s.delete(d)
+	var doomed []catalog.Dead
+	u.update(func(tx kv.Txn, env namespace.Env) {
+		doomed, err = catalog.Condemn(tx, env.Env, row, candidates)
+		u.check(err)
+	}, func(uint64, uint64) {
+		if len(doomed) == 0 {
+			return
 		}
-		write := s.writes
-		return func() {
-			u.commit(func(tx kv.Txn, _ catalog.Env) error { return catalog.Deleted(tx, row, write, doomed) })
-		}
+		u.order(row, func(s *store) func() {
+			for _, d := range doomed {
+				s.delete(d)
+			}
+			return func() {
+				u.commit(func(tx kv.Txn, _ catalog.Env) error { return catalog.Deleted(tx, row, doomed) })
+			}
+		})
 	})
 }
 
@@ -238,6 +258,7 @@ func (u *upkeep) pay(debts []catalog.Debt, urgent bool) {
 	var surplus []catalog.BlobName
 	sites, first := u.standing().Sites, u.world.random.IntN(storeCount)
 	for _, d := range debts {
+		u.prove(d.Blob)
 		want := wants(d.Blob, table, sites, urgent)
 		if want == [2]int{} {
 			surplus = append(surplus, d.BlobName)
@@ -245,7 +266,7 @@ func (u *upkeep) pay(debts []catalog.Debt, urgent bool) {
 		for i := range table {
 			s := table[(first+i)%storeCount]
 			holds := slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return c.Store == s.ID && !c.Damaged })
-			if want[s.Site] > 0 && !holds && !s.Down && !s.Full && !s.Draining {
+			if want[s.Site] > 0 && !holds && s.State == catalog.Up && !s.Full && !s.Draining {
 				want[s.Site]--
 				orders[s.ID-1] = append(orders[s.ID-1], d.Blob)
 			}
@@ -258,6 +279,19 @@ func (u *upkeep) pay(debts []catalog.Debt, urgent bool) {
 		if len(blobs) > 0 {
 			u.replicate(uint32(i+1), blobs)
 		}
+	}
+}
+
+// prove has a blob's unproven copies read through.
+func (u *upkeep) prove(b *catalog.Blob) {
+	for _, c := range b.Copies {
+		if !c.Unproven {
+			continue
+		}
+		u.command(c.Store, func(s *store) func() {
+			readings := []catalog.Reading{{BlobName: b.BlobName, Copy: c, Intact: s.has(b, c.Serial)}}
+			return func() { u.commit(func(tx kv.Txn, env catalog.Env) error { return catalog.Prove(tx, env, readings) }) }
+		})
 	}
 }
 
@@ -284,7 +318,7 @@ func wants(b *catalog.Blob, table []*catalog.Store, sites wire.Sites, urgent boo
 			switch {
 			case c.Site != site:
 				elsewhere = elsewhere || !now && !c.Damaged
-			case c.Good() && (!now || !table[c.Store-1].Down):
+			case c.Good() && (!now || table[c.Store-1].State == catalog.Up):
 				have++
 			}
 		}

@@ -228,7 +228,7 @@ func explainWitness(r *Report) {
 
 func explainDebts(r *Report) {
 	if r.StoresInSurvey > 0 {
-		r.risk("The copies lost or leaving from %s are still being counted.", human.Count(r.StoresInSurvey, "store"))
+		r.risk("The copies on %s are still being counted.", human.Count(r.StoresInSurvey, "store"))
 	}
 	if r.SingleSiteFiles > 0 {
 		r.risk("%s would be lost with a site, having no copy at the other.", human.Count(r.SingleSiteFiles, "file"))

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"sync"
 
@@ -68,17 +69,31 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 			return s.compose(ctx, cmd.Compose, !cmd.Urgent)
 		})
 	case len(cmd.Verify) > 0:
-		// Verifying says whether a copy is to be given up, so it does not queue behind repair.
-		reply.Results = eachItem(ctx, s.urgent, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (*wire.Receipt, error) {
-			return nil, s.disk.Verify(ctx, nameOf(cmd.Verify[i]))
+		reply.Results = eachItem(ctx, memory, len(cmd.Verify), fixedCost(largeItemCost/2), func(i int) (*wire.Receipt, error) {
+			return nil, s.verify(ctx, nameOf(cmd.Verify[i]))
 		})
 	case len(cmd.Delete) > 0:
-		reply.Results, err = s.delete(cmd)
-		reply.LastWrite = s.disk.LastWrite()
+		err = s.within(cmd.Incarnation, func() (err error) {
+			reply.Results, err = s.delete(cmd)
+			return err
+		})
 	case cmd.List != nil:
-		reply.Copies, reply.More, err = s.list(cmd.List)
+		err = s.within(cmd.Incarnation, func() (err error) {
+			reply.Copies, reply.More, err = s.list(cmd.List)
+			return err
+		})
 	}
 	return reply, err
+}
+
+// verify tells the primary of a copy that is missing, as the disk does of one that is
+// damaged. So whatever fsck finds is repaired.
+func (s *server) verify(ctx context.Context, name disk.Name) error {
+	err := s.disk.Verify(ctx, name)
+	if errors.Is(err, wire.NotFound) {
+		s.noteDamage(name)
+	}
+	return err
 }
 
 func fixedCost(cost int64) func(int) int64 { return func(int) int64 { return cost } }
@@ -154,7 +169,7 @@ func (s *server) list(req *wire.ListCopies) ([]*wire.ListedCopy, bool, error) {
 	listed := make([]*wire.ListedCopy, len(copies))
 	for i, c := range copies {
 		name := &wire.CopyName{Ino: c.Ino, Blob: idOf(c.Blob), Serial: c.Serial}
-		listed[i] = &wire.ListedCopy{Name: name, Size: uint64(c.Size), Checksum: c.Checksum}
+		listed[i] = &wire.ListedCopy{Name: name, Size: uint64(c.Size), Checksum: c.Checksum, Damaged: c.Damaged}
 	}
 	return listed, more, err
 }

@@ -61,7 +61,8 @@ type node struct {
 	timeout  time.Duration
 	stop     func()
 	life     atomic.Uint64
-	forget   atomic.Bool // the next heartbeat is told to register again
+	stamp    atomic.Uint64 // of its last registration
+	forget   atomic.Bool   // the next heartbeat is told to register again
 	frozen   atomic.Bool
 	received atomic.Int64
 }
@@ -146,7 +147,8 @@ func (n *node) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	case r.metaDown.Load():
 		return nil, wire.ReadOnly
 	case upkeep.GetRegister() != nil:
-		reply.Life = n.life.Add(1)
+		n.stamp.Store(upkeep.GetRegister().Stamp)
+		reply.Incarnation = n.life.Add(1)
 	case upkeep.GetHeartbeat() != nil:
 		reply.Register = n.forget.Swap(false)
 	case upkeep.GetReport() != nil:

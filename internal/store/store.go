@@ -38,7 +38,6 @@ import (
 	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/store/disk"
 	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -108,9 +107,10 @@ type server struct {
 	stores storelist.Copy
 	tasks  sync.WaitGroup
 
-	identity   atomic.Pointer[identity] // nil until the first registration
-	damage     chan disk.Name
-	unreported unreported
+	identity atomic.Pointer[identity] // nil until the first registration
+	damage   chan disk.Name
+	orders   orders
+	stamped  atomic.Bool // the stamp may be on the disk
 
 	acknowledged atomic.Bool                     // the primary answered the last heartbeat
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
@@ -144,7 +144,6 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
-	s.unreported.names, s.unreported.news = map[disk.Name]bool{}, wait.NewBell()
 	var err error
 	if s.disk, err = disk.Open(o.FS, o.Dir, disk.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
 		return err
@@ -158,7 +157,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	defer s.tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.keepUnreported, s.tend, s.scrub, s.clocks.Run} {
+	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.tend, s.scrub, s.clocks.Run} {
 		s.tasks.Go(func() { task(ctx) })
 	}
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow))

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
@@ -30,11 +31,6 @@ const (
 	// capacityFile, in the data folder, overrides the capacity while it exists.
 	capacityFile = "capacity"
 )
-
-type identity struct {
-	store uint32
-	life  uint64
-}
 
 // about adds the jitter that keeps a thousand stores from acting in step.
 func about(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2+1) }
@@ -68,36 +64,9 @@ func (s *server) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
 func (s *server) stayRegistered(ctx context.Context) {
 	for s.register(ctx) {
 		for again := false; !again && wait.Sleep(ctx, wait.Coarse(about(heartbeatEvery))); {
-			again = s.heartbeat(ctx)
+			again = s.heartbeat(ctx) || !s.disk.Living()
 		}
 	}
-}
-
-// register begins a new life, and reports false if ctx ended first.
-func (s *server) register(ctx context.Context) bool {
-	// The primary gives up every serial above this one, so it must hold still.
-	last, boot := s.disk.Suspend(), rand.Uint64()
-	for complaint := ""; ctx.Err() == nil; sleepAbout(ctx, retryEvery) {
-		space := s.disk.Space()
-		reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{
-			Boot: boot, Address: s.Address, LastSerial: last, LastWrite: s.disk.LastWrite(),
-			Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
-		}}})
-		if err == nil {
-			s.identity.Store(&identity{reply.GetStore(), reply.GetLife()})
-			if err = s.disk.Begin(reply.GetLife()); err == nil {
-				s.acknowledged.Store(true)
-				s.Log.Info("registered", "store", reply.GetStore(), "life", reply.GetLife())
-				return true
-			}
-			boot = rand.Uint64()
-		}
-		if err.Error() != complaint && ctx.Err() == nil {
-			complaint = err.Error()
-			s.Log.Warn("not registered yet, so serving only reads", "error", err)
-		}
-	}
-	return false
 }
 
 // heartbeat reports whether the store must register again.
@@ -110,7 +79,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	sent, received := transport.Crossed()
 	visitors := s.visitors.toAsk()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
-		Life: s.identity.Load().life, Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
+		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Visitors: visitors,
 	}}})
 	s.reported.sent, s.reported.received = sent, received
@@ -123,9 +92,8 @@ func (s *server) heartbeat(ctx context.Context) bool {
 	return reply.GetRegister()
 }
 
-// noteDamage drops what does not fit: the next read or scrub finds it again.
+// noteDamage drops what does not fit: the primary finds it in the inventory.
 func (s *server) noteDamage(name disk.Name) {
-	s.unreported.add(name)
 	select {
 	case s.damage <- name:
 	default:
@@ -159,7 +127,6 @@ func (s *server) reportDamage(ctx context.Context) {
 						return nil
 					}
 				}
-				s.unreported.remove(name)
 				return nil
 			})
 		}
@@ -191,6 +158,7 @@ func (s *server) reportOther(ctx context.Context, report *wire.ReportCopy) {
 func (s *server) tend(ctx context.Context) {
 	for wait.Sleep(ctx, wait.Lull(tendEvery)) {
 		s.loadCapacity()
+		s.unstamp()
 		if err := s.disk.Tend(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Warn("dead space could not be reclaimed", "error", err)
 		}

@@ -887,9 +887,11 @@ type StoreCommand struct {
 	// A copy that is not there, or is of another blob, counts as deleted.
 	Delete []*CopyName `protobuf:"bytes,6,rep,name=delete,proto3" json:"delete,omitempty"`
 	// Read and check each copy. It fails with NotFound or Damaged if it is bad.
-	Verify        []*CopyName `protobuf:"bytes,7,rep,name=verify,proto3" json:"verify,omitempty"`
-	List          *ListCopies `protobuf:"bytes,8,opt,name=list,proto3" json:"list,omitempty"`
-	Urgent        bool        `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"` // a save waits for this
+	Verify []*CopyName `protobuf:"bytes,7,rep,name=verify,proto3" json:"verify,omitempty"`
+	List   *ListCopies `protobuf:"bytes,8,opt,name=list,proto3" json:"list,omitempty"`
+	Urgent bool        `protobuf:"varint,9,opt,name=urgent,proto3" json:"urgent,omitempty"` // a save waits for this
+	// If not zero, listing and deleting fail with Changed in any other incarnation.
+	Incarnation   uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +980,13 @@ func (x *StoreCommand) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *StoreCommand) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type InodeBlob struct {
@@ -1168,6 +1177,7 @@ type ListedCopy struct {
 	Name          *CopyName              `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Damaged       bool                   `protobuf:"varint,41,opt,name=damaged,proto3" json:"damaged,omitempty"` // as far as the store has found
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1233,13 @@ func (x *ListedCopy) GetChecksum() uint32 {
 	return 0
 }
 
+func (x *ListedCopy) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 type StoreCommandReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each item, in order. Delete and verify give no receipts.
@@ -1230,7 +1247,6 @@ type StoreCommandReply struct {
 	Copies        []*ListedCopy `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	More          bool          `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	LastSerial    uint64        `protobuf:"varint,5,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest durable before the command began
-	LastWrite     uint64        `protobuf:"varint,6,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"`    // after a delete: how many writes the disk has ever made durable
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,13 +1305,6 @@ func (x *StoreCommandReply) GetMore() bool {
 func (x *StoreCommandReply) GetLastSerial() uint64 {
 	if x != nil {
 		return x.LastSerial
-	}
-	return 0
-}
-
-func (x *StoreCommandReply) GetLastWrite() uint64 {
-	if x != nil {
-		return x.LastWrite
 	}
 	return 0
 }
@@ -1364,7 +1373,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03far\x18\x06 \x01(\bR\x03far\"^\n" +
 	"\fTopUpRequest\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12&\n" +
-	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xd5\x02\n" +
+	"\x04from\x18\x02 \x01(\v2\x12.twinfs.v1.ReceiptR\x04from\"\xf7\x02\n" +
 	"\fStoreCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
 	"\treplicate\x18\x02 \x03(\v2\x14.twinfs.v1.InodeBlobR\treplicate\x12&\n" +
@@ -1373,7 +1382,8 @@ const file_store_proto_rawDesc = "" +
 	"\x06delete\x18\x06 \x03(\v2\x13.twinfs.v1.CopyNameR\x06delete\x12+\n" +
 	"\x06verify\x18\a \x03(\v2\x13.twinfs.v1.CopyNameR\x06verify\x12)\n" +
 	"\x04list\x18\b \x01(\v2\x15.twinfs.v1.ListCopiesR\x04list\x12\x16\n" +
-	"\x06urgent\x18\t \x01(\bR\x06urgentJ\x04\b\x04\x10\x05\"B\n" +
+	"\x06urgent\x18\t \x01(\bR\x06urgent\x12 \n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"B\n" +
 	"\tInodeBlob\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12#\n" +
 	"\x04blob\x18\x02 \x01(\v2\x0f.twinfs.v1.BlobR\x04blob\"\x98\x01\n" +
@@ -1386,20 +1396,19 @@ const file_store_proto_rawDesc = "" +
 	"ListCopies\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"e\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x7f\n" +
 	"\n" +
 	"ListedCopy\x12'\n" +
 	"\x04name\x18\x01 \x01(\v2\x13.twinfs.v1.CopyNameR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"\xc9\x01\n" +
+	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x18\n" +
+	"\adamaged\x18) \x01(\bR\adamaged\"\xb0\x01\n" +
 	"\x11StoreCommandReply\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.twinfs.v1.PlacedR\aresults\x12-\n" +
 	"\x06copies\x18\x03 \x03(\v2\x15.twinfs.v1.ListedCopyR\x06copies\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12\x1f\n" +
 	"\vlast_serial\x18\x05 \x01(\x04R\n" +
-	"lastSerial\x12\x1d\n" +
-	"\n" +
-	"last_write\x18\x06 \x01(\x04R\tlastWriteJ\x04\b\x02\x10\x032\xe0\x02\n" +
+	"lastSerialJ\x04\b\x02\x10\x03J\x04\b\x06\x10\a2\xe0\x02\n" +
 	"\x05Store\x122\n" +
 	"\x04Ping\x12\x14.twinfs.v1.StorePing\x1a\x14.twinfs.v1.StorePing\x12>\n" +
 	"\x05Calls\x12\x18.twinfs.v1.StoreRequests\x1a\x17.twinfs.v1.StoreReplies(\x010\x01\x12;\n" +

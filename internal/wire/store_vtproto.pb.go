@@ -318,6 +318,7 @@ func (m *StoreCommand) CloneVT() *StoreCommand {
 	r.Compose = m.Compose.CloneVT()
 	r.List = m.List.CloneVT()
 	r.Urgent = m.Urgent
+	r.Incarnation = m.Incarnation
 	if rhs := m.Replicate; rhs != nil {
 		tmpContainer := make([]*InodeBlob, len(rhs))
 		for k, v := range rhs {
@@ -434,6 +435,7 @@ func (m *ListedCopy) CloneVT() *ListedCopy {
 	r.Name = m.Name.CloneVT()
 	r.Size = m.Size
 	r.Checksum = m.Checksum
+	r.Damaged = m.Damaged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,7 +454,6 @@ func (m *StoreCommandReply) CloneVT() *StoreCommandReply {
 	r := new(StoreCommandReply)
 	r.More = m.More
 	r.LastSerial = m.LastSerial
-	r.LastWrite = m.LastWrite
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Placed, len(rhs))
 		for k, v := range rhs {
@@ -942,6 +943,9 @@ func (this *StoreCommand) EqualVT(that *StoreCommand) bool {
 	if this.Urgent != that.Urgent {
 		return false
 	}
+	if this.Incarnation != that.Incarnation {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1070,6 +1074,9 @@ func (this *ListedCopy) EqualVT(that *ListedCopy) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.Damaged != that.Damaged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1124,9 +1131,6 @@ func (this *StoreCommandReply) EqualVT(that *StoreCommandReply) bool {
 		return false
 	}
 	if this.LastSerial != that.LastSerial {
-		return false
-	}
-	if this.LastWrite != that.LastWrite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1981,6 +1985,13 @@ func (m *StoreCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Urgent {
 		i--
 		if m.Urgent {
@@ -2265,6 +2276,18 @@ func (m *ListedCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Checksum != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
@@ -2318,11 +2341,6 @@ func (m *StoreCommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LastWrite != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWrite))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.LastSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSerial))
@@ -2704,6 +2722,9 @@ func (m *StoreCommand) SizeVT() (n int) {
 	if m.Urgent {
 		n += 2
 	}
+	if m.Incarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2789,6 +2810,9 @@ func (m *ListedCopy) SizeVT() (n int) {
 	if m.Checksum != 0 {
 		n += 5
 	}
+	if m.Damaged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2816,9 +2840,6 @@ func (m *StoreCommandReply) SizeVT() (n int) {
 	}
 	if m.LastSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSerial))
-	}
-	if m.LastWrite != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWrite))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4999,6 +5020,25 @@ func (m *StoreCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Urgent = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
+			}
+			m.Incarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5503,6 +5543,26 @@ func (m *ListedCopy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5657,25 +5717,6 @@ func (m *StoreCommandReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastSerial |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWrite", wireType)
-			}
-			m.LastWrite = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastWrite |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -529,9 +529,8 @@ func (x *BlobID) GetNumber() uint64 {
 }
 
 // Copy is one store's copy of a blob. A store numbers its copies in the order
-// that they become durable: serial = life<<40 | count, where life rises each
-// time the store starts. So a store that returns with an old or empty disk has
-// lost exactly the serials above the last one that it still holds.
+// that they become durable: serial = incarnation<<40 | count. The primary grants a new
+// incarnation whenever the store starts, so no two disks give the same serial.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`

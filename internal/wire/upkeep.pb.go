@@ -237,18 +237,20 @@ func (*Upkeep_ReleaseStrays) isUpkeep_Op() {}
 
 func (*Upkeep_SetLinkPolicy) isUpkeep_Op() {}
 
-// RegisterStore begins a store's new life. It takes no upload before the reply,
-// which has store, life, epoch and now. Sent again with the same boot, it gets
-// the same answer.
+// RegisterStore begins a store's next incarnation. It takes no upload before the
+// reply, which has store, incarnation, epoch and now. Sent again with the same boot,
+// it gets the same answer.
 type RegisterStore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // random, new at each start
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	LastSerial    uint64                 `protobuf:"varint,3,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest that its disk ever made durable
-	Capacity      uint64                 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Free          uint64                 `protobuf:"varint,5,opt,name=free,proto3" json:"free,omitempty"`
-	Full          bool                   `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
-	LastWrite     uint64                 `protobuf:"varint,7,opt,name=last_write,json=lastWrite,proto3" json:"last_write,omitempty"` // as in StoreCommandReply
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Boot       uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"` // random and not zero, new for each incarnation
+	Address    string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	LastSerial uint64                 `protobuf:"varint,3,opt,name=last_serial,json=lastSerial,proto3" json:"last_serial,omitempty"` // the highest that its disk ever made durable
+	Capacity   uint64                 `protobuf:"varint,4,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Free       uint64                 `protobuf:"varint,5,opt,name=free,proto3" json:"free,omitempty"`
+	Full       bool                   `protobuf:"varint,6,opt,name=full,proto3" json:"full,omitempty"`
+	// The incarnation in which this disk last ran. It is zero if the disk is new, or
+	// may have lost anything but its newest copies.
+	Stamp         uint64 `protobuf:"varint,41,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,9 +327,9 @@ func (x *RegisterStore) GetFull() bool {
 	return false
 }
 
-func (x *RegisterStore) GetLastWrite() uint64 {
+func (x *RegisterStore) GetStamp() uint64 {
 	if x != nil {
-		return x.LastWrite
+		return x.Stamp
 	}
 	return 0
 }
@@ -335,11 +337,12 @@ func (x *RegisterStore) GetLastWrite() uint64 {
 // StoreHeartbeat's reply has epoch and now, and register if the store must
 // register again.
 type StoreHeartbeat struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Life     uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
-	Capacity uint64                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Free     uint64                 `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
-	Full     bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Capacity    uint64                 `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Free        uint64                 `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	Full        bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
+	Findings    uint64                 `protobuf:"varint,41,opt,name=findings,proto3" json:"findings,omitempty"` // rises whenever the inventory changes without an order
 	// Bytes to and from the other site since the last heartbeat, for the console.
 	LinkSent      uint64     `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
 	LinkReceived  uint64     `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
@@ -379,9 +382,9 @@ func (*StoreHeartbeat) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *StoreHeartbeat) GetLife() uint64 {
+func (x *StoreHeartbeat) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -405,6 +408,13 @@ func (x *StoreHeartbeat) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *StoreHeartbeat) GetFindings() uint64 {
+	if x != nil {
+		return x.Findings
+	}
+	return 0
 }
 
 func (x *StoreHeartbeat) GetLinkSent() uint64 {
@@ -789,7 +799,7 @@ func (x *StoreReport) GetMoreCopies() bool {
 type UpkeepReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Life          uint64                 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Now           int64                  `protobuf:"varint,4,opt,name=now,proto3" json:"now,omitempty"`      // the time on the primary's clock, by which grants expire
 	Clock         uint64                 `protobuf:"fixed64,6,opt,name=clock,proto3" json:"clock,omitempty"` // and which clock that is
@@ -838,9 +848,9 @@ func (x *UpkeepReply) GetStore() uint32 {
 	return 0
 }
 
-func (x *UpkeepReply) GetLife() uint64 {
+func (x *UpkeepReply) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -906,7 +916,7 @@ type Debts struct {
 	UnsettledFiles   uint64                 `protobuf:"varint,7,opt,name=unsettled_files,json=unsettledFiles,proto3" json:"unsettled_files,omitempty"`    // those of files whose bytes are still in the journal
 	UntidyBlobs      uint64                 `protobuf:"varint,8,opt,name=untidy_blobs,json=untidyBlobs,proto3" json:"untidy_blobs,omitempty"`             // safe, but with a copy to replace or to spare
 	DeadCopies       uint64                 `protobuf:"varint,9,opt,name=dead_copies,json=deadCopies,proto3" json:"dead_copies,omitempty"`                // awaiting deletion
-	StoresInSurvey   uint32                 `protobuf:"varint,10,opt,name=stores_in_survey,json=storesInSurvey,proto3" json:"stores_in_survey,omitempty"` // whose lost or leaving copies are not all counted yet
+	StoresInSurvey   uint32                 `protobuf:"varint,10,opt,name=stores_in_survey,json=storesInSurvey,proto3" json:"stores_in_survey,omitempty"` // whose inventory is not yet compared, or whose leaving copies are not all counted
 	KeptSites        uint32                 `protobuf:"varint,11,opt,name=kept_sites,json=keptSites,proto3" json:"kept_sites,omitempty"`                  // the Sites where a forced promotion has stopped deletion
 	UnsettledBytes   uint64                 `protobuf:"varint,12,opt,name=unsettled_bytes,json=unsettledBytes,proto3" json:"unsettled_bytes,omitempty"`   // those of bytes that are still in the journal
 	unknownFields    protoimpl.UnknownFields
@@ -1042,7 +1052,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12A\n" +
 	"\x0erelease_strays\x18\f \x01(\v2\x18.twinfs.v1.ReleaseStraysH\x00R\rreleaseStrays\x12?\n" +
 	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicyB\x04\n" +
-	"\x02op\"\xc1\x01\n" +
+	"\x02op\"\xbe\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -1050,14 +1060,14 @@ const file_upkeep_proto_rawDesc = "" +
 	"lastSerial\x12\x1a\n" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\x06 \x01(\bR\x04full\x12\x1d\n" +
-	"\n" +
-	"last_write\x18\a \x01(\x04R\tlastWrite\"\x84\x02\n" +
-	"\x0eStoreHeartbeat\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x1a\n" +
+	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
+	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\xae\x02\n" +
+	"\x0eStoreHeartbeat\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x03 \x01(\x04R\x04free\x12\x12\n" +
-	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1b\n" +
+	"\x04full\x18\x04 \x01(\bR\x04full\x12\x1a\n" +
+	"\bfindings\x18) \x01(\x04R\bfindings\x12\x1b\n" +
 	"\tlink_sent\x18\n" +
 	" \x01(\x04R\blinkSent\x12#\n" +
 	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12.\n" +
@@ -1092,10 +1102,10 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\x97\x02\n" +
+	"moreCopies\"\xa5\x02\n" +
 	"\vUpkeepReply\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\rR\x05store\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x14\n" +
 	"\x05clock\x18\x06 \x01(\x06R\x05clock\x12\x1a\n" +

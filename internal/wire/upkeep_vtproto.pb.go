@@ -114,7 +114,7 @@ func (m *RegisterStore) CloneVT() *RegisterStore {
 	r.Capacity = m.Capacity
 	r.Free = m.Free
 	r.Full = m.Full
-	r.LastWrite = m.LastWrite
+	r.Stamp = m.Stamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -131,10 +131,11 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 		return (*StoreHeartbeat)(nil)
 	}
 	r := new(StoreHeartbeat)
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.Capacity = m.Capacity
 	r.Free = m.Free
 	r.Full = m.Full
+	r.Findings = m.Findings
 	r.LinkSent = m.LinkSent
 	r.LinkReceived = m.LinkReceived
 	r.Disk = m.Disk.CloneVT()
@@ -274,7 +275,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 	}
 	r := new(UpkeepReply)
 	r.Store = m.Store
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.Epoch = m.Epoch
 	r.Now = m.Now
 	r.Clock = m.Clock
@@ -558,7 +559,7 @@ func (this *RegisterStore) EqualVT(that *RegisterStore) bool {
 	if this.Full != that.Full {
 		return false
 	}
-	if this.LastWrite != that.LastWrite {
+	if this.Stamp != that.Stamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -577,7 +578,7 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Life != that.Life {
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	if this.Capacity != that.Capacity {
@@ -611,6 +612,9 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 				return false
 			}
 		}
+	}
+	if this.Findings != that.Findings {
+		return false
 	}
 	if !this.Disk.EqualVT(that.Disk) {
 		return false
@@ -778,7 +782,7 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 	if this.Store != that.Store {
 		return false
 	}
-	if this.Life != that.Life {
+	if this.Incarnation != that.Incarnation {
 		return false
 	}
 	if this.Epoch != that.Epoch {
@@ -1129,10 +1133,12 @@ func (m *RegisterStore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LastWrite != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWrite))
+	if m.Stamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Full {
 		i--
@@ -1217,6 +1223,13 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Findings != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Findings))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Visitors) > 0 {
 		for iNdEx := len(m.Visitors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Visitors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1261,8 +1274,8 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Life != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1682,8 +1695,8 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Life != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
+	if m.Incarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1926,8 +1939,8 @@ func (m *RegisterStore) SizeVT() (n int) {
 	if m.Full {
 		n += 2
 	}
-	if m.LastWrite != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastWrite))
+	if m.Stamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Stamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1939,8 +1952,8 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Life != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Life))
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
 	if m.Capacity != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Capacity))
@@ -1962,6 +1975,9 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Findings != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Findings))
 	}
 	if m.Disk != nil {
 		l = m.Disk.SizeVT()
@@ -2095,8 +2111,8 @@ func (m *UpkeepReply) SizeVT() (n int) {
 	if m.Store != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Store))
 	}
-	if m.Life != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Life))
+	if m.Incarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -2662,11 +2678,11 @@ func (m *RegisterStore) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
-		case 7:
+		case 41:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastWrite", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
 			}
-			m.LastWrite = 0
+			m.Stamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2676,7 +2692,7 @@ func (m *RegisterStore) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastWrite |= uint64(b&0x7F) << shift
+				m.Stamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2734,9 +2750,9 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Life = 0
+			m.Incarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2746,7 +2762,7 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Life |= uint64(b&0x7F) << shift
+				m.Incarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2881,6 +2897,25 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Findings", wireType)
+			}
+			m.Findings = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Findings |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
@@ -3706,9 +3741,9 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
 			}
-			m.Life = 0
+			m.Incarnation = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3718,7 +3753,7 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Life |= uint64(b&0x7F) << shift
+				m.Incarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

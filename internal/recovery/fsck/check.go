@@ -44,7 +44,7 @@ func (c *checker) run(ctx context.Context) (*wire.Examination, error) {
 	for _, row := range table {
 		store := &seenStore{Store: row}
 		c.seen[store.ID] = store
-		if store.Gone {
+		if store.GivenUp() {
 			continue // its copies are given up
 		}
 		if err := c.compareStore(ctx, store); err != nil {
@@ -122,7 +122,7 @@ func (c *checker) judgeBlob(b *catalog.Blob) (Kind, string) {
 		store := c.store(held.Store)
 		fault := cmp.Or(store.listing.of(held.Serial), store.reading.of(held.Serial))
 		switch site := wire.SiteSet(held.Site); {
-		case fault != "" || held.Damaged:
+		case fault != "" || held.Damaged && !held.Unproven:
 			states[i], spoilt = cmp.Or(fault, "damaged"), true
 		case store.silent:
 			states[i], sound = "out of reach", sound|site

@@ -3,7 +3,7 @@
 // Service, checks its state against its own rules and against the stores.
 //
 // Invariants:
-//   - It writes nothing. Only a store that finds rot reports it, as in a scrub.
+//   - It writes nothing. A store that it finds short of a copy, or with rot, reports that itself.
 //   - Changes go on meanwhile, and are never taken for damage.
 //   - Memory does not grow with the namespace, and a server uses one goroutine.
 //   - Whatever was not examined is named in the report.
@@ -199,6 +199,7 @@ func (s *subject) check(o Options) *Report {
 		return nil
 	}
 	r.Inodes, r.Copies, r.Bytes, r.Skipped = totals.Inodes, totals.Copies, totals.Bytes, append(r.Skipped, totals.Skipped...)
+	r.StoresSkipped = len(totals.Skipped)
 	for kind, n := range totals.Counts {
 		r.Counts[Kind(kind)] = n
 	}

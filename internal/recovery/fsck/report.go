@@ -32,7 +32,7 @@ var advice = map[Kind]string{
 	Inconsistent: "take a backup, and report this as a bug",
 	Lost:         "reads of the lost parts fail with EIO; bring back the stores that had them, or write the files again",
 	Unreachable:  "reads fail with EIO until one of those stores is back",
-	BadCopy:      "repair replaces such copies; with --verify, fsck has the stores report them",
+	BadCopy:      "the stores have reported them, and repair replaces them",
 	SingleSite:   "repair copies them while both sites are up; `twinfs status` shows its progress",
 	Short:        "start the stores; copies on one that stays away are made anew",
 }
@@ -55,6 +55,8 @@ type Report struct {
 	Counts   map[Kind]uint64 `json:"counts"` // these are not cut short by the limit
 	Findings []Finding       `json:"findings"`
 	Skipped  []string        `json:"skipped"`
+	// StoresSkipped counts the stores among those. Nothing is known of their copies.
+	StoresSkipped int `json:"stores_skipped"`
 }
 
 // Finding is one thing that is wrong.
@@ -95,7 +97,11 @@ func (r *Report) WriteText(out io.Writer) error {
 			fmt.Fprintf(w, "%s %s: %s.\n", human.Number(n), kind, advice[kind])
 		}
 	}
-	if !r.Damaged {
+	switch {
+	case r.Damaged:
+	case r.StoresSkipped > 0:
+		fmt.Fprintf(w, "No damage found, but %s could not be examined.\n", human.Count(r.StoresSkipped, "store"))
+	default:
 		fmt.Fprintln(w, "No damage found.")
 	}
 	return w.Flush()

@@ -28,7 +28,7 @@ func hasCopy(b *catalog.Blob, held *wire.Copy) bool {
 
 // compareStore walks the catalog's index of a store beside the store's own. Both
 // are in order of serial. A copy that only the store has is an upload in progress,
-// or is the sweep's business.
+// or an orphan.
 func (c *checker) compareStore(ctx context.Context, store *seenStore) error {
 	for after := uint64(0); c.runs < maxRuns; {
 		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{List: &wire.ListCopies{After: after, Limit: pageCopies}})
@@ -41,6 +41,7 @@ func (c *checker) compareStore(ctx context.Context, store *seenStore) error {
 			through = listed[len(listed)-1].GetName().GetSerial()
 		}
 		var present []*wire.ListedCopy
+		var missing []*wire.CopyName
 		exhausted := true
 		c.inconsistent(0, catalog.EachEntry(c.state, store.ID, after, func(e catalog.Entry) bool {
 			if more && e.Serial > through {
@@ -51,9 +52,16 @@ func (c *checker) compareStore(ctx context.Context, store *seenStore) error {
 				listed = listed[1:]
 			}
 			switch {
-			case e.Dead:
+			case e.Dead():
 			case len(listed) == 0 || listed[0].GetName().GetSerial() != e.Serial:
-				c.runs += store.listing.note(e.Serial, c.unlessLetGo(store, e, "missing"))
+				fault := c.unlessLetGo(store, e, "missing")
+				c.runs += store.listing.note(e.Serial, fault)
+				// A bulk load's copies never existed, so there is nothing to repair.
+				if fault != "" && e.Serial > catalog.FirstSerial && len(missing) < pageCopies {
+					missing = append(missing, &wire.CopyName{Ino: e.Ino, Blob: e.ID.Wire(), Serial: e.Serial})
+				}
+			case listed[0].Damaged:
+				c.runs += store.listing.note(e.Serial, "damaged")
 			case !c.matches(e, listed[0]):
 				c.runs += store.listing.note(e.Serial, c.unlessLetGo(store, e, "of other bytes"))
 			default:
@@ -63,6 +71,11 @@ func (c *checker) compareStore(ctx context.Context, store *seenStore) error {
 			}
 			return true
 		}))
+		if len(missing) > 0 { // a store that is asked for a copy which it lacks tells the primary
+			if _, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{Verify: missing, Urgent: true}); err != nil {
+				return err
+			}
+		}
 		if err := c.verify(ctx, store, present); err != nil || exhausted {
 			return err
 		}
@@ -90,7 +103,7 @@ func (c *checker) verify(ctx context.Context, store *seenStore, copies []*wire.L
 			size += copies[len(names)].Size
 			names = append(names, copies[len(names)].Name)
 		}
-		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{Verify: names})
+		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{Verify: names, Urgent: true})
 		if err != nil {
 			return err
 		}

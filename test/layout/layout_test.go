@@ -73,7 +73,7 @@ func readLayers(t *testing.T) layers {
 	_, table, _ := strings.Cut(read(t, "docs/architecture.md"), "\n## Packages\n")
 	rows := layers{}
 	for row, line := range regexp.MustCompile(`(?m)^\|.*`).FindAllString(table, -1) {
-		for _, name := range regexp.MustCompile("`([a-z/]+)`").FindAllStringSubmatch(line, -1) {
+		for _, name := range regexp.MustCompile("`([a-z/-]+)`").FindAllStringSubmatch(line, -1) {
 			rows[name[1]] = row
 		}
 	}

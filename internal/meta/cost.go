@@ -19,6 +19,7 @@ const (
 type meter struct {
 	kv.Txn
 	explained time.Duration
+	written   int
 }
 
 func (m *meter) count(price time.Duration, value []byte) {
@@ -41,6 +42,7 @@ func (m *meter) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 
 func (m *meter) Put(key, value []byte) {
 	m.count(perScanned, value)
+	m.written += len(key) + len(value)
 	m.Txn.Put(key, value)
 }
 

@@ -152,7 +152,7 @@ func (o *office) change(c call, repairs int) {
 	var sites wire.Sites
 	began := time.Now()
 	o.submit(&job{
-		from: c.from, who: c.person(), edits: len(wire.SaveIn(c.Request).GetEdits()),
+		from: c.from, who: c.person(), save: wire.SaveIn(c.Request),
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites

@@ -9,6 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/meta/fairqueue"
 	"github.com/twinfs/twinfs/internal/namespace"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/replica"
@@ -32,10 +33,10 @@ const (
 
 // A job is one transaction.
 type job struct {
-	from  *caller       // nil for the server's own
-	who   limits.Person // fairqueue.Server for the server's own
-	edits int
-	run   func(kv.Txn, namespace.Env)
+	from *caller       // nil for the server's own
+	who  limits.Person // fairqueue.Server for the server's own
+	save *wire.Save    // if it has one
+	run  func(kv.Txn, namespace.Env)
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)
@@ -161,10 +162,19 @@ func (o *office) runBatch(first *job) {
 // runJob charges the job's person for it, whatever its outcome.
 func (o *office) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := o.holder.Now(), tx.Size()
-	metered := &meter{Txn: tx, explained: perEdit * time.Duration(j.edits)}
+	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
 	j.run(metered, env)
 	took := o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
-	o.jobs.Charge(took, min(took, metered.explained))
+	// The valve limits the contents that ride in the journal, for a client that heeds it.
+	bytes := metered.written - min(inlineBytes(j.save), int(o.valve.Limit()))
+	o.jobs.Charge(fairqueue.Cost{Took: took, Own: min(took, metered.explained), Bytes: max(bytes, 0)})
+}
+
+func inlineBytes(save *wire.Save) (n int) {
+	for _, u := range save.GetUploads() {
+		n += len(u.GetInline())
+	}
+	return n
 }
 
 func (o *office) nextInBatch(b *batch, tx *kv.Draft, closesAt time.Duration) *job {

@@ -5,6 +5,7 @@
 // Equal shares are not enough, since a job cannot be interrupted: a flood of long ones would
 // make everyone else's every job wait for one. So while others are at work, a lane rests after
 // a long job. Others' total wait for a job grows as the square of its length, and so does the rest.
+// It rests for bytes too, since one person's would queue ahead of everyone's at the disks and the link.
 //
 // Invariants:
 //   - A lane's jobs keep their order.
@@ -33,6 +34,8 @@ const (
 	briefJob  = 2 * time.Millisecond
 	restScale = 250 * time.Microsecond
 	maxRest   = 5 * time.Second
+	// restPerByte keeps one person to 32 MB of journal a second, or over 50,000 creations.
+	restPerByte = 31 * time.Nanosecond
 	// restForgiven is how much rest a person can have taken in advance, so that a long job now
 	// and then costs no waiting.
 	restForgiven = time.Second
@@ -171,20 +174,33 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	return j
 }
 
-// Charge says how long the job that was last taken ran, and how much of that was surely
-// its own doing. Only that part can earn a rest.
-func (q *Queue[J]) Charge(took, own time.Duration) {
+// A Cost is what a job used.
+type Cost struct {
+	Took time.Duration
+	// Own is as much of that as was surely the job's doing. Only it can earn a rest.
+	Own time.Duration
+	// Bytes are those that it wrote, unless something else limits them.
+	Bytes int
+}
+
+func (c Cost) rest() time.Duration {
+	excess := min(max(c.Own-briefJob, 0), time.Second)
+	return min(excess*excess/restScale+restPerByte*time.Duration(c.Bytes), maxRest)
+}
+
+// Charge says what the job that was last taken has cost.
+func (q *Queue[J]) Charge(c Cost) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.serving
-	l.parent.charge(took / time.Duration(min(max(len(l.parent.children), 1), maxWeight)))
-	l.charge(took)
+	l.parent.charge(c.Took / time.Duration(min(max(len(l.parent.children), 1), maxWeight)))
+	l.charge(c.Took)
 	othersAtWork := q.previous.who != Server && q.now-q.previous.at < atWorkFor
-	if own <= briefJob || l.who == Server || !othersAtWork {
+	if l.who == Server || !othersAtWork {
 		return
 	}
-	excess, ended := min(own-briefJob, time.Second), q.now+took
-	l.restedFrom = max(l.restedFrom, ended-restForgiven) + min(excess*excess/restScale, maxRest)
+	ended := q.now + c.Took
+	l.restedFrom = max(l.restedFrom, ended-restForgiven) + c.rest()
 	if l.restedFrom > ended {
 		l.leave()
 		l.isResting, q.resting = true, append(q.resting, l)

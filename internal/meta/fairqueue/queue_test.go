@@ -17,6 +17,7 @@ type job struct {
 	who       limits.Person
 	took, own time.Duration
 	put       time.Duration
+	bytes     int
 }
 
 // A sequencer runs a queue by a clock of its own.
@@ -29,7 +30,7 @@ func newSequencer() *sequencer { return &sequencer{Queue: New[job](), now: time.
 
 func (s *sequencer) put(n int, who limits.Person, cost time.Duration) (jobs []*job) {
 	for range n {
-		jobs = append(jobs, &job{who, cost, cost, s.now})
+		jobs = append(jobs, &job{who: who, took: cost, own: cost, put: s.now})
 		s.Put(who, jobs[len(jobs)-1])
 	}
 	return jobs
@@ -38,7 +39,7 @@ func (s *sequencer) put(n int, who limits.Person, cost time.Duration) (jobs []*j
 func (s *sequencer) step() *job {
 	j := s.Take(s.now)
 	if j != nil {
-		s.Charge(j.took, j.own)
+		s.Charge(Cost{j.took, j.own, j.bytes})
 		s.now += j.took
 	}
 	return j
@@ -134,5 +135,18 @@ func TestClosingEndsRests(t *testing.T) {
 	}
 	if s.Close(); s.Take(s.now) == nil || s.Put(ada, new(job)) {
 		t.Error("a closed queue must give up its jobs, and take no more")
+	}
+}
+
+func TestAFloodOfBytesIsPacedWhileAnotherIsAtWork(t *testing.T) {
+	s := newSequencer()
+	s.put(1, ada, 0)
+	s.step()
+	began := s.now
+	for _, j := range s.put(1000, mallory, time.Microsecond) {
+		j.bytes = 64 << 10
+	}
+	if s.drain(); s.now-began < time.Second {
+		t.Errorf("64 MB took %v", s.now-began)
 	}
 }

@@ -77,9 +77,14 @@ func scatteredSaves(a *actor) {
 
 func largeAttributes(a *actor) {
 	a.connect()
-	set := &wire.SetXattr{File: a.create(a.home, "file", 0o600).Attr.Ref(), Name: []byte("user.large"), Value: noise(64 << 10)}
+	var sets []*wire.SetXattr
+	for i := range 64 {
+		sets = append(sets, &wire.SetXattr{File: a.create(a.home, fmt.Sprint(i), 0o600).Attr.Ref(), Name: []byte("user.large"), Value: noise(64 << 10)})
+	}
 	a.begin()
-	a.repeat(400, func(int) error { return a.send(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}}) })
+	a.repeat(400, func(worker int) error {
+		return a.send(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: sets[worker%len(sets)]}})
+	})
 }
 
 // burrow makes a chain of directories, and returns the deepest.

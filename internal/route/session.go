@@ -17,6 +17,11 @@ const (
 	keepAliveEvery = 2 * time.Second
 	closeLimit     = time.Second
 
+	// A session's blobs are numbered from a random start below firstBlobs. Servers that are
+	// restored from old disks give out the same sessions and inodes again, and a store must
+	// not then take one history's blob for the other's.
+	firstBlobs = 1 << 27
+
 	// lastIno leaves a margin in a range, for callers that still hold a spent session.
 	lastIno = wire.RangeSize * 15 / 16
 	// refillAt is when a session asks for its next range: long before it is needed.
@@ -153,6 +158,7 @@ func (r *Router) opened(reply *wire.Reply, err error) {
 	if err == nil {
 		s := &Session{id: reply.Session, ranges: []uint64{reply.Session}, low: r.runningLow}
 		r.secrets[s.id] = reply.Secret
+		s.blobs.Store(rand.Uint64N(firstBlobs))
 		s.grant.Store(reply.Grant)
 		r.session.Store(s)
 	}

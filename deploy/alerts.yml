@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: No metadata server takes writes.
           runbook: docs/runbook.md#writes-are-refused
+      - alert: TwinfsTwoHistories
+        expr: max(twinfs_history_conflict) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The sites have different histories. Both are kept, and writes are refused until an operator chooses one.
+          runbook: docs/runbook.md#the-sites-have-different-histories
       - alert: TwinfsSingleSite
         expr: twinfs_sites_in_sync == 1 and twinfs_writable == 1
         for: 1m

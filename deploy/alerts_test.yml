@@ -18,6 +18,21 @@ tests:
               summary: No metadata server takes writes.
               runbook: docs/runbook.md#writes-are-refused
 
+  - name: one server's word of a conflict pages at once
+    interval: 15s
+    input_series:
+      - {series: 'twinfs_history_conflict{instance="a"}', values: "0 0 1 1"}
+      - {series: 'twinfs_history_conflict{instance="b"}', values: "0 0 0 0"}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: TwinfsTwoHistories}
+      - eval_time: 30s
+        alertname: TwinfsTwoHistories
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: The sites have different histories. Both are kept, and writes are refused until an operator chooses one.
+              runbook: docs/runbook.md#the-sites-have-different-histories
+
   - name: only the primary's word on the mode counts
     interval: 15s
     input_series:

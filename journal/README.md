@@ -11,6 +11,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 
 - [roster-on-raft](roster-on-raft.md): Raft with no standing leader and no timers, for voters that cannot trust their disks.
 - [promotion](promotion.md): only the server with the newest journal becomes primary.
+- [two-histories](two-histories.md): an empty witness vouches for nobody, and a split brain stops the grid until an operator chooses.
 - [physical-records](physical-records.md): the journal carries keys and values, not operations.
 - [journal-crosses-twice](journal-crosses-twice.md): each far server gets its own stream, since a relay saved 12% of the bytes and no time.
 - [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows even its uncommitted records, flagged as stale.

@@ -40,3 +40,6 @@ into the witness's log, where it would stop the other site from being promoted.
 If a site dies and a server of the other site restarts in the two seconds before the roster records
 that, the restarted server hears only two voters. The grid stays read-only until the first site
 returns or an operator promotes by force. It cannot know that its disk is not old.
+
+**Later.** An empty witness no longer counts toward a sole site's recovery, and voters notice when old disks have
+made two histories all the same: see [two-histories.md](two-histories.md).

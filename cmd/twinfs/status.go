@@ -84,6 +84,9 @@ good. Changes that only the other site has are lost, though users were told that
 they were saved. An ordinary failover needs no command, and a planned move is
 ` + "`twinfs switchover`" + `.
 
+It is also how to choose, when ` + "`twinfs status`" + ` says that the sites have different
+histories. The one that is given up is kept for ` + "`twinfs salvage`" + `.
+
 Without --lose, it only says what would be lost.`,
 		Example: "  twinfs promote northgate\n  twinfs promote northgate --lose southmere",
 		Args:    argCount(1, 1),

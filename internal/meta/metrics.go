@@ -126,6 +126,7 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	}
 	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(status.Epoch))
 	sheet.Gauge("twinfs_sites_in_sync", "Sites that the roster counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))
+	sheet.Flag("twinfs_history_conflict", "1 if two histories have met, and an operator must choose one.", status.Conflict)
 	sheet.Flag("twinfs_writable", "1 if this server is primary and takes changes.", status.Writable)
 	for seat, v := range status.Voters {
 		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", v.Heard, "voter", v.Name)

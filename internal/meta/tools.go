@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/recovery/backup"
 	"github.com/twinfs/twinfs/internal/recovery/fsck"
 	"github.com/twinfs/twinfs/internal/recovery/salvage"
+	"github.com/twinfs/twinfs/internal/replica"
 	"github.com/twinfs/twinfs/internal/transport"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -20,8 +22,17 @@ import (
 func (s *server) registerTools() {
 	standing := func() *wire.Standing { return s.describe(s.standing.Load()) }
 	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, Standing: standing})
-	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, FS: s.holder.FS, Dir: s.holder.Node.Data})
+	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{
+		Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, FS: s.holder.FS, Dir: s.holder.Node.Data, Ambiguous: s.ambiguous,
+	})
 	wire.RegisterBackupServer(s.holder.Server, &backup.Service{Ledger: s.ledger, Admit: s.admitTool})
+}
+
+func (s *server) ambiguous(epoch uint64) (yes bool) {
+	s.step(func(r *replica.Replica, _ time.Duration) {
+		yes = replica.Ambiguous(r.Roster(), s.holder.Seat.Site(), epoch)
+	})
+	return yes
 }
 
 // admitTool lets an administrator read everything, on a server that has it all.

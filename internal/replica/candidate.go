@@ -26,6 +26,7 @@ type candidacy struct {
 	vacantSince time.Duration
 	restUntil   time.Duration // after failing in office, let the others go first
 	forceUntil  time.Duration
+	forcedBlind bool   // when it was forced, some voter's disk was empty
 	hungOn      uint64 // the record that its disk had not synced when it resigned
 	retired     bool   // it is shutting down
 
@@ -80,6 +81,8 @@ func (r *Replica) bid(now time.Duration, latest *wire.Roster, forced bool) *wire
 	name, old := r.Names[r.Seat], r.Names[latest.Primary%roster.Voters]
 	var reason string
 	switch {
+	case forced && r.InConflict():
+		reason = fmt.Sprintf("an operator chose the history that %s has, and set the other site's aside", name)
 	case forced:
 		reason = fmt.Sprintf("an operator forced %s to become primary, giving up the other site's unshared changes", name)
 	case latest.Epoch == 0:
@@ -92,21 +95,41 @@ func (r *Replica) bid(now time.Duration, latest *wire.Roster, forced bool) *wire
 		reason = fmt.Sprintf("%s became primary, as %s had fallen silent", name, old)
 	}
 	return r.amend(latest, reason, func(next *wire.Roster) {
-		next.Epoch++
 		next.Primary = uint32(r.Seat)
 		if forced {
-			next.Epoch = (next.Epoch/forcedEpochs + 2) * forcedEpochs
-			next.InSync = uint32(roster.Seats(0).With(r.Seat))
-			next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
-			next.ForcedEpoch, next.ForcedSite = next.Epoch, uint32(r.Seat.Site())
+			r.impose(next)
+		} else {
+			roster.BeginEpoch(next, latest.Epoch+1, r.Boot)
 		}
 	})
+}
+
+// impose makes next a roster in which this server's journal is the only one that counts.
+func (r *Replica) impose(next *wire.Roster) {
+	conflict, site := r.voter.Conflict(), r.Seat.Site()
+	epoch := (max(next.Epoch, conflict.GetThroughEpoch())/forcedEpochs + 2) * forcedEpochs
+	roster.BeginEpoch(next, epoch, r.Boot)
+	next.InSync = uint32(roster.Seats(0).With(r.Seat))
+	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
+	next.ForcedEpoch, next.ForcedSite = epoch, uint32(site)
+	// As a rule the voters know all the rosters of the site that is given up, and this one
+	// follows from them. If that site is later found to contradict it, the site has gone on
+	// taking changes, which the operator has not given up. There are two exceptions.
+	switch {
+	case conflict != nil:
+		next.Choice = &wire.Choice{Epoch: epoch, AmbiguousFrom: conflict.FromEpoch, LostSite: uint32(1 - site)}
+		next.Parted = 1 // the roster that this one amends may be the other history's
+	case r.candidacy.forcedBlind:
+		next.Choice = &wire.Choice{Epoch: epoch}
+	}
 }
 
 // unfit says why this server may not become primary, or is empty if it may.
 func (r *Replica) unfit(now time.Duration) string {
 	inSync := roster.InSync(r.voter.Latest())
 	switch {
+	case r.InConflict():
+		return "two histories have met, and an operator must choose one"
 	case !inSync.Has(r.Seat):
 		return "it is not in sync"
 	case !r.journal.Whole():
@@ -185,16 +208,22 @@ func (r *Replica) Force(now time.Duration) error {
 	if !r.journal.Whole() {
 		return wire.Errorf(wire.Invalid, "%s has no whole namespace to serve", r.Names[r.Seat])
 	}
+	blind := r.voter.Blank()
 	for seat := range roster.Seat(roster.Voters) {
-		if r.primary != nil || r.voter.Heard(now, seat) && r.voter.Gossip(seat).GetAsks() != 0 {
+		var g *wire.Gossip
+		if r.voter.Heard(now, seat) {
+			g = r.voter.Gossip(seat)
+		}
+		if r.primary != nil || g.GetAsks() != 0 {
 			return wire.Errorf(wire.Invalid, "there is a primary, so nothing needs to be forced")
 		}
-		if seat != roster.Witness && seat.Site() != r.Seat.Site() && r.voter.Heard(now, seat) &&
-			r.voter.Gossip(seat).GetJournal().GetLast().Compare(r.last()) > 0 {
+		// In a conflict neither journal is newer: each has what the other lacks.
+		if seat.Site() != r.Seat.Site() && !r.InConflict() && g.GetJournal().GetLast().Compare(r.last()) > 0 {
 			return wire.Errorf(wire.Invalid, "%s is running and has a newer journal; promote its site, or stop it first", r.Names[seat])
 		}
+		blind = blind || g.GetBlank()
 	}
-	r.candidacy.forceUntil = now + forceFor
+	r.candidacy.forceUntil, r.candidacy.forcedBlind = now+forceFor, blind
 	r.voter.Force(true)
 	r.Tick(now)
 	return nil
@@ -206,7 +235,13 @@ func ForcedSince(r *wire.Roster, epoch uint64) uint64 {
 	if epoch >= r.ForcedEpoch {
 		return 0
 	}
-	return max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
+	missed := max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
+	// Histories that parted by themselves count as one more. Which site's stores the other
+	// one used is not known, just as after several promotions.
+	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch {
+		missed++
+	}
+	return missed
 }
 
 func (r *Replica) endForce() {

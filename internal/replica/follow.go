@@ -64,10 +64,15 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	switch {
 	case f.restoring:
 		return
+	case r.journal.Whole() && Ambiguous(r.Roster(), r.Seat.Site(), r.last().Epoch):
+		// Comparing it with the primary's could take it for a prefix, and splice the two. One
+		// that is not whole was emptied since, and is being filled with the chosen history.
+		r.err = ErrDiverged
+		return
 	case m.Diverged:
 		// The word may be old, so see for ourselves that a commit is at stake.
 		if r.journal.Committed() > max(prev, f.matched) {
-			r.err = ErrDiverged
+			r.diverge()
 			return
 		}
 		r.ack(now, true)
@@ -127,7 +132,8 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 	if len(records) > 0 {
 		switch first := records[0].Seq; {
 		case first <= r.journal.Committed() || r.givenUp(first):
-			r.err = ErrDiverged
+			r.diverge()
+			return false
 		case first <= r.lastSeq():
 			r.Log.Info("cutting records that were never committed", "from", first, "through", r.lastSeq())
 			r.err = r.journal.Cut(first - 1)
@@ -139,6 +145,18 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 	}
 	r.following.matched = max(r.following.matched, end)
 	return true
+}
+
+// diverge deals with a journal that has commits which the primary's lacks. If an operator
+// has given them up, it is set aside. Otherwise the primary's disks may be the old ones,
+// and the grid stops until an operator says which history to keep.
+func (r *Replica) diverge() {
+	committed, epoch := r.Roster(), r.last().Epoch
+	if epoch < max(committed.ForcedEpoch, committed.Choice.GetEpoch()) {
+		r.err = ErrDiverged
+	} else {
+		r.voter.ReportConflict(max(epoch, r.following.epoch))
+	}
 }
 
 // givenUp reports whether the journal has a record that a forced promotion left

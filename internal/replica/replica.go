@@ -20,6 +20,8 @@
 //     if its journal is the newest among the in-sync servers that it can reach,
 //     and there is at least one other.
 //   - A follower refuses older epochs, and cuts only records that conflict.
+//   - A journal with commits that the primary lacks is never cut or overwritten. It is
+//     set aside if an operator has given it up, and until then it stops the grid.
 package replica
 
 import (
@@ -118,6 +120,9 @@ func (r *Replica) Roster() *wire.Roster { return r.voter.Committed() }
 // Recovering reports whether the server has yet to catch up with the roster.
 func (r *Replica) Recovering() bool { return r.voter.Recovering() }
 
+// InConflict reports whether two histories have met, and await an operator's choice.
+func (r *Replica) InConflict() bool { return r.voter.Conflict() != nil }
+
 // Tick tells the replica the time. It is due every roster.Tick.
 func (r *Replica) Tick(now time.Duration) {
 	if r.Err() == nil {
@@ -136,6 +141,8 @@ func (r *Replica) Step(now time.Duration, m *wire.PeerMessage) {
 		r.review(now)
 	case m.From >= uint32(roster.Witness) || m.ToBoot != r.Boot || m.Boot != r.voter.BootOf(from) || r.voter.Recovering():
 		// It is from or for a process that has gone, or this one may not answer yet.
+	case r.InConflict():
+		// No journal may be cut or added to until an operator has chosen.
 	case m.Append != nil:
 		r.follow(now, from, m.Append)
 	case m.Ack != nil && r.primary != nil:

@@ -81,14 +81,15 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		Sites: uint32(roster.InSync(committed).Sites()), Events: committed.Events,
 		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
 		ReadLease: standing.Role == wire.Standing_FOLLOWER, OnlySite: committed.OnlySite, Full: standing.Full,
+		Conflict: r.InConflict(),
 	}
 	for seat := range roster.Seat(roster.Voters) {
 		g := r.voter.Gossip(seat)
 		if seat == r.Seat {
-			g = &wire.Gossip{Recovering: r.voter.Recovering(), Journal: r.journalState()}
+			g = &wire.Gossip{Recovering: r.voter.Recovering(), Blank: r.voter.Blank(), Journal: r.journalState()}
 		}
 		voter := &wire.VoterStatus{
-			Name: r.Names[seat], Heard: r.voter.Heard(now, seat), Recovering: g.GetRecovering(),
+			Name: r.Names[seat], Heard: r.voter.Heard(now, seat), Recovering: g.GetRecovering(), Blank: g.GetBlank(),
 			InSync: roster.InSync(committed).Has(seat), Whole: g.GetJournal().GetWhole(), Last: g.GetJournal().GetLast(),
 		}
 		// The roster lists a restarted server until it is dropped, whatever its disk now holds.

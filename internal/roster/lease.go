@@ -97,10 +97,11 @@ func (v *Voter) Successors() Seats {
 }
 
 // backs reports whether this voter would grant seat the lease for epoch. Once it
-// has logged a later epoch, committed or not, it will not.
+// has logged a later epoch, committed or not, it will not. Nor will it during a conflict:
+// a primary would answer as if the other history had never been, and delete its contents.
 func (v *Voter) backs(seat Seat, epoch uint64) bool {
 	latest := v.Latest()
-	return !v.recovering && epoch != 0 && latest.Epoch == epoch && Seat(latest.Primary) == seat
+	return !v.recovering && epoch != 0 && latest.Epoch == epoch && Seat(latest.Primary) == seat && v.Conflict() == nil
 }
 
 func (v *Voter) stepLease(now time.Duration, from Seat, g *wire.Gossip) {

@@ -43,18 +43,36 @@ func (v *Voter) enough(told, blank Seats) bool {
 	if (told&^blank).Count() >= majority || told.With(v.Seat) == everyone {
 		return true
 	}
-	// A site that is on record as the only one in sync, with no rejoin under way,
-	// needs only itself and the witness.
+	if v.blank {
+		blank = blank.With(v.Seat)
+	}
+	return v.soleSiteSuffices(told.With(v.Seat), blank)
+}
+
+// soleSiteSuffices reports whether a site that is on record as the only one in sync can
+// recover with the witness alone. It must be able to, or a restart during the other site's
+// outage would need an operator. While that record holds, every commit is on two of the three.
+func (v *Voter) soleSiteSuffices(present, blank Seats) bool {
 	trio := home(v.Committed())
+	if !trio.Has(v.Seat) || present&trio != trio {
+		return false
+	}
+	// A rejoin that is in the log may have been committed, and then the other site may
+	// have gone on without any of the three.
 	for _, e := range v.log.tail {
 		if e.Roster != nil && home(e.Roster) != trio {
 			return false
 		}
 	}
-	if v.blank {
-		blank = blank.With(v.Seat)
+	// The record itself may be out of date, and only the witness could say so. Both of the
+	// site's disks may come from one backup, made before the other site rejoined. Or an
+	// operator may have given the site up, which its servers need not have heard, even if
+	// they have been running all along. An empty witness would believe whatever they say.
+	if blank.Has(Witness) {
+		return false
 	}
-	return trio.Has(v.Seat) && told.With(v.Seat)&trio == trio && (blank&trio).Count() <= 1
+	// Two empty disks may have been the two that had a commit.
+	return (blank & trio).Count() <= 1
 }
 
 // forcedTerms is how far a forced promotion moves the term on, so that its

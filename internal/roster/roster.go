@@ -18,7 +18,10 @@
 //     from voters enough to relearn all that it may have helped to commit.
 //   - While the roster is single-site, the other site has one voice at most. So
 //     every commit is on two of the home site's servers and the witness, and those
-//     three can recover one another with the other site gone.
+//     three can recover one another with the other site gone, unless the witness's
+//     disk is empty.
+//   - A voter that has seen two committed rosters contradict each other, or has been
+//     told so, grants no lease until an operator has chosen between their histories.
 package roster
 
 import (

@@ -42,6 +42,7 @@ type Voter struct {
 	recovering bool
 	blank      bool
 	forcing    bool
+	conflict   *wire.Conflict // the last that it has heard of, which may have been settled
 
 	peers     [Voters]peer
 	highWater *wire.Position
@@ -79,6 +80,7 @@ func New(c Config, host Host, now time.Duration) (*Voter, error) {
 	}
 	var err error
 	v.log, err = logFrom(c.Saved)
+	v.conflict = c.Saved.Conflict
 	return v, err
 }
 
@@ -93,6 +95,9 @@ func (v *Voter) Latest() *wire.Roster { return v.log.rosterAt(v.log.lastIndex())
 
 // Recovering reports whether the voter's state may still be older than its word.
 func (v *Voter) Recovering() bool { return v.recovering }
+
+// Blank reports whether the voter started with an empty disk, and is still recovering.
+func (v *Voter) Blank() bool { return v.blank }
 
 // Heard reports whether messages have gone both ways with seat within a Lease.
 func (v *Voter) Heard(now time.Duration, seat Seat) bool {
@@ -140,6 +145,7 @@ func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 	}
 	if v.admit(now, from, m) {
 		v.RaiseHighWater(g.HighWater)
+		v.compareHistories(g)
 		// Raft first: a proposal should arrive as one, to be acknowledged.
 		v.stepRaft(now, from, g)
 		v.learn(g)
@@ -191,7 +197,9 @@ func (v *Voter) learn(g *wire.Gossip) {
 
 func (v *Voter) save() {
 	if v.err == nil {
-		v.err = v.host.SaveRoster(v.log.message())
+		saved := v.log.message()
+		saved.Conflict = v.conflict
+		v.err = v.host.SaveRoster(saved)
 	}
 }
 
@@ -224,7 +232,7 @@ func (v *Voter) gossipFor(now time.Duration, to Seat) *wire.Gossip {
 		Term: v.log.term, LastEntry: v.log.last(), BaseIndex: v.log.base.Index, Raft: p.raft,
 		Asks: v.tenure.epoch, Promised: v.Promised(now),
 		Released: v.tenure.released, Successors: uint32(v.tenure.successors),
-		HighWater: v.highWater,
+		HighWater: v.highWater, History: v.history(), Conflict: v.Conflict(),
 	}
 	for seat := range everyone.All() {
 		if v.Heard(now, seat) {

@@ -28,6 +28,9 @@ func TestWhomARestartedVoterMustHear(t *testing.T) {
 		{"a rejoin is under way", Witness, n1 | n2, Servers, n1 | n2, 0, false},
 		{"going single-site is not known to be committed", Witness, Servers, n1 | n2, n1 | n2, 0, false},
 		{"the sole site has one empty disk", 0, n1 | n2, 0, n2 | w, n2, true},
+		{"the sole site hears an empty witness", 0, n1 | n2, 0, n2 | w, w, false},
+		{"an empty witness hears the sole site", Witness, n1 | n2, 0, n1 | n2, w, false},
+		{"an empty witness hears the other site too", Witness, n1 | n2, 0, n1 | n2 | s1, w, true},
 		{"the sole site and the witness have two", 0, n1 | n2, 0, n2 | w, n2 | w, false},
 	} {
 		v := &Voter{Config: Config{Seat: c.me}, log: foundingLog()}

@@ -73,7 +73,7 @@ func (n *node) start() {
 		p.replica, err = replica.New(replica.Config{Seat: n.seat, Boot: boot, Saved: n.disk.roster, Names: names, Log: log}, n.disk, p, n.clock())
 	}
 	if err != nil {
-		w.referee.failf("%s cannot start: %v", names[n.seat], err)
+		w.referee.fatalf("%s cannot start: %v", names[n.seat], err)
 	}
 	p.after(w.between(0, roster.Tick), p.tick)
 }
@@ -115,7 +115,7 @@ func (p *process) settle() {
 	w := p.world
 	if p.voter != nil {
 		if err := p.voter.Err(); err != nil {
-			w.referee.failf("the witness stopped: %v", err)
+			w.referee.fatalf("the witness stopped: %v", err)
 		}
 		return
 	}
@@ -127,7 +127,7 @@ func (p *process) settle() {
 		p.start()
 		return
 	} else if err != nil {
-		w.referee.failf("%s stopped: %v", names[p.seat], err)
+		w.referee.fatalf("%s stopped: %v", names[p.seat], err)
 	}
 	w.referee.inspect(p.node)
 	p.followOffice()

@@ -21,6 +21,9 @@ type referee struct {
 	// forced means that an operator has accepted a loss, which voids the promises
 	// about saves. The others stand.
 	forced bool
+	// amnesia means that a majority's disks have gone back in time, so that there may be
+	// two histories. That voids every promise here, and the story must do its own judging.
+	amnesia bool
 
 	roster  *wire.Roster
 	rosters []*wire.Roster // by version
@@ -43,7 +46,15 @@ func newReferee(w *World) referee {
 	}
 }
 
+// failf notes a broken promise.
 func (r *referee) failf(format string, args ...any) {
+	if !r.amnesia {
+		r.fatalf(format, args...)
+	}
+}
+
+// fatalf notes what no fault can excuse.
+func (r *referee) fatalf(format string, args ...any) {
 	if r.err == nil {
 		r.err = fmt.Errorf("at %v: %s", r.world.now, fmt.Sprintf(format, args...))
 		r.world.notef("BROKEN: %v", r.err)
@@ -165,6 +176,10 @@ func (r *referee) inspect(n *node) {
 	}
 	if d.committed > 0 && !d.has(r.commits[d.committed-1], d.committed) && !r.forced {
 		r.failf("%s has committed another record at %d", names[n.seat], d.committed)
+	}
+
+	if n.process.replica.InConflict() {
+		r.failf("%s has found a conflict where there is one history", names[n.seat])
 	}
 
 	standing := n.standing()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -34,6 +35,9 @@ func (s *survey) explain(r *Report) {
 		return
 	case len(s.answers) == 0:
 		s.explainSilence(r)
+		return
+	case r.Conflict:
+		s.explainConflict(r)
 		return
 	case r.Mode == ReadOnly && s.best.Epoch == 0:
 		explainNewGrid(r)
@@ -148,6 +152,9 @@ func (s *survey) explainLostSite(r *Report, lost int) {
 	case len(r.names("meta", here, Down)) > 0:
 		r.why("%s is down or out of reach, and %s has one metadata server left. A change must be put on two machines.", away, here)
 		r.todo("Bring back %s, or %s's other metadata server; `twinfs node replace` puts that on another machine. Nothing saved is lost.", away, here)
+	case voterIn(s.best, s.grid.Voters()[roster.Witness].Name).GetBlank():
+		r.why("%s is down or out of reach, and the witness, whose disk is empty, cannot vouch that %s has the newest changes.", away, here)
+		r.todo("Bring %s back. To go on without it, `twinfs promote %s --lose %s`. That loses nothing if %[2]s was the last to take writes, and its disks are not from a backup.", away, here, away)
 	case wire.Sites(s.best.Sites) == wire.BothSites && len(r.names("witness", "", CatchingUp)) > 0:
 		r.why("%s is down or out of reach, and the witness, having restarted, cannot vouch that %s has the newest changes.", away, here)
 		r.todo("Bring %s back. If it is gone for good, `twinfs promote %s` says what going on without it would risk.", away, here)

@@ -75,6 +75,7 @@ type Promotion struct {
 	grid           *config.Grid
 	has, committed *wire.Position
 	events         []Event
+	rival          string // describes the other history, if the two are in conflict
 }
 
 // PlanPromotion works out what a forced promotion would lose. It changes nothing.
@@ -100,12 +101,11 @@ func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lo
 		if answer.Committed.Compare(p.committed) > 0 {
 			p.committed = answer.Committed
 		}
-		node, _ := grid.Node(answer.Server)
-		self := voterIn(answer, answer.Server)
-		if node.Site == site && self.GetWhole() && (p.Server == "" || self.Last.Compare(p.has) > 0) {
-			p.Server, p.has = answer.Server, self.Last
-		}
 	}
+	if r.Conflict {
+		p.rival = s.describeHistory(p.Lose)
+	}
+	p.Server, p.has = s.newestAt(site)
 	if p.Server == "" {
 		return nil, fmt.Errorf("cannot promote %s: no metadata server there answers with a whole namespace; start them and try again", site)
 	}
@@ -117,6 +117,10 @@ func (p *Promotion) Loss() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "Promoting %s gives up every change that only %s has.\n\n", p.Site, p.Lose)
 	fmt.Fprintf(&b, "  %s has the journal up to record %s (epoch %d).\n", p.Server, human.Number(p.has.GetSeq()), p.has.GetEpoch())
+	if p.rival != "" {
+		fmt.Fprintf(&b, "  %s\n  It will be set aside, and `twinfs salvage` can recover its files.\n", p.rival)
+		return b.String()
+	}
 	if known := p.committed.GetSeq(); known > p.has.GetSeq() {
 		fmt.Fprintf(&b, "  %s is known to have reached record %s (epoch %d).\n", p.Lose, human.Number(known), p.committed.GetEpoch())
 		fmt.Fprintf(&b, "  At least %s will be lost: saves, renames and deletions that users were told had succeeded.\n", human.Count(known-p.has.GetSeq(), "change"))

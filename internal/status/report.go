@@ -45,7 +45,9 @@ type Report struct {
 	// OnlySite is the site that an operator has asked to go on alone, if any.
 	OnlySite        string `json:"only_site,omitempty"`
 	SingleSiteFiles uint64 `json:"single_site_files"`
-	Console         string `json:"console"`
+	// Conflict means that the sites have different histories, and an operator must choose one.
+	Conflict bool   `json:"conflict,omitempty"`
+	Console  string `json:"console"`
 	// Gateways has the URL of each, by name.
 	Gateways map[string]string `json:"gateways,omitempty"`
 
@@ -119,7 +121,7 @@ func (s *survey) report() *Report {
 		CatchUp: catchUpOf(debts), StoresInSurvey: int(debts.GetStoresInSurvey()),
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
-	r.Link = s.link()
+	r.Link, r.Conflict = s.link(), s.conflict()
 	r.Gateways = map[string]string{}
 	for _, w := range s.grid.Gateways {
 		r.Gateways[w.Name] = w.URL()

@@ -154,6 +154,8 @@ type Roster struct {
 	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                     // while it is single-site, the first record that the other site may lack
 	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // as Sites: an operator wants the other left out, if this one can do alone
+	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                   // the last epochs that led to this roster, oldest first
+	Choice        *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                     // the last that an operator made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +253,273 @@ func (x *Roster) GetOnlySite() uint32 {
 	return 0
 }
 
+func (x *Roster) GetLineage() []*EpochStart {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Roster) GetChoice() *Choice {
+	if x != nil {
+		return x.Choice
+	}
+	return nil
+}
+
+// EpochStart names an epoch. Its number does not: two histories may both use that.
+type EpochStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of its first roster
+	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`      // of its primary
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochStart) Reset() {
+	*x = EpochStart{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochStart) ProtoMessage() {}
+
+func (x *EpochStart) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
+func (*EpochStart) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EpochStart) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochStart) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EpochStart) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+// Choice is an operator's word that this history prevails over any that contradicts it.
+type Choice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // that the choice began; it overrules histories that end earlier
+	// Set only if the choice ended a Conflict:
+	AmbiguousFrom uint64 `protobuf:"varint,2,opt,name=ambiguous_from,json=ambiguousFrom,proto3" json:"ambiguous_from,omitempty"` // its from_epoch
+	LostSite      uint32 `protobuf:"varint,3,opt,name=lost_site,json=lostSite,proto3" json:"lost_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Choice) Reset() {
+	*x = Choice{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Choice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Choice) ProtoMessage() {}
+
+func (x *Choice) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Choice.ProtoReflect.Descriptor instead.
+func (*Choice) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Choice) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Choice) GetAmbiguousFrom() uint64 {
+	if x != nil {
+		return x.AmbiguousFrom
+	}
+	return 0
+}
+
+func (x *Choice) GetLostSite() uint32 {
+	if x != nil {
+		return x.LostSite
+	}
+	return 0
+}
+
+// History is what a voter tells of its log, so that others can see if theirs contradicts it.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Committed     uint64                 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"` // a roster's version
+	Latest        uint64                 `protobuf:"varint,2,opt,name=latest,proto3" json:"latest,omitempty"`       // likewise; the rest is from that roster
+	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Lineage       []*EpochStart          `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Overrules     uint64                 `protobuf:"varint,5,opt,name=overrules,proto3" json:"overrules,omitempty"` // its Choice's epoch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *History) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *History) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *History) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *History) GetLineage() []*EpochStart {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *History) GetOverrules() uint64 {
+	if x != nil {
+		return x.Overrules
+	}
+	return 0
+}
+
+// Conflict says that two histories have met, and that each has commits which the other lacks.
+type Conflict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromEpoch     uint64                 `protobuf:"varint,1,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`          // from here on, one number may name an epoch of each
+	ThroughEpoch  uint64                 `protobuf:"varint,2,opt,name=through_epoch,json=throughEpoch,proto3" json:"through_epoch,omitempty"` // the last that either was known to have reached
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conflict) Reset() {
+	*x = Conflict{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conflict) ProtoMessage() {}
+
+func (x *Conflict) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
+func (*Conflict) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Conflict) GetFromEpoch() uint64 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
+func (x *Conflict) GetThroughEpoch() uint64 {
+	if x != nil {
+		return x.ThroughEpoch
+	}
+	return 0
+}
+
 // RosterEntry is a Raft entry. The entry that opens a term has no roster.
 type RosterEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +532,7 @@ type RosterEntry struct {
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +544,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +557,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RosterEntry) GetTerm() uint64 {
@@ -317,15 +586,16 @@ type RosterLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote          uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	Base          *RosterEntry           `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"` // the last committed entry, with the roster then in force
-	Tail          []*RosterEntry         `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"` // not known to be committed
+	Base          *RosterEntry           `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`          // the last committed entry, with the roster then in force
+	Tail          []*RosterEntry         `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`          // not known to be committed
+	Conflict      *Conflict              `protobuf:"bytes,50,opt,name=conflict,proto3" json:"conflict,omitempty"` // the last that this voter has heard of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterLog) Reset() {
 	*x = RosterLog{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +607,7 @@ func (x *RosterLog) String() string {
 func (*RosterLog) ProtoMessage() {}
 
 func (x *RosterLog) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +620,7 @@ func (x *RosterLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterLog.ProtoReflect.Descriptor instead.
 func (*RosterLog) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterLog) GetTerm() uint64 {
@@ -381,6 +651,13 @@ func (x *RosterLog) GetTail() []*RosterEntry {
 	return nil
 }
 
+func (x *RosterLog) GetConflict() *Conflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
 // Gossip goes from every voter to every other, ten times a second. Times are
 // nanoseconds on the monotonic clock of the voter that first sent them.
 type Gossip struct {
@@ -404,13 +681,15 @@ type Gossip struct {
 	Successors    uint32                 `protobuf:"varint,17,opt,name=successors,proto3" json:"successors,omitempty"`                   // and would like one of these seats to take over
 	Journal       *JournalState          `protobuf:"bytes,18,opt,name=journal,proto3" json:"journal,omitempty"`
 	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the newest commit that the sender has heard of
+	History       *History               `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Conflict      *Conflict              `protobuf:"bytes,51,opt,name=conflict,proto3" json:"conflict,omitempty"` // if one awaits an operator
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +701,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +714,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gossip) GetSent() int64 {
@@ -571,6 +850,20 @@ func (x *Gossip) GetHighWater() *Position {
 	return nil
 }
 
+func (x *Gossip) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Gossip) GetConflict() *Conflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
 // JournalState is how fit a metadata server is to become primary.
 type JournalState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +878,7 @@ type JournalState struct {
 
 func (x *JournalState) Reset() {
 	*x = JournalState{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +890,7 @@ func (x *JournalState) String() string {
 func (*JournalState) ProtoMessage() {}
 
 func (x *JournalState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +903,7 @@ func (x *JournalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalState.ProtoReflect.Descriptor instead.
 func (*JournalState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JournalState) GetLast() *Position {
@@ -676,7 +969,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +981,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +994,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Append) GetEpoch() uint64 {
@@ -844,7 +1137,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1149,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1162,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ack) GetEpoch() uint64 {
@@ -967,7 +1260,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1272,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1285,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportRequest) GetSince() uint64 {
@@ -1030,7 +1323,7 @@ const file_peer_proto_rawDesc = "" +
 	"\ato_boot\x18\x03 \x01(\x06R\x06toBoot\x12)\n" +
 	"\x06gossip\x18\x04 \x01(\v2\x11.twinfs.v1.GossipR\x06gossip\x12)\n" +
 	"\x06append\x18\x05 \x01(\v2\x11.twinfs.v1.AppendR\x06append\x12 \n" +
-	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\"\x8e\x02\n" +
+	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\"\xea\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1041,16 +1334,38 @@ const file_peer_proto_rawDesc = "" +
 	"forcedSite\x12(\n" +
 	"\x06events\x18\a \x03(\v2\x10.twinfs.v1.EventR\x06events\x12\x16\n" +
 	"\x06parted\x18\b \x01(\x04R\x06parted\x12\x1b\n" +
-	"\tonly_site\x18\t \x01(\rR\bonlySite\"b\n" +
+	"\tonly_site\x18\t \x01(\rR\bonlySite\x12/\n" +
+	"\alineage\x182 \x03(\v2\x15.twinfs.v1.EpochStartR\alineage\x12)\n" +
+	"\x06choice\x183 \x01(\v2\x11.twinfs.v1.ChoiceR\x06choice\"P\n" +
+	"\n" +
+	"EpochStart\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04boot\x18\x03 \x01(\x06R\x04boot\"b\n" +
+	"\x06Choice\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eambiguous_from\x18\x02 \x01(\x04R\rambiguousFrom\x12\x1b\n" +
+	"\tlost_site\x18\x03 \x01(\rR\blostSite\"\xa4\x01\n" +
+	"\aHistory\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\x12\x16\n" +
+	"\x06latest\x18\x02 \x01(\x04R\x06latest\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12/\n" +
+	"\alineage\x18\x04 \x03(\v2\x15.twinfs.v1.EpochStartR\alineage\x12\x1c\n" +
+	"\toverrules\x18\x05 \x01(\x04R\toverrules\"N\n" +
+	"\bConflict\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +
+	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\"b\n" +
 	"\vRosterEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
-	"\x06roster\x18\x03 \x01(\v2\x11.twinfs.v1.RosterR\x06roster\"\x8b\x01\n" +
+	"\x06roster\x18\x03 \x01(\v2\x11.twinfs.v1.RosterR\x06roster\"\xbc\x01\n" +
 	"\tRosterLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12*\n" +
 	"\x04base\x18\x03 \x01(\v2\x16.twinfs.v1.RosterEntryR\x04base\x12*\n" +
-	"\x04tail\x18\x04 \x03(\v2\x16.twinfs.v1.RosterEntryR\x04tail\"\xc5\x04\n" +
+	"\x04tail\x18\x04 \x03(\v2\x16.twinfs.v1.RosterEntryR\x04tail\x12/\n" +
+	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xa4\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x03R\x04echo\x12\x14\n" +
@@ -1079,7 +1394,9 @@ const file_peer_proto_rawDesc = "" +
 	"successors\x121\n" +
 	"\ajournal\x18\x12 \x01(\v2\x17.twinfs.v1.JournalStateR\ajournal\x122\n" +
 	"\n" +
-	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\"\x95\x01\n" +
+	"high_water\x18\x13 \x01(\v2\x13.twinfs.v1.PositionR\thighWater\x12,\n" +
+	"\ahistory\x182 \x01(\v2\x12.twinfs.v1.HistoryR\ahistory\x12/\n" +
+	"\bconflict\x183 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\x95\x01\n" +
 	"\fJournalState\x12'\n" +
 	"\x04last\x18\x01 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\x12\x18\n" +
@@ -1148,54 +1465,64 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_peer_proto_goTypes = []any{
 	(*PeerClosed)(nil),    // 0: twinfs.v1.PeerClosed
 	(*PeerMessage)(nil),   // 1: twinfs.v1.PeerMessage
 	(*Roster)(nil),        // 2: twinfs.v1.Roster
-	(*RosterEntry)(nil),   // 3: twinfs.v1.RosterEntry
-	(*RosterLog)(nil),     // 4: twinfs.v1.RosterLog
-	(*Gossip)(nil),        // 5: twinfs.v1.Gossip
-	(*JournalState)(nil),  // 6: twinfs.v1.JournalState
-	(*Append)(nil),        // 7: twinfs.v1.Append
-	(*Ack)(nil),           // 8: twinfs.v1.Ack
-	(*ExportRequest)(nil), // 9: twinfs.v1.ExportRequest
-	(*Event)(nil),         // 10: twinfs.v1.Event
-	(*Position)(nil),      // 11: twinfs.v1.Position
-	(*Record)(nil),        // 12: twinfs.v1.Record
-	(*DiskFault)(nil),     // 13: twinfs.v1.DiskFault
-	(*StateChunk)(nil),    // 14: twinfs.v1.StateChunk
+	(*EpochStart)(nil),    // 3: twinfs.v1.EpochStart
+	(*Choice)(nil),        // 4: twinfs.v1.Choice
+	(*History)(nil),       // 5: twinfs.v1.History
+	(*Conflict)(nil),      // 6: twinfs.v1.Conflict
+	(*RosterEntry)(nil),   // 7: twinfs.v1.RosterEntry
+	(*RosterLog)(nil),     // 8: twinfs.v1.RosterLog
+	(*Gossip)(nil),        // 9: twinfs.v1.Gossip
+	(*JournalState)(nil),  // 10: twinfs.v1.JournalState
+	(*Append)(nil),        // 11: twinfs.v1.Append
+	(*Ack)(nil),           // 12: twinfs.v1.Ack
+	(*ExportRequest)(nil), // 13: twinfs.v1.ExportRequest
+	(*Event)(nil),         // 14: twinfs.v1.Event
+	(*Position)(nil),      // 15: twinfs.v1.Position
+	(*Record)(nil),        // 16: twinfs.v1.Record
+	(*DiskFault)(nil),     // 17: twinfs.v1.DiskFault
+	(*StateChunk)(nil),    // 18: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
-	5,  // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
-	7,  // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
-	8,  // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
-	10, // 3: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
-	2,  // 4: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
-	3,  // 5: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
-	3,  // 6: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
-	11, // 7: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	4,  // 8: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
-	6,  // 9: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	11, // 10: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	11, // 11: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	11, // 12: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	12, // 13: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	11, // 14: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	11, // 15: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 16: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	13, // 17: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	9,  // 18: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
-	9,  // 19: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
-	0,  // 20: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 21: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	14, // 22: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	14, // 23: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
+	11, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
+	12, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
+	14, // 3: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
+	3,  // 4: twinfs.v1.Roster.lineage:type_name -> twinfs.v1.EpochStart
+	4,  // 5: twinfs.v1.Roster.choice:type_name -> twinfs.v1.Choice
+	3,  // 6: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
+	2,  // 7: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
+	7,  // 8: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
+	7,  // 9: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
+	6,  // 10: twinfs.v1.RosterLog.conflict:type_name -> twinfs.v1.Conflict
+	15, // 11: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	8,  // 12: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
+	10, // 13: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
+	15, // 14: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	5,  // 15: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
+	6,  // 16: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
+	15, // 17: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	15, // 18: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	16, // 19: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	15, // 20: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	15, // 21: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 22: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	17, // 23: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	13, // 24: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
+	13, // 25: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
+	0,  // 26: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 27: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	18, // 28: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	18, // 29: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
+	26, // [26:30] is the sub-list for method output_type
+	22, // [22:26] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1212,7 +1539,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

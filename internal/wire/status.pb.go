@@ -86,6 +86,7 @@ type Status struct {
 	Committed      *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
 	WaitingFor     string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
 	ReadLease      bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
+	Conflict       bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                      // two histories have met, and an operator must choose one
 	OnlySite       uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the roster
 	Traffic        *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	SilentStores   uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
@@ -218,6 +219,13 @@ func (x *Status) GetWaitingFor() string {
 func (x *Status) GetReadLease() bool {
 	if x != nil {
 		return x.ReadLease
+	}
+	return false
+}
+
+func (x *Status) GetConflict() bool {
+	if x != nil {
+		return x.Conflict
 	}
 	return false
 }
@@ -503,6 +511,7 @@ type VoterStatus struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Heard         bool                   `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`           // within the last lease period
 	Recovering    bool                   `protobuf:"varint,3,opt,name=recovering,proto3" json:"recovering,omitempty"` // restarted, and not yet voting
+	Blank         bool                   `protobuf:"varint,50,opt,name=blank,proto3" json:"blank,omitempty"`          // and its disk was empty
 	InSync        bool                   `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`
 	Whole         bool                   `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
 	Last          *Position              `protobuf:"bytes,6,opt,name=last,proto3" json:"last,omitempty"`                          // the end of its journal
@@ -558,6 +567,13 @@ func (x *VoterStatus) GetHeard() bool {
 func (x *VoterStatus) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *VoterStatus) GetBlank() bool {
+	if x != nil {
+		return x.Blank
 	}
 	return false
 }
@@ -655,7 +671,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xd4\a\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf0\a\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -672,7 +688,8 @@ const file_status_proto_rawDesc = "" +
 	"\vwaiting_for\x18\f \x01(\tR\n" +
 	"waitingFor\x12\x1d\n" +
 	"\n" +
-	"read_lease\x18( \x01(\bR\treadLease\x12\x1b\n" +
+	"read_lease\x18( \x01(\bR\treadLease\x12\x1a\n" +
+	"\bconflict\x182 \x01(\bR\bconflict\x12\x1b\n" +
 	"\tonly_site\x18\r \x01(\rR\bonlySite\x12,\n" +
 	"\atraffic\x18\x14 \x01(\v2\x12.twinfs.v1.TrafficR\atraffic\x12#\n" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +
@@ -709,13 +726,14 @@ const file_status_proto_rawDesc = "" +
 	"link_bytes\x18\x04 \x03(\x04R\tlinkBytes\"8\n" +
 	"\x06Bucket\x12\x18\n" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xcc\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe2\x01\n" +
 	"\vVoterStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x03 \x01(\bR\n" +
-	"recovering\x12\x17\n" +
+	"recovering\x12\x14\n" +
+	"\x05blank\x182 \x01(\bR\x05blank\x12\x17\n" +
 	"\ain_sync\x18\x04 \x01(\bR\x06inSync\x12\x14\n" +
 	"\x05whole\x18\x05 \x01(\bR\x05whole\x12'\n" +
 	"\x04last\x18\x06 \x01(\v2\x13.twinfs.v1.PositionR\x04last\x12\x1b\n" +

@@ -36,6 +36,7 @@ func (m *Status) CloneVT() *Status {
 	r.Committed = m.Committed.CloneVT()
 	r.WaitingFor = m.WaitingFor
 	r.ReadLease = m.ReadLease
+	r.Conflict = m.Conflict
 	r.OnlySite = m.OnlySite
 	r.Traffic = m.Traffic.CloneVT()
 	r.SilentStores = m.SilentStores
@@ -182,6 +183,7 @@ func (m *VoterStatus) CloneVT() *VoterStatus {
 	r.Name = m.Name
 	r.Heard = m.Heard
 	r.Recovering = m.Recovering
+	r.Blank = m.Blank
 	r.InSync = m.InSync
 	r.Whole = m.Whole
 	r.Last = m.Last.CloneVT()
@@ -339,6 +341,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		}
 	}
 	if this.ReadLease != that.ReadLease {
+		return false
+	}
+	if this.Conflict != that.Conflict {
 		return false
 	}
 	if len(this.DiskFaults) != len(that.DiskFaults) {
@@ -531,6 +536,9 @@ func (this *VoterStatus) EqualVT(that *VoterStatus) bool {
 	if this.LagNanos != that.LagNanos {
 		return false
 	}
+	if this.Blank != that.Blank {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -665,6 +673,18 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.Conflict {
+		i--
+		if m.Conflict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ReadLease {
 		i--
@@ -1063,6 +1083,18 @@ func (m *VoterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Blank {
+		i--
+		if m.Blank {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LagNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagNanos))
 		i--
@@ -1263,6 +1295,9 @@ func (m *Status) SizeVT() (n int) {
 	if m.ReadLease {
 		n += 3
 	}
+	if m.Conflict {
+		n += 3
+	}
 	if len(m.DiskFaults) > 0 {
 		for k, v := range m.DiskFaults {
 			_ = k
@@ -1400,6 +1435,9 @@ func (m *VoterStatus) SizeVT() (n int) {
 	}
 	if m.LagNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagNanos))
+	}
+	if m.Blank {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1998,6 +2036,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadLease = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Conflict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Conflict = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskFaults", wireType)
@@ -2919,6 +2977,26 @@ func (m *VoterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blank", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blank = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -121,6 +121,6 @@ func soleRoster(holder *seat.Holder, epoch uint64) *wire.RosterLog {
 	term := epoch * termsPerEpoch
 	return &wire.RosterLog{Term: term, Base: &wire.RosterEntry{Term: term, Index: term, Roster: &wire.Roster{
 		Version: term, Epoch: epoch, Primary: uint32(holder.Seat), InSync: uint32(roster.Seats(0).With(holder.Seat)),
-		Events: []*wire.Event{event},
+		Events: []*wire.Event{event}, Choice: &wire.Choice{Epoch: epoch},
 	}}}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -45,7 +46,8 @@ func (c *comparison) compare(ctx context.Context, ino uint64) error {
 	}
 	file := &wire.DivergedFile{Attr: was.Attr, Target: was.Target}
 	switch {
-	case is == nil:
+	case is == nil, was.Attr.Mode&syscall.S_IFMT != is.Attr.Mode&syscall.S_IFMT, !bytes.Equal(was.Target, is.Target):
+		// Histories that parted by themselves may each have made a file with this number.
 		file.Change = wire.DivergedFile_NEW
 	case was.Contents != is.Contents || !bytes.Equal(fingerprint(c.then, ino), fingerprint(c.now, ino)):
 		file.Change = wire.DivergedFile_CHANGED

@@ -32,6 +32,9 @@ type Service struct {
 	Admit  func(context.Context) error
 	FS     vfs.FS
 	Dir    string // the server's data folder
+	// Ambiguous reports whether an epoch of a history that was set aside here may be another
+	// than the grid's of the same number.
+	Ambiguous func(epoch uint64) bool
 
 	busy sync.Mutex // a ledger can be open only once
 }
@@ -58,6 +61,11 @@ func (s *Service) open(folder string) (*ledger.Ledger, *wire.Diverged, error) {
 	epoch, seq := old.Last()
 	_, now := s.Ledger.Last()
 	fork := replica.CommonPrefix(old.Epochs(), seq, s.Ledger.Epochs(), now)
+	for _, start := range old.Epochs() {
+		if s.Ambiguous(start.Epoch) {
+			fork = min(fork, start.Seq-1)
+		}
+	}
 	return old, &wire.Diverged{Folder: folder, Last: &wire.Position{Epoch: epoch, Seq: seq}, Fork: fork, Epochs: old.Epochs()}, nil
 }
 

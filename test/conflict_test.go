@@ -1,0 +1,97 @@
+package test
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+const theWitness = "witness"
+
+// restoreFormerSoleSite leaves every node stopped. Southmere is on disks from when it was
+// the only site in sync, and the witness has a backup as old. It returns the files that were
+// saved since, which only Northgate still has.
+func (g *copyGrid) restoreFormerSoleSite() (since map[string][]byte) {
+	g.fill("shared", 4)
+	g.waitForOneCopyAtEachSite()
+	g.Kill(gridtest.North)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	// A backup of stopped servers makes both histories begin an epoch at the same record.
+	g.Kill(gridtest.South, theWitness)
+	g.SaveDisk(gridtest.South, "old")
+	g.SaveDisk(theWitness, "old")
+	g.Start(gridtest.South, theWitness)
+	g.WaitFor("single-site mode", inMode(status.SingleSite))
+	g.Start(gridtest.North)
+	g.WaitHealthy()
+	g.north = g.Client(gridtest.North)
+	since = map[string][]byte{"north1": noise(1 << 20), "north2": noise(1 << 20)}
+	for name, data := range since {
+		g.must(g.north.WriteFile(g.ctx, name, data, 0o644))
+	}
+	g.Kill(gridtest.North, gridtest.South, theWitness)
+	g.Rollback(gridtest.South, "old")
+	return since
+}
+
+func TestAFormerSoleSiteDoesNotTakeOverWithAnEmptyWitness(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	since := g.restoreFormerSoleSite()
+	g.Wipe(theWitness)
+	g.Start(gridtest.South, theWitness)
+	if err := g.Client(gridtest.South).WriteFile(g.ctx, "later", nil, 0o644); !errors.Is(err, client.ErrReadOnly) {
+		t.Fatalf("a save at the restored site gave %v", err)
+	}
+	wantPhrases(t, g.Run("status"), "whose disk is empty, cannot vouch", "twinfs promote southmere --lose northgate")
+	g.Start(gridtest.North)
+	g.WaitHealthy()
+	maps.Copy(g.files, since)
+	g.readAll(gridtest.South)
+}
+
+func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	t.Run("northgate", func(t *testing.T) { chooseAHistory(t, gridtest.North, gridtest.South) })
+	t.Run("southmere", func(t *testing.T) { chooseAHistory(t, gridtest.South, gridtest.North) })
+}
+
+func chooseAHistory(t *testing.T, keep, lose string) {
+	g := startCopyGrid(t)
+	only := map[string]map[string][]byte{gridtest.North: g.restoreFormerSoleSite(), gridtest.South: {"south": noise(1 << 20)}}
+	g.Rollback(theWitness, "old")
+	// Northgate's stores meet the wrong primary well before its metadata servers do.
+	g.Start(append(g.storesAt(gridtest.North), gridtest.South, theWitness)...)
+	g.WaitFor("a second history", inMode(status.SingleSite))
+	g.north = g.Client(gridtest.South)
+	g.must(g.north.WriteFile(g.ctx, "south", only[gridtest.South]["south"], 0o644))
+	g.outlastTheSweep(gridtest.South)
+
+	g.Start("northgate-meta1", "northgate-meta2")
+	g.WaitFor("the conflict", func(r *status.Report) bool { return r.Conflict && r.Mode == status.ReadOnly })
+	wantPhrases(t, g.Run("status"), "different histories", "twinfs promote "+keep+" --lose "+lose, "twinfs salvage")
+	if err := g.north.Mkdir(g.ctx, "refused", 0o755); !errors.Is(err, client.ErrReadOnly) {
+		t.Fatalf("a change during the conflict gave %v", err)
+	}
+
+	g.Run("promote", keep, "--lose", lose)
+	g.WaitHealthy()
+	maps.Copy(g.files, only[keep])
+	g.readAll(lose)
+	wantPhrases(t, g.Run("status"), "twinfs node release northgate", "twinfs node release southmere")
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
+	g.Run("salvage", salvaged)
+	for name, want := range only[lose] {
+		if got, err := os.ReadFile(filepath.Join(salvaged, name)); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("%s came back with %d bytes: %v", name, len(got), err)
+		}
+	}
+}

@@ -33,6 +33,12 @@ func Inspect(r kv.Reader, ino uint64) (*File, error) {
 	return &File{Attr: attr, Parent: n.parent, Name: string(n.name), Target: n.target, Contents: n.contents, Trashed: n.trashed()}, nil
 }
 
+// HasNamesake reports whether a state has anything under the name that f has in another.
+func HasNamesake(r kv.Reader, f *File) bool {
+	_, taken := r.Get(entryKey(f.Parent, []byte(f.Name)))
+	return taken
+}
+
 // InodeKeys returns the range of keys that holds the inodes. Whatever changes a
 // file's contents, names or attributes writes its key there.
 func InodeKeys() (lo, hi []byte) { return inodeKey(0), []byte{inodeTable + 1} }

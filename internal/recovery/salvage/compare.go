@@ -41,11 +41,16 @@ func (c *comparison) compare(ctx context.Context, ino uint64) error {
 		return err
 	}
 	if was == nil {
+		if namespace.HasNamesake(c.then, is) {
+			return nil // it was replaced, and what replaced it is listed
+		}
 		file := &wire.DivergedFile{Change: wire.DivergedFile_REMOVED, Path: []byte(namespace.Path(c.now, ino)), Attr: is.Attr}
 		return c.send(&wire.Salvaged{File: file, End: true})
 	}
 	file := &wire.DivergedFile{Attr: was.Attr, Target: was.Target}
 	switch {
+	case is == nil && namespace.HasNamesake(c.now, was):
+		file.Change = wire.DivergedFile_CHANGED // a file that is put whole gets a new inode
 	case is == nil, was.Attr.Mode&syscall.S_IFMT != is.Attr.Mode&syscall.S_IFMT, !bytes.Equal(was.Target, is.Target):
 		// Histories that parted by themselves may each have made a file with this number.
 		file.Change = wire.DivergedFile_NEW

@@ -16,6 +16,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [journal-crosses-twice](journal-crosses-twice.md): each far server gets its own stream, since a relay saved 12% of the bytes and no time.
 - [stale-reads-show-the-tail](stale-reads-show-the-tail.md): a server without a lease shows even its uncommitted records, flagged as stale.
 - [checkpoints-for-stale-reads](checkpoints-for-stale-reads.md): a site that is cut off again while it catches up serves the generations that it has.
+- [a-lagging-server-at-a-cut-off-site](a-lagging-server-at-a-cut-off-site.md): flagged reads do not go backwards while the better server restarts.
 - [changes-after-stale-look-ups](changes-after-stale-look-ups.md): a path that was followed during a cut led a change to the wrong file once it healed.
 - [a-disk-that-hangs](a-disk-that-hangs.md): empty records tell one hung disk from several busy ones.
 - [a-site-with-no-stores](a-site-with-no-stores.md): only an operator, never a time-out, drops a site whose stores have all died.

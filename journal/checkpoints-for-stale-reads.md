@@ -34,7 +34,7 @@ Which names exist is always the latest state's word: a file that is known to be 
 - A catching-up site frees no space, and each checkpoint pins the tables that compaction has since replaced. Saves matter more than stale reads, so a store
   with under a tenth free deletes as before, and a server that is down to its reserve drops its checkpoints.
 - There are at most 16. Beyond that the second oldest goes. A file is then shown older than need be, or gives `EIO` if no other checkpoint has it.
-- A server that comes back on an empty disk has no checkpoint.
+- A server that comes back on an empty disk has no checkpoint. Of two servers with the same journal, clients ask the one that has.
 - A file that was created during the absence has no older generation. It is listed, and gives `EIO`, which is truer than `ENOENT`.
 
 `TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas` changes files in four ways through two short heals, one of them by changed keys, and restarts the site.

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -99,4 +102,38 @@ func TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// One server missed some saves, and its site is cut off before it can catch up.
+func TestFlaggedReadsDoNotGoBackwardsWhileTheBetterServerRestarts(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	const better, lagging = "southmere-meta1", "southmere-meta2"
+	g, ctx := gridtest.Start(t), t.Context()
+	north, south := g.Client(gridtest.North), g.Client(gridtest.South)
+	g.Kill(lagging)
+	succeed(t, north.WriteFile(ctx, "f", []byte("confirmed"), 0o644))
+	g.Cut(gridtest.North, gridtest.South)
+	g.Start(lagging)
+	g.WaitFor("both servers to be cut off", func(r *status.Report) bool {
+		return r.Mode == status.SingleSite && !slices.ContainsFunc(r.Nodes, func(n status.Node) bool { return n.State == status.Down && n.Role == "meta" })
+	})
+	read := func(who string, c *client.Client) {
+		if got, err := c.ReadFile(ctx, "f"); string(got) != "confirmed" {
+			t.Errorf("%s read %q (%v)", who, got, err)
+		}
+	}
+	// Time for the client to find the server that it had lost, and for the two to compare journals.
+	for began := time.Now(); time.Since(began) < 2*time.Second; {
+		read("before the restart, a client", south)
+	}
+
+	g.Kill(better)
+	var readers sync.WaitGroup
+	readers.Go(func() { read("an old client", south) })
+	newcomer := g.Client(gridtest.South)
+	readers.Go(func() { read("a new client", newcomer) })
+	time.Sleep(1500 * time.Millisecond)
+	g.Start(better)
+	readers.Wait()
 }

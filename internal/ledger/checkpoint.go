@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +33,19 @@ type checkpoints struct {
 	changing sync.Mutex   // held while one is made or removed
 	mu       sync.RWMutex // held for reading while any is read
 	list     []checkpoint // oldest first
+	oldest   atomic.Uint64
+}
+
+// set needs changing, unless the ledger is being opened.
+func (c *checkpoints) set(list []checkpoint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.list = list
+	var oldest uint64
+	if len(list) > 0 {
+		oldest, _ = strconv.ParseUint(list[0].name, 16, 64) // a stray name counts as none
+	}
+	c.oldest.Store(oldest)
 }
 
 type checkpoint struct {
@@ -38,12 +53,8 @@ type checkpoint struct {
 	db   *pebble.DB
 }
 
-// Checkpoints returns how many there are.
-func (l *Ledger) Checkpoints() int {
-	l.checkpoints.mu.RLock()
-	defer l.checkpoints.mu.RUnlock()
-	return len(l.checkpoints.list)
-}
+// OldestCheckpoint returns the last record of the oldest, or zero. It never waits.
+func (l *Ledger) OldestCheckpoint() uint64 { return l.checkpoints.oldest.Load() }
 
 // Checkpoint durably keeps the keys as the Latest view shows them, until DropCheckpoints.
 // The history must not be changed meanwhile.
@@ -170,9 +181,7 @@ func (l *Ledger) openCheckpoint(name string) error {
 	if err != nil {
 		return err
 	}
-	l.checkpoints.mu.Lock()
-	defer l.checkpoints.mu.Unlock()
-	l.checkpoints.list = append(l.checkpoints.list, checkpoint{name, db})
+	l.checkpoints.set(append(l.checkpoints.list, checkpoint{name, db}))
 	return nil
 }
 
@@ -197,9 +206,7 @@ func (l *Ledger) removeCheckpoint(name string) {
 	var err error
 	if i := slices.IndexFunc(c.list, func(old checkpoint) bool { return old.name == name }); i >= 0 {
 		db := c.list[i].db
-		c.mu.Lock()
-		c.list = slices.Delete(c.list, i, i+1)
-		c.mu.Unlock()
+		c.set(slices.Concat(c.list[:i], c.list[i+1:]))
 		err = db.Close()
 	}
 	if err := errors.Join(err, l.fs.RemoveAll(l.checkpointPath(name))); err != nil {

@@ -98,7 +98,7 @@ func TestADamagedCheckpointIsDroppedAndTheLedgerGoesOn(t *testing.T) {
 				dump(r)
 			}
 			believed = len(readers)
-		}) == nil && believed > 0 || l.Checkpoints() > 0 {
+		}) == nil && believed > 0 || l.OldestCheckpoint() > 0 {
 			t.Errorf("a checkpoint with a damaged %s is still used", kind)
 		}
 		fill(t, l, "b", 5)

@@ -348,6 +348,7 @@ func (s *server) describe(st *standing) *wire.Standing {
 		Role: st.Role, Epoch: st.Epoch, Primary: s.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
 		InlineLimit: s.inlineLimit(), Full: st.Full,
+		Lagging: st.Lagging, Checkpoint: s.ledger.OldestCheckpoint(),
 	}
 	if st.Role > wire.Standing_STALE && !st.Current(s.holder.Now()) {
 		described.Role, described.Writable = wire.Standing_STALE, false

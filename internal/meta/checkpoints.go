@@ -73,8 +73,8 @@ func (c *checkpointer) run(ctx context.Context) {
 			c.mu.Unlock()
 		case <-time.After(wait.Lull(time.Second)):
 			leased := c.noteLease()
-			if c.ledger.Checkpoints() > 0 && (leased && c.siteCaughtUp() || c.ledger.NearlyFull()) {
-				c.log.Info("dropping the checkpoints", "count", c.ledger.Checkpoints(), "disk_nearly_full", c.ledger.NearlyFull())
+			if c.ledger.OldestCheckpoint() > 0 && (leased && c.siteCaughtUp() || c.ledger.NearlyFull()) {
+				c.log.Info("dropping the checkpoints", "disk_nearly_full", c.ledger.NearlyFull())
 				c.ledger.DropCheckpoints()
 			}
 		}
@@ -88,7 +88,7 @@ func (c *checkpointer) checkpoint() {
 		c.log.Error("cannot keep a checkpoint; if this site is cut off while it catches up, some files may be unreadable here", "error", err)
 		return
 	}
-	c.log.Info("kept a checkpoint before catching up", "count", c.ledger.Checkpoints(), "took", time.Since(began))
+	c.log.Info("kept a checkpoint before catching up", "took", time.Since(began))
 }
 
 // noteLease reports whether the server has a lease. If so, no record has been numbered

@@ -23,6 +23,8 @@ type Standing struct {
 	Parted   uint64
 	Writable bool
 	LeftOut  bool
+	// Lagging means that it is stale, and its neighbour would give newer answers.
+	Lagging bool
 	// Full means that a server which cannot be spared has room only for deletions.
 	Full bool
 	// Until is when a primary's or follower's lease ends. An answer is current if
@@ -59,8 +61,21 @@ func (r *Replica) Standing(now time.Duration) Standing {
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
 	case p == nil && now < f.reunionEnd:
 		s.Role = wire.Standing_NONE
+	default:
+		s.Lagging = r.lagsNeighbour(now)
 	}
 	return s
+}
+
+// restartTime is how long after a server fell silent it may only be restarting.
+const restartTime = 4 * time.Second
+
+// lagsNeighbour reports whether the site's other server has a newer journal, and is worth
+// waiting for. With no primary in reach, this one cannot catch up.
+func (r *Replica) lagsNeighbour(now time.Duration) bool {
+	neighbour := r.Seat ^ 1
+	theirs := r.voter.Gossip(neighbour).GetJournal()
+	return theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 && now-r.voter.LastHeard(neighbour) < restartTime
 }
 
 // Office returns the epoch in which the server is primary, from when it has

@@ -105,6 +105,9 @@ func (v *Voter) Heard(now time.Duration, seat Seat) bool {
 	return seat == v.Seat || p.gossip != nil && now-p.reached < Lease
 }
 
+// LastHeard returns when messages last went both ways with seat, or zero.
+func (v *Voter) LastHeard(seat Seat) time.Duration { return v.peers[seat].reached }
+
 // Gossip returns the last that seat said, or nil.
 func (v *Voter) Gossip(seat Seat) *wire.Gossip { return v.peers[seat].gossip }
 

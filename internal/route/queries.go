@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -123,24 +124,43 @@ func (r *Router) fallBack(c *Call, now time.Time) (*line, error) {
 	if !r.current.overdue(now) && !r.leftOut() {
 		return nil, nil
 	}
-	var newest *wire.Position
-	found := false
-	for _, l := range r.lines {
-		if l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) >= 0 {
-			newest, found = l.standing.Position, true
-		}
-	}
+	best := r.bestStale()
 	switch {
-	case !found && (!r.readable.overdue(now) || now.Sub(c.started) < redialledAfter+r.repassing):
+	case best == nil && (!r.readable.overdue(now) || now.Sub(c.started) < redialledAfter+r.repassing):
 		return nil, nil
-	case !found:
+	case best == nil:
 		return nil, wire.Errorf(wire.Unreachable, "no metadata server can answer: %s", r.describeServers())
 	case r.refuseStale && c.req.GetListStores() == nil: // an old list of stores misleads nobody
 		return nil, wire.Errorf(wire.StaleRefused, "no lease holder can be reached: %s", r.describeServers())
+	case best.standing.Lagging && !r.newest.overdue(now):
+		// Its answers would go backwards. Its neighbour is restarting, or has got further than it last said.
+		for _, l := range r.lines {
+			if !l.standing.GetLagging() && now.Sub(l.heard) >= tick {
+				l.probe(now)
+			}
+		}
+		return nil, nil
 	}
 	return r.choose(func(l *line) bool {
-		return l.role() == wire.Standing_STALE && l.standing.Position.Compare(newest) == 0 && !now.Before(l.shunned)
+		return l.role() == wire.Standing_STALE && compareStale(l.standing, best.standing) == 0 && !now.Before(l.shunned)
 	}), nil
+}
+
+// bestStale returns the stale server that has the most to show, or nil.
+func (r *Router) bestStale() (best *line) {
+	for _, l := range r.lines {
+		if l.role() == wire.Standing_STALE && (best == nil || compareStale(l.standing, best.standing) > 0) {
+			best = l
+		}
+	}
+	return best
+}
+
+// compareStale orders stale servers by their journals, and then by the generations that they
+// can fall back on. One that came back on an empty disk has none, and one that was away for
+// longer than its neighbour has older ones.
+func compareStale(a, b *wire.Standing) int {
+	return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(a.Checkpoint, b.Checkpoint))
 }
 
 // leftOut reports whether the grid has gone on without every server in reach,

@@ -108,6 +108,7 @@ type Router struct {
 	dozing   bool      // the watcher is on its idle timer
 	current  outage    // of servers whose answers are current
 	readable outage    // of servers that answer at all
+	newest   outage    // of a best server that does not lag its neighbour
 	writable outage    // of a primary that takes changes
 	queries  queries
 	changes  changes
@@ -147,6 +148,7 @@ func start(o Options, lines []*line) *Router {
 		stop:        stop,
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
+		newest:      outage{limit: staleAfter, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
 		writable: outage{limit: readOnlyAfter, hindsight: hindsight, announced: true, since: now.Add(-hindsight)},
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},

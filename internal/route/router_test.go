@@ -80,6 +80,60 @@ func TestStaleReadsWaitOnceAndUseTheNewestServer(t *testing.T) {
 	})
 }
 
+func TestStaleReadsDoNotGoBackwardsForARestart(t *testing.T) {
+	leftOut := func(seq uint64, lagging bool) *wire.Standing {
+		s := stale(seq)
+		s.LeftOut, s.Lagging = true, lagging
+		return s
+	}
+	for name, story := range map[string]struct {
+		then     func(*grid)
+		from, to time.Duration
+		want     string
+	}{
+		"it restarts": {func(g *grid) {
+			g.kill(south1)
+			time.AfterFunc(2*time.Second, func() { g.set(func() { g.servers[south1].down = false }) })
+		}, 2 * time.Second, 3 * time.Second, "south1"},
+		"it stays away": {func(g *grid) { g.kill(south1) }, staleAfter, staleAfter + 2*tick, "south2"},
+		"it had got further than it said": {func(g *grid) {
+			g.set(func() { g.servers[south1].standing = leftOut(20, false) })
+			g.stand(leftOut(15, true), south2)
+		}, 0, 2 * tick, "south1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+				g.kill(north1, north2)
+				g.stand(leftOut(9, false), south1)
+				g.stand(leftOut(5, true), south2)
+				story.then(g)
+				for _, took := range [][2]time.Duration{{story.from, story.to}, {0, 0}} {
+					within(t, took[0], took[1], func() {
+						if got := answerer(t, r); got != story.want {
+							t.Errorf("%s answered", got)
+						}
+					})
+				}
+			})
+		})
+	}
+}
+
+func TestStaleReadsPreferTheServerThatHasACheckpoint(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.kill(north1, north2)
+		kept := stale(9)
+		kept.Checkpoint = 4
+		g.stand(stale(9), south1)
+		g.stand(kept, south2)
+		for range 4 {
+			if got := answerer(t, r); got != "south2" {
+				t.Fatalf("%s answered", got)
+			}
+		}
+	})
+}
+
 func TestASiteThatIsLeftOutDoesNotWait(t *testing.T) {
 	scripted(t, Options{RefuseStale: true}, func(t *testing.T, g *grid, r *Router) {
 		g.kill(north1, north2)

@@ -59,6 +59,8 @@ func (r *Router) reconsider(now time.Time) {
 	r.writable.note(r.writablePrimary(), now)
 	r.current.note(r.choose(func(l *line) bool { return l.role() >= wire.Standing_FOLLOWER }), now)
 	r.readable.note(r.choose(func(l *line) bool { return l.role() >= wire.Standing_STALE }), now)
+	best := r.bestStale()
+	r.newest.note(r.choose(func(l *line) bool { return l.role() >= wire.Standing_FOLLOWER || l == best && !l.standing.Lagging }), now)
 	r.advanceChanges(now)
 	r.advanceQueries(now)
 }

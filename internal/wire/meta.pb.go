@@ -379,16 +379,20 @@ func (x *Replies) GetStamp() int64 {
 
 // Standing is what a server can do for a client just now.
 type Standing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          Standing_Role          `protobuf:"varint,1,opt,name=role,proto3,enum=twinfs.v1.Standing_Role" json:"role,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Primary       string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`                             // as far as this server knows
-	Sites         uint32                 `protobuf:"varint,4,opt,name=sites,proto3" json:"sites,omitempty"`                                // the Sites that a save must reach
-	Writable      bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`                          // PRIMARY only: enough machines are in sync to take changes
-	LeftOut       bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the roster has dropped it, so waiting will not help
-	Position      *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`                           // the end of its journal, for choosing among stale servers
-	InlineLimit   uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to ride in one save
-	Full          bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`                                  // PRIMARY only: it refuses new files for want of space
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Role        Standing_Role          `protobuf:"varint,1,opt,name=role,proto3,enum=twinfs.v1.Standing_Role" json:"role,omitempty"`
+	Epoch       uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Primary     string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`                             // as far as this server knows
+	Sites       uint32                 `protobuf:"varint,4,opt,name=sites,proto3" json:"sites,omitempty"`                                // the Sites that a save must reach
+	Writable    bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`                          // PRIMARY only: enough machines are in sync to take changes
+	LeftOut     bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the roster has dropped it, so waiting will not help
+	Position    *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`                           // the end of its journal, for choosing among stale servers
+	InlineLimit uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to ride in one save
+	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`                                  // PRIMARY only: it refuses new files for want of space
+	// STALE only: the other server at its site has a newer journal, and is running or may
+	// only be restarting. It is worth waiting for.
+	Lagging       bool   `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	Checkpoint    uint64 `protobuf:"varint,51,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the last record of its oldest checkpoint, or zero if it has none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +488,20 @@ func (x *Standing) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *Standing) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+func (x *Standing) GetCheckpoint() uint64 {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return 0
 }
 
 type Request struct {
@@ -3723,7 +3741,7 @@ const file_meta_proto_rawDesc = "" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
 	"\x06recall\x18\x03 \x01(\x04R\x06recall\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"\xd5\x02\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"\x8f\x03\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3733,7 +3751,11 @@ const file_meta_proto_rawDesc = "" +
 	"\bleft_out\x18\x06 \x01(\bR\aleftOut\x12/\n" +
 	"\bposition\x18\a \x01(\v2\x13.twinfs.v1.PositionR\bposition\x12!\n" +
 	"\finline_limit\x18\b \x01(\rR\vinlineLimit\x12\x12\n" +
-	"\x04full\x18\t \x01(\bR\x04full\"6\n" +
+	"\x04full\x18\t \x01(\bR\x04full\x12\x18\n" +
+	"\alagging\x182 \x01(\bR\alagging\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x183 \x01(\x04R\n" +
+	"checkpoint\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +

@@ -86,6 +86,8 @@ func (m *Standing) CloneVT() *Standing {
 	r.Position = m.Position.CloneVT()
 	r.InlineLimit = m.InlineLimit
 	r.Full = m.Full
+	r.Lagging = m.Lagging
+	r.Checkpoint = m.Checkpoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1418,6 +1420,12 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		return false
 	}
 	if this.Full != that.Full {
+		return false
+	}
+	if this.Lagging != that.Lagging {
+		return false
+	}
+	if this.Checkpoint != that.Checkpoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3626,6 +3634,25 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checkpoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Lagging {
+		i--
+		if m.Lagging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Full {
 		i--
@@ -7225,6 +7252,12 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Full {
 		n += 2
 	}
+	if m.Lagging {
+		n += 3
+	}
+	if m.Checkpoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9174,6 +9207,45 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Full = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lagging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lagging = bool(v != 0)
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoint", wireType)
+			}
+			m.Checkpoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Checkpoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

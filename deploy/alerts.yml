@@ -118,6 +118,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damaged copies; check its disk."
           runbook: docs/runbook.md#a-store-dies-hangs-fills-or-corrupts-a-block
+      - alert: TwinfsQuarantine
+        expr: twinfs_store_quarantined_files > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has set aside files that it could not account for."
+          runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
+      - alert: TwinfsScrubOverdue
+        # The oldest check is from the start of the last pass, so it is up to two periods old.
+        expr: twinfs_store_scrub_age_seconds > 2.5 * (twinfs_store_scrub_period_seconds > 0)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has copies that have not been read for {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged
       - alert: TwinfsCredentialExpiring
         expr: twinfs_credential_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: ticket}

@@ -81,3 +81,18 @@ tests:
               summary: "The disk of a is failing, or has just been; `twinfs status` says more."
               runbook: docs/runbook.md#a-disk-fails-fills-or-turns-read-only
       - {eval_time: 12m, alertname: TwinfsDiskFault}
+
+  - name: a scrub is overdue only once it has missed its period
+    interval: 1m
+    input_series:
+      - {series: 'twinfs_store_scrub_age_seconds{instance="a"}', values: "172800 259200"}
+      - {series: 'twinfs_store_scrub_period_seconds{instance="a"}', values: "86400 86400"}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: TwinfsScrubOverdue}
+      - eval_time: 1m
+        alertname: TwinfsScrubOverdue
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: "a has copies that have not been read for 3d 0h 0m 0s."
+              runbook: docs/runbook.md#a-stores-disk-is-faulty-or-damaged

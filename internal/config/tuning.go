@@ -33,10 +33,11 @@ type Tuning struct {
 	InlineRate int64 `key:"inline_rate"`
 	// StoreCapacity bounds what one store holds. Zero is its whole file system.
 	StoreCapacity int64 `key:"store_capacity"`
-	// ScrubRate is how many bytes a second a store reads in search of rot. Zero
-	// turns that off.
+	// ScrubPeriod is the time in which a store reads all that it holds, in search of rot.
+	ScrubPeriod time.Duration `key:"scrub_period"`
+	// ScrubRate is the fewest bytes a second at which it does so. Zero turns the scrub off.
 	ScrubRate int64 `key:"scrub_rate"`
-	// ScrubRest is how long a store waits before each pass over its copies.
+	// ScrubRest is how long a store waits between passes over its copies.
 	ScrubRest time.Duration `key:"scrub_rest"`
 	// Pace shares out the link. Turn it off only to measure what it does.
 	Pace bool `key:"pace"`
@@ -51,6 +52,7 @@ func DefaultTuning() Tuning {
 		JournalBytes:   256 << 20,
 		InlineBytes:    64 << 10,
 		InlineRate:     192 << 20,
+		ScrubPeriod:    14 * 24 * time.Hour,
 		ScrubRate:      16 << 20,
 		Pace:           true,
 		ScrubRest:      time.Hour,

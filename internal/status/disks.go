@@ -9,7 +9,7 @@ import (
 
 // DiskFault is what a node says is wrong with its disk.
 type DiskFault struct {
-	Kind   string `json:"kind"` // failing, full, read-only, hung or foreign
+	Kind   string `json:"kind"` // failing, full, read-only, hung, foreign or rebuilding
 	Reason string `json:"reason"`
 }
 
@@ -53,6 +53,8 @@ func (s *survey) explainDisks(r *Report) {
 		r.why("The disk of %s is %s: %s.", n.Name, n.Disk.Kind, n.Disk.Reason)
 		if n.Disk.Kind == wire.DiskFault_FULL.Word() {
 			r.todo("Make room on the disk of %s. It notices by itself.", n.Name)
+		} else if n.Disk.Kind == wire.DiskFault_REBUILDING.Word() {
+			r.todo("Check the disk of %s, which comes back by itself once it has read its files' headers.", n.Name)
 		} else {
 			r.todo("Mend the disk of %s, and it comes back by itself; or start it again on an empty one.", n.Name)
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/monitor"
 	"github.com/twinfs/twinfs/internal/monitor/audit"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -36,10 +37,13 @@ func auditRefusal(peer auth.Identity, what string, err error) {
 
 // Ready implements monitor.Subject.
 func (s *server) Ready() error {
+	if err := diskhealth.Err(s.disk.Fault()); err != nil {
+		return err
+	}
 	if !s.acknowledged.Load() {
 		return errors.New("no primary is hearing from it")
 	}
-	return s.checkDisk()
+	return nil
 }
 
 // Figures implements monitor.Subject.
@@ -49,4 +53,12 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	sheet.Gauge("twinfs_store_free_bytes", "Room for new copies.", float64(space.Free))
 	sheet.Gauge("twinfs_store_stalled_seconds", "How long the disk has kept an operation waiting.", s.disk.Stalled().Seconds())
 	sheet.Counter("twinfs_store_scrubbed_bytes_total", "Bytes that the scrub has verified.", float64(s.disk.Scrubbed()))
+	if age, known := s.disk.ScrubAge(); known {
+		sheet.Gauge("twinfs_store_scrub_age_seconds", "Every copy has been written or verified within this time.", age.Seconds())
+	}
+	sheet.Gauge("twinfs_store_scrub_period_seconds", "The time within which a pass of the scrub should end.", s.Dialer.Grid.Tuning.ScrubPeriod.Seconds())
+	quarantine := s.disk.Quarantined()
+	sheet.Gauge("twinfs_store_quarantined_files", "Files that the store could not account for, and has set aside.", float64(quarantine.Files))
+	sheet.Gauge("twinfs_store_quarantined_bytes", "The size of the files that the store has set aside.", float64(quarantine.Bytes))
+	diskhealth.Figures(sheet, s.disk.Fault())
 }

@@ -61,7 +61,7 @@ func (s *server) register(ctx context.Context) bool {
 	var req *wire.RegisterStore
 	var described [2]uint64
 	for complaint := ""; ctx.Err() == nil; sleepAbout(ctx, retryEvery) {
-		if s.checkDisk() != nil {
+		if !s.fitToRegister() {
 			s.heartbeat(ctx) // which says why
 			sleepAbout(ctx, heartbeatEvery)
 			continue

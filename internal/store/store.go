@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -42,10 +43,6 @@ import (
 )
 
 const (
-	// stallLimit is how long the disk may keep one operation waiting before the
-	// store tells its clients to go elsewhere.
-	stallLimit = 20 * time.Second
-
 	defaultPeerTimeout = time.Minute
 )
 
@@ -62,6 +59,8 @@ type Options struct {
 	// FS is the real file system if nil.
 	FS  vfs.FS
 	Dir string
+	// Claim, if set, checks and locks Dir each time that the disk is opened.
+	Claim func() (io.Closer, error)
 	// Address is where others reach the store. The default is the listener's.
 	Address string
 	// Capacity limits the bytes held. Zero leaves only the disk's limit.
@@ -78,11 +77,6 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	if err != nil {
 		return err
 	}
-	claim, err := config.ClaimDataDir(fs, node.Data, grid.ID, name)
-	if err != nil {
-		return err
-	}
-	defer claim.Close()
 	l, err := transport.Listen(node)
 	if err != nil {
 		return err
@@ -94,6 +88,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	return Serve(ctx, l, Options{
 		Dialer: dialer, Meta: router, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, Log: log,
+		Claim: func() (io.Closer, error) { return config.ClaimDataDir(fs, node.Data, grid.ID, name) },
 	})
 }
 
@@ -145,7 +140,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
 	var err error
-	if s.disk, err = disk.Open(o.FS, o.Dir, disk.Options{Log: o.Log, OnDamage: s.noteDamage}); err != nil {
+	if s.disk, err = disk.Open(o.FS, o.Dir, disk.Options{Log: o.Log, Claim: o.Claim, OnDamage: s.noteDamage}); err != nil {
 		return err
 	}
 	s.loadCapacity()
@@ -160,6 +155,8 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	for _, task := range []func(context.Context){s.stayRegistered, s.reportDamage, s.tend, s.scrub, s.clocks.Run} {
 		s.tasks.Go(func() { task(ctx) })
 	}
+	s.tasks.Go(func() { s.watchDisk(ctx) })
+	s.tasks.Go(func() { s.audit(ctx) })
 	rpc := transport.NewServer(s.Dialer.Cred, grpc.WaitForHandlers(true), grpc.StaticStreamWindowSize(streamWindow))
 	wire.RegisterStoreServer(rpc, s)
 	s.tasks.Go(func() {
@@ -177,13 +174,6 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 // Ping implements wire.StoreServer.
 func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error) {
 	return &wire.StorePing{Uploads: uint32(s.crowd.open.Load())}, transport.Error(s.checkDisk())
-}
-
-func (s *server) checkDisk() error {
-	if stalled := s.disk.Stalled(); stalled > stallLimit {
-		return wire.Errorf(wire.Damaged, "the disk has not answered for %v", stalled.Round(time.Second))
-	}
-	return nil
 }
 
 func blobOf(ino uint64, id *wire.BlobID) disk.Blob {

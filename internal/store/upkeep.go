@@ -51,8 +51,11 @@ func (s *server) upkeep(ctx context.Context, req *wire.Upkeep) (*wire.UpkeepRepl
 		s.clocks.Learn(gridclock.Reading{Clock: answer.Clock, Now: answer.Now})
 	}
 	// Learning the epoch early shortens a deposed primary's reach.
-	if err := s.disk.Fence(reply.GetUpkeep().GetEpoch()); err != nil && wire.KindOf(err) != wire.OldEpoch {
-		s.Log.Warn("the epoch could not be recorded", "error", err)
+	// A faulty disk is left alone, lest it hold up the heartbeats that say so.
+	if s.disk.Fault() == nil {
+		if err := s.disk.Fence(reply.GetUpkeep().GetEpoch()); wire.KindOf(err) != wire.OldEpoch {
+			s.choreFailed(ctx, "the epoch could not be recorded", err)
+		}
 	}
 	return reply.GetUpkeep(), nil
 }
@@ -71,16 +74,13 @@ func (s *server) stayRegistered(ctx context.Context) {
 
 // heartbeat reports whether the store must register again.
 func (s *server) heartbeat(ctx context.Context) bool {
-	if err := s.checkDisk(); err != nil {
-		s.Log.Error("keeping silent, so that the copies here are made again elsewhere", "error", err)
-		return false
-	}
 	space := s.disk.Space()
 	sent, received := transport.Crossed()
 	visitors := s.visitors.toAsk()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
 		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Visitors: visitors,
+		Disk: s.disk.Fault(),
 	}}})
 	s.reported.sent, s.reported.received = sent, received
 	s.acknowledged.Store(err == nil && !reply.GetRegister())
@@ -159,9 +159,7 @@ func (s *server) tend(ctx context.Context) {
 	for wait.Sleep(ctx, wait.Lull(tendEvery)) {
 		s.loadCapacity()
 		s.unstamp()
-		if err := s.disk.Tend(ctx); err != nil && ctx.Err() == nil {
-			s.Log.Warn("dead space could not be reclaimed", "error", err)
-		}
+		s.choreFailed(ctx, "dead space could not be reclaimed", s.disk.Tend(ctx))
 	}
 }
 
@@ -176,15 +174,4 @@ func (s *server) loadCapacity() {
 		}
 	}
 	s.disk.SetCapacity(capacity)
-}
-
-func (s *server) scrub(ctx context.Context) {
-	tuning := s.Dialer.Grid.Tuning
-	for tuning.ScrubRate > 0 && sleepAbout(ctx, tuning.ScrubRest) {
-		if err := s.disk.Scrub(ctx, tuning.ScrubRate); err == nil {
-			scrubs.Inc()
-		} else if ctx.Err() == nil {
-			s.Log.Warn("the scrub stopped", "error", err)
-		}
-	}
 }

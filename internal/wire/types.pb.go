@@ -76,11 +76,12 @@ func (StoreInfo_State) EnumDescriptor() ([]byte, []int) {
 type DiskFault_Kind int32
 
 const (
-	DiskFault_FAILING   DiskFault_Kind = 0 // it gives errors, or other bytes than were written
-	DiskFault_FULL      DiskFault_Kind = 1
-	DiskFault_READ_ONLY DiskFault_Kind = 2
-	DiskFault_HUNG      DiskFault_Kind = 3
-	DiskFault_FOREIGN   DiskFault_Kind = 4 // it is another node's, or holds files that twinfs did not put there
+	DiskFault_FAILING    DiskFault_Kind = 0 // it gives errors, or other bytes than were written
+	DiskFault_FULL       DiskFault_Kind = 1
+	DiskFault_READ_ONLY  DiskFault_Kind = 2
+	DiskFault_HUNG       DiskFault_Kind = 3
+	DiskFault_FOREIGN    DiskFault_Kind = 4 // it is another node's, or holds files that twinfs did not put there
+	DiskFault_REBUILDING DiskFault_Kind = 5 // a store is making its index afresh from its data
 )
 
 // Enum value maps for DiskFault_Kind.
@@ -91,13 +92,15 @@ var (
 		2: "READ_ONLY",
 		3: "HUNG",
 		4: "FOREIGN",
+		5: "REBUILDING",
 	}
 	DiskFault_Kind_value = map[string]int32{
-		"FAILING":   0,
-		"FULL":      1,
-		"READ_ONLY": 2,
-		"HUNG":      3,
-		"FOREIGN":   4,
+		"FAILING":    0,
+		"FULL":       1,
+		"READ_ONLY":  2,
+		"HUNG":       3,
+		"FOREIGN":    4,
+		"REBUILDING": 5,
 	}
 )
 
@@ -1387,16 +1390,18 @@ const file_types_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\fR\achanges\"\x97\x01\n" +
+	"\achanges\x18\x03 \x01(\fR\achanges\"\xa7\x01\n" +
 	"\tDiskFault\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.twinfs.v1.DiskFault.KindR\x04kind\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"C\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
 	"\x04Kind\x12\v\n" +
 	"\aFAILING\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +
 	"\tREAD_ONLY\x10\x02\x12\b\n" +
 	"\x04HUNG\x10\x03\x12\v\n" +
-	"\aFOREIGN\x10\x04B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
+	"\aFOREIGN\x10\x04\x12\x0e\n" +
+	"\n" +
+	"REBUILDING\x10\x05B(Z&github.com/twinfs/twinfs/internal/wireb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -24,7 +23,7 @@ const (
 // arrives quickly goes past it, each segment being written while the next arrives.
 // No page is written both ways.
 type appender struct {
-	disk *Disk
+	*device
 	path string
 	file vfs.File
 	size int64
@@ -72,7 +71,7 @@ func (a *appender) writeCached(p []byte) error {
 func (a *appender) beginSegment() {
 	quick := time.Since(a.began) < quickSegment
 	if a.began = time.Now(); quick && a.size >= cachedBytes && a.openDirect() {
-		a.segment = a.disk.segments.take()
+		a.segment = a.segments.take()
 	}
 }
 
@@ -80,8 +79,8 @@ func (a *appender) beginSegment() {
 func (a *appender) openDirect() bool {
 	if a.direct == nil && !a.noDirect {
 		var err error
-		if a.direct, err = a.disk.fs.OpenReadWrite(a.path, writeCategory); err == nil {
-			_, err = unix.FcntlInt(a.direct.Fd(), unix.F_SETFL, unix.O_DIRECT)
+		if a.direct, err = a.fs.OpenReadWrite(a.path, writeCategory); err == nil {
+			err = bypassCache(a.direct)
 		}
 		a.noDirect = err != nil
 	}
@@ -93,13 +92,13 @@ func (a *appender) writeBehind(offset int64) error {
 	if err := a.catchUp(); err != nil {
 		return err
 	}
-	d, segment, done := a.disk, a.segment, make(chan error, 1)
+	segment, done := a.segment, make(chan error, 1)
 	a.segment, a.behind = nil, done
 	go func() {
-		wait := d.waits.begin()
+		wait := a.waits.begin()
 		_, err := a.direct.WriteAt(segment, offset)
-		d.waits.end(wait)
-		d.segments.release(segment)
+		a.waits.end(wait)
+		a.segments.release(segment)
 		done <- err
 	}()
 	return nil
@@ -130,7 +129,7 @@ func (a *appender) sync() error {
 func (a *appender) close() {
 	_ = a.catchUp()
 	if a.segment != nil {
-		a.disk.segments.release(a.segment)
+		a.segments.release(a.segment)
 	}
 	if a.direct != nil {
 		_ = a.direct.Close()

@@ -43,7 +43,7 @@ func BenchmarkFillAndRestart(b *testing.B) {
 	workers.Wait()
 	check(d.Close())
 	b.StopTimer()
-	check(filepath.WalkDir(dir, evict))
+	check(filepath.WalkDir(dir, uncache))
 
 	began := time.Now()
 	d, err = Open(vfs.Default, dir, Options{})
@@ -62,7 +62,7 @@ func BenchmarkFillAndRestart(b *testing.B) {
 	check(d.Close())
 }
 
-func evict(path string, _ fs.DirEntry, _ error) error {
+func uncache(path string, _ fs.DirEntry, _ error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err

@@ -143,14 +143,14 @@ func (r *crashRun) checkPromises() {
 	for c := range r.said.deleted {
 		r.expect(c, wire.NotFound)
 	}
-	// What was in flight may have survived, but only whole. It is then swept away.
+	// What was in flight may have survived, but only whole or listed as damaged. It is then swept away.
 	var strays []Name
 	var used int64
 	var files int
 	for _, c := range r.all() {
 		if !r.said.kept[c] {
-			if err := r.read(c); err != nil && c.Size <= MaxPacked {
-				r.t.Fatalf("a torn copy is listed: %v", err)
+			if err := r.read(c); err != nil && c.Size <= MaxPacked && !c.Damaged {
+				r.t.Fatalf("a torn copy is listed as sound: %v", err)
 			}
 			strays = append(strays, c.Name)
 		} else if used += c.Size; c.Size > MaxPacked {
@@ -158,7 +158,7 @@ func (r *crashRun) checkPromises() {
 		}
 	}
 	r.check(r.Delete(0, strays))
-	if got, _ := r.usage(r.filesDir()); got != files || r.checkpoint().used != uint64(used) {
-		r.t.Fatalf("%d files and %d bytes are in use, want %d and %d", got, r.checkpoint().used, files, used)
+	if got, _ := r.usage("/data/blobs"); got != files || r.v().index.summarize().used != uint64(used) {
+		r.t.Fatalf("%d files and %d bytes are in use, want %d and %d", got, r.v().index.summarize().used, files, used)
 	}
 }

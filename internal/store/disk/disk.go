@@ -1,44 +1,40 @@
 // Package disk is a store's disk: immutable copies of blobs, named by serial,
 // with a checksum for every block.
 //
-// The packs are the log. Every change is an entry in a frame appended to the
-// newest pack, and a small copy's bytes are in that same frame, so a whole group
-// of uploads costs one sync. A large copy is a file of its own, synced before its
-// entry is logged. The index, on Pebble with no log of its own, trails the packs
-// and is brought up to date from their tail at Open.
+// The packs are the log. Every change is a record appended to the newest pack, and a
+// small copy's bytes follow its record, so a whole group of uploads costs one sync. A
+// large copy is a file of its own, whose name says what it is. The index, on Pebble
+// with no log of its own, trails both and can be rebuilt from them.
 //
 // Invariants:
-//   - A serial is handed out only when its copy, and every copy with a lower
-//     serial, is durable. What survives a crash is a prefix of the log.
-//   - A copy is changed by nothing but a Delete that names it.
+//   - A serial is handed out only when its copy is durable, and never names another blob.
+//   - A copy is removed by nothing but a Delete that names it. One that is found missing
+//     or rotten is listed as damaged. Bytes that cannot be accounted for go into quarantine.
 //   - No byte is returned before its block's checksum has been verified.
-//   - A pack is removed only when no copy lives in it and the index on disk no
-//     longer needs it for replay.
+//   - A copy is blamed for an error only if the disk as a whole can still be read.
+//   - A pack is removed only when the index on disk has taken in all of it, and no copy
+//     lives in it.
 //
-// Lock order: fence, logMu, mu. Only logMu and fence are held across disk writes.
+// Lock order: volume.chores, volume.deleting, packLog.mu, index.writing, the rest.
+// journal/a-disk-that-describes-itself.md says why it is built this way.
 package disk
 
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const (
-	// MaxPacked is the size of the largest copy that is kept in a pack.
-	MaxPacked = 256 << 10
-
-	defaultPackBytes = 64 << 20
-	writeCategory    = vfs.WriteCategoryUnspecified
-)
+// MaxPacked is the size of the largest copy that is kept in a pack.
+const MaxPacked = 256 << 10
 
 // Blob says whose bytes a copy holds.
 type Blob struct{ Ino, Session, Number uint64 }
@@ -61,136 +57,186 @@ type Copy struct {
 // Options configures a Disk.
 type Options struct {
 	Log *slog.Logger
-	// OnDamage hears of each copy that a read finds damaged. It must not block.
+	// Claim makes sure that the folder is this store's, and locks it until the result is
+	// closed. It is called each time that the disk is opened, since it may be another by then.
+	Claim func() (io.Closer, error)
+	// OnDamage hears of each copy that is found damaged. It must not block.
 	OnDamage func(Name)
 	// PackBytes is the size at which a pack is closed. Zero means 64 MiB, or
 	// less on a disk whose reserve could not take in so large a pack.
 	PackBytes int64
 }
 
+// A Disk is whichever disk is in a store's data folder. It outlasts that disk's faults:
+// calls fail with Unreachable while it is out of service, and Check brings it back.
+//
+// Its owner calls Check, Tend, Audit and Scrub over and over, each from one goroutine.
 // A Disk is safe for concurrent use, but Close must come after all other calls.
 type Disk struct {
-	fs    vfs.FS
-	dir   string
-	opts  Options
-	index *pebble.DB
-	id    uint64
+	device device
+	opts   Options
 
-	findings atomic.Uint64
-	bad      sync.Map // the serials of damaged copies
+	volume   atomic.Pointer[volume] // nil while the disk is closed
+	fault    atomic.Pointer[wire.DiskFault]
+	capacity atomic.Int64
+	scrubbed atomic.Int64 // bytes
 
-	jobs    chan *job
-	stopped chan struct{} // closed when the committer has returned
-	waits   diskWaits
-
-	segments segments
-
-	living     atomic.Bool   // between Begin and Suspend
-	folderMade atomic.Uint64 // one more than a folder that is known to be durable
-	scrubbed   atomic.Int64  // bytes
-
-	fence sync.RWMutex // held for reading by a deletion, for writing to raise the epoch
-
-	logMu  sync.Mutex
-	serial uint64 // the last one numbered in this life, or zero between lives
-	active *activePack
-	buffer []byte
-
-	mu       sync.Mutex
-	head     checkpoint // of the last frame applied to the index
-	packs    map[uint64]*packUse
-	newest   uint64 // the highest pack number ever used
-	writing  uint64 // the pack being appended to, or zero
-	nextFile uint64
-	unlogged map[uint64]struct{} // files that are being written
-	space    space
-
-	tendMu  sync.Mutex // one Tend at a time; taken before all others
-	flushed uint64     // the frame number at the last flush of the index
+	opening  sync.Mutex // held by Check; guards the rest
+	openedAt time.Time
+	seenDisk bool  // the folder has been something other than empty
+	rebuild  error // why the index must be rebuilt at the next opening
 }
 
-// Open recovers the disk in dir, or makes an empty one. It serves reads and
-// deletions at once, and takes new copies after Begin.
+// Open opens the disk in dir, or makes an empty one. It serves reads and deletions at
+// once, and takes new copies after Begin.
+//
+// Open fails only if the folder is not the store's to use. If the disk is faulty, or its
+// index must be rebuilt, Fault says so, and the rest is left to Check.
 func Open(fs vfs.FS, dir string, o Options) (*Disk, error) {
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
 	}
+	if o.Claim == nil {
+		o.Claim = func() (io.Closer, error) { return io.NopCloser(nil), nil }
+	}
 	if o.OnDamage == nil {
 		o.OnDamage = func(Name) {}
 	}
-	d := &Disk{
-		fs: fs, dir: dir, opts: o,
-		jobs:     make(chan *job, 1024),
-		stopped:  make(chan struct{}),
-		packs:    map[uint64]*packUse{},
-		unlogged: map[uint64]struct{}{},
+	d := &Disk{device: device{fs: fs, dir: dir, logger: o.Log}, opts: o}
+	v, err := d.open(context.Background())
+	if misconfigured(err) {
+		return nil, err
 	}
-	if err := d.recover(); err != nil {
-		if d.index != nil {
-			err = errors.Join(err, d.index.Close())
-		}
-		return nil, fmt.Errorf("open the store's disk in %s: %w", dir, err)
-	}
-	go d.commitGroups()
+	d.volume.Store(v)
+	d.setFault(err)
 	return d, nil
 }
 
 // Close releases the disk. It adds nothing to what is already durable.
-func (d *Disk) Close() error {
-	close(d.jobs)
-	<-d.stopped
-	d.closePack()
-	return errors.Join(d.segments.unmap(), d.index.Close())
-}
-
-// Suspend refuses new copies until Begin, and returns the highest serial that
-// was ever made durable.
-func (d *Disk) Suspend() uint64 {
-	d.logMu.Lock()
-	defer d.logMu.Unlock()
-	d.serial = 0
-	d.living.Store(false)
-	return d.LastSerial()
-}
-
-// Begin starts a new life, whose serials are above all earlier ones.
-func (d *Disk) Begin(life uint64) error {
-	d.logMu.Lock()
-	defer d.logMu.Unlock()
-	if last := d.LastSerial() >> wire.LifeShift; life <= last || life >= 1<<(64-wire.LifeShift) {
-		return wire.Errorf(wire.Invalid, "life %d cannot follow life %d", life, last)
+func (d *Disk) Close() (err error) {
+	if v := d.volume.Swap(nil); v != nil {
+		err = v.close()
 	}
-	d.serial = life << wire.LifeShift
-	d.living.Store(true)
-	return nil
+	return errors.Join(err, d.device.segments.unmap())
+}
+
+var errReopening = errors.New("it is being opened again")
+
+// enter returns the volume, which stays open until the caller leaves it.
+func (d *Disk) enter() (*volume, error) {
+	if v := d.volume.Load(); v != nil && v.enter() {
+		return v, nil
+	}
+	if fault := d.fault.Load(); fault != nil {
+		return nil, errOutOfService(errors.New(fault.Reason))
+	}
+	return nil, errOutOfService(errReopening)
+}
+
+func (d *Disk) with(do func(*volume) error) error {
+	v, err := d.enter()
+	if err != nil {
+		return err
+	}
+	defer v.leave()
+	return do(v)
+}
+
+// during is with for long work, which must give way when the volume is to be closed.
+func (d *Disk) during(ctx context.Context, do func(context.Context, *volume) error) error {
+	return d.with(func(v *volume) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(v.closing, cancel)()
+		err := do(ctx, v)
+		if err != nil && v.closing.Err() != nil {
+			return errOutOfService(errReopening)
+		}
+		return err
+	})
+}
+
+// peek reads something that is in memory, or returns zero while the disk is closed.
+func peek[T any](d *Disk, get func(*volume) T) (value T) {
+	if v := d.volume.Load(); v != nil {
+		value = get(v)
+	}
+	return value
+}
+
+// ID tells this disk from every other, but not from a backup of itself. It is zero while
+// the disk is closed.
+func (d *Disk) ID() uint64 { return peek(d, func(v *volume) uint64 { return v.id }) }
+
+// Living reports whether the disk is between Begin and Suspend. A life also ends when
+// Check opens the disk again, which is to its owner just as if it had restarted.
+func (d *Disk) Living() bool {
+	return peek(d, func(v *volume) bool { return v.log.serials.life() != 0 })
+}
+
+// Findings rises whenever the disk finds that it does not hold what it thought. It starts
+// at zero when the disk is opened, unless there is such news that may not have been heard.
+func (d *Disk) Findings() uint64 { return peek(d, func(v *volume) uint64 { return v.findings.Load() }) }
+
+// LastSerial returns the highest serial that is known to have been made durable.
+func (d *Disk) LastSerial() uint64 {
+	return peek(d, func(v *volume) uint64 { return v.index.summarize().lastSerial })
+}
+
+// Quarantined reports what the last audit found in quarantine.
+func (d *Disk) Quarantined() Quarantine { return peek(d, (*volume).quarantined) }
+
+// SetCapacity limits the sum of the copies' sizes. Zero leaves only the disk's limit.
+func (d *Disk) SetCapacity(bytes int64) { d.capacity.Store(bytes) }
+
+// Space reports on the space for new copies.
+func (d *Disk) Space() Space { return peek(d, func(v *volume) Space { return v.space.report() }) }
+
+// Suspend refuses new copies until Begin, and returns the last serial.
+func (d *Disk) Suspend() uint64 {
+	return peek(d, func(v *volume) uint64 {
+		v.log.suspend()
+		v.reopened.Store(false)
+		return v.index.summarize().lastSerial
+	})
+}
+
+// Begin starts a new life, whose serials are above all earlier ones. It fails if the disk
+// was opened again after Suspend, since the life was granted on what is no longer so.
+func (d *Disk) Begin(life uint64) error {
+	return d.with(func(v *volume) error {
+		if v.reopened.Load() {
+			return errOutOfService(errReopening)
+		}
+		if last := v.index.summarize().lastSerial >> wire.LifeShift; life <= last || life >= 1<<(64-wire.LifeShift) {
+			return wire.Errorf(wire.Invalid, "life %d cannot follow life %d", life, last)
+		}
+		v.log.serials.begin(life)
+		return v.index.update(func(u *update) error {
+			u.summary.doubted = 0 // whoever granted the life has seen Findings
+			return nil
+		})
+	})
 }
 
 // Accepting returns the error with which a copy of this size would fail just now,
 // so that its bytes need not be sent in vain.
 func (d *Disk) Accepting(size int64) error {
-	if !d.living.Load() {
-		return errSuspended
+	if err := d.writable(); err != nil {
+		return err
 	}
-	if size > d.Space().Free {
-		d.measure()
-	}
-	if size > d.Space().Free {
-		return errFull
-	}
-	return nil
-}
-
-// LastSerial returns the highest serial that was ever made durable.
-func (d *Disk) LastSerial() uint64 { return d.checkpoint().lastSerial }
-
-// LastWrite returns how many writes were ever made durable. Only a disk that is put
-// back from a backup, or damaged, makes it fall.
-func (d *Disk) LastWrite() uint64 { return d.checkpoint().frame }
-
-func (d *Disk) checkpoint() checkpoint {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.head
+	return d.with(func(v *volume) error {
+		if v.log.serials.life() == 0 {
+			return errSuspended
+		}
+		if size > v.space.report().Free {
+			v.space.measure()
+		}
+		if size > v.space.report().Free {
+			return errFull
+		}
+		return nil
+	})
 }
 
 // Small is a copy of up to MaxPacked bytes, whose checksum the caller has verified.
@@ -212,6 +258,14 @@ func (d *Disk) Put(blob Blob, data []byte, checksum uint32) (Copy, error) {
 // PutAll keeps small copies with as few syncs as it can. If it fails, it returns
 // the first ones, which are durable.
 func (d *Disk) PutAll(all []Small) (copies []Copy, err error) {
+	if err := d.writable(); err != nil {
+		return nil, err
+	}
+	v, err := d.enter()
+	if err != nil {
+		return nil, err
+	}
+	defer v.leave()
 	for len(copies) < len(all) {
 		j, size := new(job), int64(0)
 		for _, s := range all[len(copies):] {
@@ -219,95 +273,47 @@ func (d *Disk) PutAll(all []Small) (copies []Copy, err error) {
 				return copies, wire.Errorf(wire.TooLarge, "%d bytes do not fit in a pack", len(s.Data))
 			}
 			j.add(s)
-			if size += int64(len(s.Data)); size >= groupBytes || len(j.entries) == maxJobEntries {
+			size += int64(len(s.Data))
+			if size >= groupBytes || len(j.records) == maxJobRecords {
 				break
 			}
 		}
-		if err := d.reserve(size); err != nil {
+		if err := v.space.promise(size); err != nil {
 			return copies, err
 		}
-		err := d.submit(j)
-		if d.release(size); err != nil {
+		err := v.log.submit(j)
+		v.space.release(size)
+		if err != nil {
 			return copies, err
 		}
-		for _, e := range j.entries {
-			copies = append(copies, e.Copy)
+		for _, r := range j.records {
+			copies = append(copies, r.Copy)
 		}
 	}
 	return copies, nil
 }
 
+// List returns, in order, up to limit of the copies with serials above after and
+// no higher than through.
+func (d *Disk) List(after, through uint64, limit int) (copies []Copy, more bool, err error) {
+	err = d.with(func(v *volume) (err error) {
+		copies, more, err = v.index.list(after, through, limit)
+		return err
+	})
+	return copies, more, err
+}
+
 // Fence durably raises the highest epoch seen, or fails with OldEpoch. When it
 // returns, no deletion ordered in an earlier epoch is still under way.
 func (d *Disk) Fence(epoch uint64) error {
-	if epoch > d.checkpoint().epoch {
-		d.fence.Lock()
-		defer d.fence.Unlock()
-		if err := d.submit(&job{epoch: epoch}); err != nil {
-			return err
-		}
-	}
-	return d.checkEpoch(epoch)
-}
-
-func (d *Disk) checkEpoch(epoch uint64) error {
-	if seen := d.checkpoint().epoch; epoch < seen {
-		return wire.Errorf(wire.OldEpoch, "epoch %d has given way to %d", epoch, seen)
-	}
-	return nil
+	return d.with(func(v *volume) error { return v.fence(epoch) })
 }
 
 // Delete durably removes those of the copies that exist, unless a later epoch
 // has been seen.
 func (d *Disk) Delete(epoch uint64, names []Name) error {
-	if len(names) > maxJobEntries {
+	if len(names) > maxJobRecords {
 		return wire.Errorf(wire.TooLarge, "%d deletions at once", len(names))
 	}
-	d.fence.RLock()
-	defer d.fence.RUnlock()
-	if err := d.checkEpoch(epoch); err != nil {
-		return err
-	}
-	var j job
-	var files []uint64
-	for _, name := range names {
-		p, err := d.find(name)
-		if errors.Is(err, wire.NotFound) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		if p.file != 0 {
-			files = append(files, p.file)
-		}
-		j.entries = append(j.entries, entry{op: opDelete, Copy: p.Copy})
-	}
-	if len(j.entries) == 0 {
-		return nil
-	}
-	// Files go first: that makes room for the entries on a full disk, and a crash
-	// in between leaves an entry, which will be deleted again, not a nameless file.
-	if err := d.removeFiles(files); err != nil {
-		return err
-	}
-	return d.submit(&j)
-}
-
-// Tend does one round of housekeeping: it measures the free space, bounds what a
-// restart must replay, and reclaims dead space. Call it about once a second.
-func (d *Disk) Tend(ctx context.Context) error {
-	d.tendMu.Lock()
-	defer d.tendMu.Unlock()
-	for ctx.Err() == nil {
-		d.measure()
-		if d.checkpoint().frame-d.flushed > maxReplayFrames {
-			if err := d.flushIndex(ctx); err != nil {
-				return err
-			}
-		}
-		if more, err := d.reclaim(ctx); err != nil || !more {
-			return err
-		}
-	}
-	return ctx.Err()
+	return d.with(func(v *volume) error { return v.delete(epoch, names) })
 }

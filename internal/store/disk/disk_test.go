@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,18 +16,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// A fixture is a disk on a disk in memory, which can fail and lose power.
+// A fixture is a Disk in memory, which can fail and lose power.
 type fixture struct {
 	*Disk
-	t       *testing.T
-	mem     *vfs.MemFS
-	life    uint64
-	blobs   atomic.Uint64
-	fault   atomic.Pointer[func(errorfs.Op) error]
-	damaged sync.Map
+	t        *testing.T
+	mem      *vfs.MemFS
+	faults   faultfs.Switch
+	life     uint64
+	blobs    atomic.Uint64
+	fault    atomic.Pointer[func(errorfs.Op) error]
+	indexToo atomic.Bool // the index is not spared by fault
+	damaged  sync.Map
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -38,8 +42,17 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) open(mem *vfs.MemFS) {
 	f.t.Helper()
-	faulty := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if fault := f.fault.Load(); fault != nil && !strings.Contains(op.Path, "index") {
+	f.attach(mem)
+	if f.Fault() != nil {
+		f.Check(f.t.Context())
+	}
+	f.begin()
+}
+
+func (f *fixture) attach(mem *vfs.MemFS) {
+	f.t.Helper()
+	faulty := errorfs.Wrap(faultfs.Wrap(mem, "/data", &f.faults), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if fault := f.fault.Load(); fault != nil && (f.indexToo.Load() || !strings.Contains(op.Path, "index")) {
 			return (*fault)(op)
 		}
 		return nil
@@ -47,9 +60,18 @@ func (f *fixture) open(mem *vfs.MemFS) {
 	d, err := Open(faulty, "/data", Options{PackBytes: 256 << 10, OnDamage: func(n Name) { f.damaged.Store(n, true) }})
 	f.check(err)
 	f.Disk, f.mem = d, mem
-	f.life++
-	f.check(d.Begin(f.life))
 }
+
+func (f *fixture) begin() {
+	f.t.Helper()
+	f.life++
+	f.Suspend()
+	f.check(f.Begin(f.life))
+}
+
+func (f *fixture) v() *volume { return f.volume.Load() }
+
+func (f *fixture) scrub() { f.check(f.Scrub(f.t.Context(), ScrubPace{MinRate: 1 << 40})) }
 
 func (f *fixture) inject(fault func(errorfs.Op) error) { f.fault.Store(&fault) }
 
@@ -143,12 +165,9 @@ func (f *fixture) usage(dir string) (files int, size int64) {
 
 // locate returns the file that holds a copy, and where in it the copy starts.
 func (f *fixture) locate(c Copy) (string, int64) {
-	p, err := f.find(c.Name)
+	p, err := f.v().index.find(c.Name)
 	f.check(err)
-	if p.file != 0 {
-		return f.filePath(p.file), 0
-	}
-	return f.packPath(p.pack), p.offset
+	return f.v().pathOf(p), p.offset
 }
 
 // flip durably changes a byte, at an offset from the start of a copy.
@@ -156,7 +175,8 @@ func (f *fixture) flip(c Copy, offset int64) {
 	path, start := f.locate(c)
 	file, err := f.mem.OpenReadWrite(path, writeCategory)
 	f.check(err)
-	b, err := readExactly(file, start+offset, 1)
+	b := make([]byte, 1)
+	_, err = file.ReadAt(b, start+offset)
 	f.check(err)
 	_, err = file.WriteAt([]byte{^b[0]}, start+offset)
 	f.check(errors.Join(err, file.Sync(), file.Close()))
@@ -208,7 +228,7 @@ func TestAGroupOfSmallCopiesCostsOneSync(t *testing.T) {
 	for range 50 {
 		adders.Go(func() { f.add(100) })
 	}
-	for len(f.jobs) < 50 {
+	for len(f.v().log.jobs) < 50 {
 		time.Sleep(time.Millisecond)
 	}
 	if f.Stalled() == 0 {
@@ -256,7 +276,7 @@ func TestRotIsFoundWhereverItIs(t *testing.T) {
 	path, _ := f.locate(bad[len(bad)-1])
 	f.check(f.mem.Remove(path))
 
-	f.check(f.Scrub(t.Context(), 1<<40))
+	f.scrub()
 	for _, c := range bad {
 		if _, reported := f.damaged.Load(c.Name); !reported {
 			t.Errorf("the scrub missed copy %#x", c.Serial)
@@ -287,17 +307,16 @@ func TestRunningOutOfDescriptorsIsNotDamage(t *testing.T) {
 	}
 }
 
-// The primary learns what a store has lost from its last serial alone.
-func TestRotInTheLogsTailLosesOnlyASuffix(t *testing.T) {
+func TestRotInTheLogsTailLosesOnlyTheCopyThatItHits(t *testing.T) {
 	f := newFixture(t)
 	var copies []Copy
 	for range 12 {
 		copies = append(copies, f.add(blockSize))
 	}
-	f.flip(copies[5], -1) // its entry
+	f.flip(copies[5], -1) // its header
 	f.losePower()
-	if last := f.LastSerial(); last != copies[4].Serial || len(f.all()) != 5 {
-		t.Errorf("the last serial is %#x, with %d copies", last, len(f.all()))
+	if got := f.all(); !slices.Equal(got, slices.Delete(copies, 5, 6)) || f.Findings() == 0 || f.Quarantined().Files != 1 {
+		t.Errorf("%d copies, %d findings, and %v in quarantine", len(got), f.Findings(), f.Quarantined())
 	}
 	later := f.add(1)
 	f.losePower()
@@ -325,8 +344,8 @@ func TestDeadSpaceComesBackAndDamageStaysVisible(t *testing.T) {
 	f.check(f.Tend(t.Context()))
 	f.check(open.Fill(make([]byte, open.Size), 0))
 
-	_, packed := f.usage(f.packDir())
-	if files, _ := f.usage(f.filesDir()); files > 0 || packed > live*11/10+f.opts.PackBytes/16 {
+	_, packed := f.usage("/data/packs")
+	if files, _ := f.usage("/data/blobs"); files > 0 || packed > live*11/10+f.opts.PackBytes/16 {
 		t.Errorf("%d files and %d bytes of packs hold %d live bytes", files, packed, live)
 	}
 	f.losePower()
@@ -353,7 +372,7 @@ func TestFullDiskRefusesCopiesAndStillDeletes(t *testing.T) {
 	}
 	// Someone else now takes the reserve too.
 	f.inject(func(op errorfs.Op) error {
-		if _, err := f.mem.Stat(f.ballastPath()); err == nil && op.Kind == errorfs.OpFileWrite {
+		if _, err := f.mem.Stat("/data/ballast"); err == nil && op.Kind == errorfs.OpFileWrite {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -368,7 +387,9 @@ func TestAFrameWithTornDataNeverCounts(t *testing.T) {
 	whole, torn := f.add(100), f.add(blockSize)
 	f.flip(torn, 5000) // as if its header had reached the disk and this page had not
 	f.losePower()
-	if copies := f.all(); len(copies) != 1 || copies[0] != whole || f.LastSerial() != whole.Serial {
+	f.expect(torn, wire.Damaged)
+	torn.Damaged = true
+	if copies := f.all(); !slices.Equal(copies, []Copy{whole, torn}) {
 		t.Errorf("the disk holds %v", copies)
 	}
 }
@@ -407,7 +428,7 @@ func TestLongCopiesReadBackWhicheverWayTheyWent(t *testing.T) {
 	f.check(err)
 	abandoned.Close()
 	var taken int
-	for d.segments.take() != nil {
+	for d.device.segments.take() != nil {
 		taken++
 	}
 	if taken != maxSegments {

@@ -2,50 +2,63 @@ package disk
 
 import (
 	"bytes"
+	"slices"
 	"testing"
-
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
-func FuzzFrame(f *testing.F) {
-	var d Disk
-	d.encodeFrame(marks{frame: 1}, []entry{{op: opPack, Copy: Copy{Size: 1}}, {op: opFile, file: 3}}, [][]byte{[]byte("x1234")})
-	f.Add(d.buffer)
+var testFraming = framing{marker{1, 2, 3, 4, 5, 6, 7, 8}, 1}
+
+func scanBytes(t *testing.T, pack []byte) ([]record, []span) {
+	s := scanner{framing: testFraming, size: int64(len(pack))}
+	s.read = func(p []byte, offset int64) error {
+		copy(p, pack[offset:offset+int64(len(p))])
+		return nil
+	}
+	records, gaps, err := s.scan(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return records, gaps
+}
+
+func FuzzPack(f *testing.F) {
+	var j job
+	j.add(Small{Data: []byte("x")})
+	pack := activePack{framing: testFraming}
+	f.Add(pack.encode(nil, &record{op: opFrame}, []*job{&j, {records: []record{{op: opFile}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// Mend the checksums, or the fuzzer would never get past them.
-		if data = bytes.Clone(data); len(data) >= headerSize {
-			end := min(headerSize+int64(order.Uint32(data[4:]))*entrySize, int64(len(data)))
-			order.PutUint32(data[12:], wire.Checksum(0, data[headerSize:end]))
-			order.PutUint32(data[headerSize-sumSize:], wire.Checksum(0, data[:headerSize-sumSize]))
+		data = bytes.Clone(data)
+		for at := 0; at+headerSize <= len(data); at++ {
+			if marker(data[at:]) == testFraming.marker {
+				order.PutUint32(data[at+headerSize-sumSize:], testFraming.sum(data[at:], int64(at)))
+			}
 		}
-		frame, err := readFrame(bytes.NewReader(data), 0)
-		if err != nil {
-			t.Fatal(err)
-		} else if frame == nil {
-			return
-		}
-		again := frame.header.append(nil)
-		for _, e := range frame.list {
-			again = e.append(again)
-		}
-		if !bytes.HasPrefix(data, again) {
-			t.Errorf("%x decodes to %+v, which encodes to %x", data, frame, again)
+		records, gaps := scanBytes(t, data)
+		for _, r := range records {
+			if r.hasData() && r.end() > int64(len(data)) && r.damage != absent {
+				t.Errorf("%+v passes, in a pack of %d bytes", r, len(data))
+			}
+			inGap := func(g span) bool { return g.from < r.offset && r.offset <= g.to }
+			if r.hasData() && slices.ContainsFunc(gaps, inGap) {
+				t.Errorf("%+v is in one of the gaps %v", r, gaps)
+			}
 		}
 	})
 }
 
 func FuzzIndexValue(f *testing.F) {
 	f.Add((&place{Copy: Copy{Size: 9, Checksum: 1}, pack: 2, offset: 64}).encode())
-	f.Add((&checkpoint{pack: 1}).encode())
+	f.Add((&summary{lastPack: 1}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := decodePlace(1, data); err == nil {
 			if again, err := decodePlace(1, p.encode()); err != nil || again != p {
 				t.Errorf("%+v comes back as %+v, %v", p, again, err)
 			}
 		}
-		var c, again checkpoint
-		if decodeValue(data, c.fields()...) == nil && (decodeValue(c.encode(), again.fields()...) != nil || again != c) {
-			t.Errorf("%+v comes back as %+v", c, again)
+		var s, again summary
+		if decodeValue(data, s.fields()...) == nil && (decodeValue(s.encode(), again.fields()...) != nil || again != s) {
+			t.Errorf("%+v comes back as %+v", s, again)
 		}
 	})
 }

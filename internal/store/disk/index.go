@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/kv/compactor"
 	"github.com/twinfs/twinfs/internal/wire"
@@ -17,14 +21,15 @@ import (
 // The index's keys are one of these bytes followed by numbers. Its values are a
 // version byte followed by numbers as varints.
 const (
-	keyCopy       = 'c' // serial: a place
-	keyFile       = 'f' // file number: the file is logged
-	keyCheckpoint = 'h'
-	keyMember     = 'm' // pack, serial: the copy lives in that pack
-	keyPack       = 'p' // pack: its live bytes
-	keyScrub      = 's' // the last serial scrubbed
+	keyCopy    = 'c' // serial: a place
+	keySummary = 'h'
+	keyMember  = 'm' // pack, serial: the copy lives in that pack or, for pack 0, in a file
+	keyPack    = 'p' // pack: a packUse
+	keyScrub   = 's' // a scrubState
 
+	// The index is flushed before a restart would have to replay more than this.
 	maxReplayFrames = 20_000
+	maxReplayBytes  = 256 << 20
 )
 
 func key(kind byte, numbers ...uint64) []byte {
@@ -35,29 +40,74 @@ func key(kind byte, numbers ...uint64) []byte {
 	return b
 }
 
-func (d *Disk) openIndex() (err error) {
+type packUse struct {
+	size int64 // how much of the pack the index has taken in
+	live int64 // how much of that belongs to copies that live there
+}
+
+// An index says where each copy is. All of it can be rebuilt from the packs and files.
+type index struct {
+	db     *pebble.DB
+	fs     *indexFS
+	folder *folder
+	broken atomic.Pointer[error] // see brokenBy
+
+	writing sync.Mutex // held for the whole of an update
+
+	mu      sync.Mutex
+	summary summary
+	packs   map[uint64]packUse
+	backlog backlog
+}
+
+// A backlog is what has changed since the last flush.
+type backlog struct {
+	frames, bytes int64
+	unlogged      bool // some of it is in no pack, so replay would not bring it back
+}
+
+// openIndex opens the index that is on fs, or makes an empty one.
+func openIndex(f *folder, fs vfs.FS) (_ *index, err error) {
+	compactions := compactor.New()
+	x := &index{folder: f, packs: map[uint64]packUse{}}
+	// A compaction would copy the whole index into memory.
+	x.fs = newIndexFS(fs, f.path(indexDir), func() { compactions.Pause(math.MaxInt64 / 2) })
 	o := &pebble.Options{
-		FS:                 d.fs,
-		DisableWAL:         true,
-		CacheSize:          48 << 20, // the memtables come out of this
-		MemTableSize:       8 << 20,
-		MaxOpenFiles:       500,
-		FormatMajorVersion: pebble.FormatNewest,
-		Logger:             pebbleLog{d.opts.Log},
+		FS:                    x.fs,
+		DisableWAL:            true,
+		CacheSize:             48 << 20, // the memtables come out of this
+		MemTableSize:          8 << 20,
+		MaxOpenFiles:          500,
+		L0StopWritesThreshold: 1000, // compactions may have been stopped
+		FormatMajorVersion:    pebble.FormatNewest,
+		Logger:                pebbleLog{f.logger},
 		EventListener: &pebble.EventListener{
-			// The default is to exit, but the other copies can still be served.
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				d.opts.Log.Error("the index is damaged: drain this store and wipe it", "file", info.Path)
-			},
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.failed(info.Details) },
+			BackgroundError: func(err error) { _ = x.failed(err) },
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	compactions := compactor.New()
 	o.Experimental.CompactionScheduler = compactions
-	if d.index, err = pebble.Open(d.fs.PathJoin(d.dir, "index"), o); err == nil {
-		compactions.Start()
+	if x.db, err = pebble.Open(x.fs.dir, o); err != nil {
+		return nil, err
 	}
-	return err
+	compactions.Start()
+	if err := x.loadSummary(); err != nil {
+		return nil, errors.Join(err, x.db.Close())
+	}
+	return x, nil
+}
+
+func (x *index) loadSummary() error {
+	if _, err := x.load(key(keySummary), x.summary.fields()...); err != nil {
+		return err
+	}
+	return x.scan(key(keyPack, 0), key(keyPack, math.MaxUint64), func(number uint64, value []byte) (bool, error) {
+		var size, live uint64
+		err := decodeValue(value, &size, &live)
+		x.packs[number] = packUse{int64(size), int64(live)}
+		return true, err
+	})
 }
 
 type pebbleLog struct{ log *slog.Logger }
@@ -66,62 +116,119 @@ func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(
 func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
 func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
 
-// flushIndex makes all that has been applied so far durable in the index.
-func (d *Disk) flushIndex(ctx context.Context) error {
-	if err := d.checkRoom(); err != nil {
+// failed takes note of an error from Pebble. A rebuild may take hours, so the index
+// is blamed only if the rest of the disk is in order.
+func (x *index) failed(err error) error {
+	if err == nil || exhausted(err) {
 		return err
 	}
-	frame := d.checkpoint().frame
-	done, err := d.index.AsyncFlush()
+	if cause := x.fs.detached(); !errors.Is(err, cause) && x.folder.present() == nil {
+		x.broken.CompareAndSwap(nil, &err)
+	}
+	x.fs.detach(err)
+	return wire.Errorf(wire.Unreachable, "the store's index failed: %v", err)
+}
+
+// brokenBy returns why the index must be rebuilt, or nil.
+func (x *index) brokenBy() error {
+	if cause := x.broken.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+func (x *index) summarize() summary {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.summary
+}
+
+func (x *index) pack(number uint64) (use packUse, known bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	use, known = x.packs[number]
+	return use, known
+}
+
+func (x *index) allPacks() map[uint64]packUse {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return maps.Clone(x.packs)
+}
+
+// eachPack holds a lock, so visit must be brief.
+func (x *index) eachPack(visit func(number uint64, use packUse)) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for number, use := range x.packs {
+		visit(number, use)
+	}
+}
+
+func (x *index) flushIsDue() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.backlog.frames > maxReplayFrames || x.backlog.bytes > maxReplayBytes || x.backlog.unlogged
+}
+
+// flush makes all the updates so far durable.
+func (x *index) flush(ctx context.Context) error {
+	if err := x.fs.detached(); err != nil {
+		return err
+	}
+	x.mu.Lock()
+	x.backlog = backlog{}
+	x.mu.Unlock()
+	done, err := x.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
 	select {
 	case <-done:
-		d.flushed = frame
-		return nil
+		return x.fs.detached()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// load decodes a key's value into fields.
-func load(r pebble.Reader, key []byte, fields ...*uint64) (found bool, err error) {
+// get hands a key's value to decode.
+func (x *index) get(r pebble.Reader, key []byte, decode func([]byte) error) (found bool, err error) {
 	value, closer, err := r.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
-		return false, err
+		return false, x.failed(err)
 	}
 	defer closer.Close()
-	return true, decodeValue(value, fields...)
+	return true, x.failed(decode(value))
 }
 
-func lookup(r pebble.Reader, serial uint64) (p place, found bool, err error) {
-	value, closer, err := r.Get(key(keyCopy, serial))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return p, false, nil
-	} else if err != nil {
-		return p, false, err
-	}
-	defer closer.Close()
-	p, err = decodePlace(serial, value)
-	return p, true, err
+func (x *index) load(key []byte, fields ...*uint64) (found bool, err error) {
+	return x.get(x.db, key, func(value []byte) error { return decodeValue(value, fields...) })
 }
 
-func (d *Disk) find(name Name) (place, error) {
-	p, found, err := lookup(d.index, name.Serial)
+func (x *index) lookup(r pebble.Reader, serial uint64) (p place, found bool, err error) {
+	found, err = x.get(r, key(keyCopy, serial), func(value []byte) (err error) {
+		p, err = decodePlace(serial, value)
+		return err
+	})
+	return p, found, err
+}
+
+func (x *index) find(name Name) (place, error) {
+	p, found, err := x.lookup(x.db, name.Serial)
 	if err == nil && (!found || p.Name != name) {
 		err = wire.Errorf(wire.NotFound, "no copy %#x of inode %d", name.Serial, name.Ino)
 	}
 	return p, err
 }
 
-// scan visits the keys from lo up to hi, with the number that ends each.
-func (d *Disk) scan(lo, hi []byte, visit func(number uint64, value []byte) (more bool, err error)) error {
-	it, err := d.index.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+// scan visits the keys from lo up to hi, with the number that ends each. An error from
+// visit means that the value is bad.
+func (x *index) scan(lo, hi []byte, visit func(number uint64, value []byte) (more bool, err error)) error {
+	it, err := x.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 	if err != nil {
-		return err
+		return x.failed(err)
 	}
 	for more := it.First(); more && err == nil; more = more && it.Next() {
 		if len(it.Key()) != len(lo) {
@@ -130,119 +237,50 @@ func (d *Disk) scan(lo, hi []byte, visit func(number uint64, value []byte) (more
 		}
 		more, err = visit(order.Uint64(it.Key()[len(lo)-8:]), it.Value())
 	}
-	return errors.Join(err, it.Close())
+	return x.failed(errors.Join(err, it.Close()))
 }
 
-// List returns, in order, up to limit of the copies with serials above after and
-// no higher than through.
-func (d *Disk) List(after, through uint64, limit int) (copies []Copy, more bool, err error) {
+func (x *index) list(after, through uint64, limit int) (copies []Copy, more bool, err error) {
 	through = min(through, math.MaxUint64-1)
 	if after >= through {
 		return nil, false, nil
 	}
-	err = d.scan(key(keyCopy, after+1), key(keyCopy, through+1), func(serial uint64, value []byte) (bool, error) {
-		if more = len(copies) == limit; more {
+	err = x.scan(key(keyCopy, after+1), key(keyCopy, through+1), func(serial uint64, value []byte) (bool, error) {
+		more = len(copies) == limit
+		if more {
 			return false, nil
 		}
 		p, err := decodePlace(serial, value)
-		_, p.Damaged = d.bad.Load(serial)
+		p.Damaged = p.damage != undamaged
 		copies = append(copies, p.Copy)
 		return true, err
 	})
 	return copies, more, err
 }
 
-// An update is one frame's effect on the index. It is written in one batch with
-// the checkpoint, so replay applies each frame exactly once.
-type update struct {
-	batch *pebble.Batch
-	head  checkpoint
-	live  map[uint64]int64 // the change in each pack's live bytes
-}
+const memberPage = 1024
 
-// apply brings the index up to the end of the durable frame at offset in pack.
-func (d *Disk) apply(pack uint64, offset int64, h header, entries []entry) error {
-	u := update{batch: d.index.NewIndexedBatch(), head: d.checkpoint(), live: map[uint64]int64{}}
-	defer u.batch.Close()
-	u.head.marks, u.head.pack, u.head.offset = h.marks, pack, uint64(offset+h.length())
-	at := offset + h.dataAt()
-	for _, e := range entries {
-		p := place{Copy: e.Copy, file: e.file}
-		if e.file == 0 {
-			p.pack, p.offset = pack, at
-		}
-		if err := u.add(e.op, p); err != nil {
+// eachMember visits, a page at a time, the copies in a pack or, for pack 0, those in files.
+func (x *index) eachMember(pack uint64, visit func([]place) error) error {
+	for after := uint64(0); ; {
+		var serials []uint64
+		err := x.scan(key(keyMember, pack, after+1), key(keyMember, pack, math.MaxUint64), func(serial uint64, _ []byte) (bool, error) {
+			serials, after = append(serials, serial), serial
+			return len(serials) < memberPage, nil
+		})
+		if err != nil || len(serials) == 0 {
 			return err
 		}
-		at += e.dataLen()
-	}
-
-	d.mu.Lock()
-	for number, change := range u.live {
-		if use := d.packs[number]; use != nil {
-			change += use.live
+		var members []place
+		for _, serial := range serials {
+			if p, found, err := x.lookup(x.db, serial); err != nil {
+				return err
+			} else if found && p.pack == pack {
+				members = append(members, p)
+			}
 		}
-		if u.live[number] = change; change > 0 {
-			u.set(key(keyPack, number), encodeValue(uint64(change)))
-		} else {
-			u.unset(key(keyPack, number))
+		if err := visit(members); err != nil {
+			return err
 		}
 	}
-	d.mu.Unlock()
-	u.set(key(keyCheckpoint), u.head.encode())
-	if err := u.batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
-
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.head = u.head
-	d.packs[pack].size = max(d.packs[pack].size, offset+h.length())
-	for number, live := range u.live {
-		if use := d.packs[number]; use != nil {
-			use.live = live
-		}
-	}
-	return nil
 }
-
-func (u *update) add(op op, p place) error {
-	// Even a new copy may be there already, if its frame was written twice.
-	old, found, err := lookup(u.batch, p.Serial)
-	if err != nil {
-		return err
-	}
-	if found {
-		u.remove(old)
-	}
-	if op == opPack || op == opFile || op == opMove && found {
-		u.insert(p)
-	}
-	return nil
-}
-
-func (u *update) insert(p place) {
-	u.set(key(keyCopy, p.Serial), p.encode())
-	u.head.used += uint64(p.Size)
-	if p.file != 0 {
-		u.set(key(keyFile, p.file), encodeValue())
-		return
-	}
-	u.set(key(keyMember, p.pack, p.Serial), encodeValue())
-	u.live[p.pack] += entrySize + storedSize(p.Size)
-}
-
-func (u *update) remove(p place) {
-	u.unset(key(keyCopy, p.Serial))
-	u.head.used -= uint64(p.Size)
-	if p.file != 0 {
-		u.unset(key(keyFile, p.file))
-		return
-	}
-	u.unset(key(keyMember, p.pack, p.Serial))
-	u.live[p.pack] -= entrySize + storedSize(p.Size)
-}
-
-// Writes to a batch are to memory. They fail only when it reaches gigabytes.
-func (u *update) set(key, value []byte) { _ = u.batch.Set(key, value, nil) }
-func (u *update) unset(key []byte)      { _ = u.batch.Delete(key, nil) }

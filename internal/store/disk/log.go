@@ -3,21 +3,28 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/twinfs/twinfs/internal/durable"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
-// A job is some entries on their way into the log, with their stored bytes. The
-// committer fills in the serials of new copies.
+const (
+	maxJobRecords = 4096
+	groupBytes    = 2 << 20 // a group takes no more jobs once it is this large
+)
+
+// A job is some records on their way into the log. The log fills in the serials of
+// new packed copies.
 type job struct {
-	entries []entry
-	data    [][]byte
+	records []record
+	data    [][2][]byte // of each record that has any, in two pieces
 	epoch   uint64
 	done    chan error
+
+	pack  uint64 // where its frame went
+	start int64
 }
 
 func (j *job) add(s Small) {
@@ -27,170 +34,259 @@ func (j *job) add(s Small) {
 	} else {
 		sums.write(s.Data)
 	}
-	j.entries = append(j.entries, entry{op: opPack, Copy: Copy{Name: Name{Blob: s.Blob}, Size: int64(len(s.Data)), Checksum: s.Checksum}})
-	j.data = append(j.data, s.Data, sums.finish())
+	c := Copy{Name: Name{Blob: s.Blob}, Size: int64(len(s.Data)), Checksum: s.Checksum}
+	j.records = append(j.records, record{op: opPack, place: place{Copy: c}})
+	j.data = append(j.data, [2][]byte{s.Data, sums.finish()})
 }
 
 func (j *job) size() int {
-	size := len(j.entries) * entrySize
-	for _, p := range j.data {
-		size += len(p)
+	size := len(j.records) * headerSize
+	for _, pieces := range j.data {
+		size += len(pieces[0]) + len(pieces[1])
 	}
 	return size
 }
 
-type activePack struct {
-	vfs.File
-	number uint64
-	size   int64
+// A packLog appends to the newest pack, and then brings the index up to date.
+type packLog struct {
+	folder    *folder
+	index     *index
+	packBytes int64
+	makeRoom  func() bool // reports whether it freed any space
+	serials   serials
+
+	jobs    chan *job
+	stopped chan struct{} // closed when commitGroups has returned
+	writing atomic.Uint64 // the pack that may still grow, or zero
+
+	mu     sync.Mutex // held across writes
+	newest uint64     // the highest pack number known
+	active *activePack
+	buffer []byte
 }
 
-var errSuspended = wire.Errorf(wire.Unreachable, "the store is not registered")
+type activePack struct {
+	vfs.File
+	framing
+	path string
+	size int64
+}
+
+func startLog(f *folder, x *index, packBytes int64, makeRoom func() bool) *packLog {
+	l := &packLog{folder: f, index: x, packBytes: packBytes, makeRoom: makeRoom, jobs: make(chan *job, 1024), stopped: make(chan struct{})}
+	l.serials.pending = map[uint64]bool{}
+	x.eachPack(func(number uint64, _ packUse) { l.newest = max(l.newest, number) })
+	go l.commitGroups()
+	return l
+}
+
+func (l *packLog) stop() {
+	close(l.jobs)
+	<-l.stopped
+	l.closePack()
+}
 
 // submit returns once the job is durable and in the index.
-func (d *Disk) submit(j *job) error {
+func (l *packLog) submit(j *job) error {
 	j.done = make(chan error, 1)
-	d.jobs <- j
+	l.jobs <- j
 	return <-j.done
 }
 
-// commitGroups commits, as one group, whatever arrived during the last sync. It
+// suspend ends the life. When it returns, no new copy is on its way into the index.
+func (l *packLog) suspend() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.serials.suspend()
+}
+
+// commitGroups commits, as one frame, whatever arrived during the last sync. It
 // never waits for a group to fill.
-func (d *Disk) commitGroups() {
-	defer close(d.stopped)
-	for first := range d.jobs {
+func (l *packLog) commitGroups() {
+	defer close(l.stopped)
+	for first := range l.jobs {
 		group := []*job{first}
-		for size := first.size(); size < groupBytes && len(d.jobs) > 0; {
-			next := <-d.jobs
+		for size := first.size(); size < groupBytes && len(l.jobs) > 0; {
+			next := <-l.jobs
 			group, size = append(group, next), size+next.size()
 		}
-		d.commit(group)
+		l.commit(group)
 	}
 }
 
-func (d *Disk) commit(group []*job) {
-	defer d.waits.end(d.waits.begin())
-	d.logMu.Lock()
-	defer d.logMu.Unlock()
-	m := d.nextMarks()
-	var entries []entry
-	var data [][]byte
+func (l *packLog) commit(group []*job) {
+	defer l.folder.waits.end(l.folder.waits.begin())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	frame := record{op: opFrame, marks: l.index.summarize().marks}
+	frame.marks.frame++
 	taken := group[:0]
 	for _, j := range group {
-		if len(j.entries) > 0 && j.entries[0].isNew() { // then all are
-			if d.serial == 0 {
-				j.done <- errSuspended
-				continue
-			}
-			for i := range j.entries {
-				d.serial++
-				j.entries[i].Serial, m.lastSerial = d.serial, d.serial
-			}
+		if err := l.serials.number(j.records); err != nil {
+			j.done <- err
+			continue
 		}
-		m.epoch = max(m.epoch, j.epoch)
-		entries, data = append(entries, j.entries...), append(data, j.data...)
+		frame.marks.raise(marks{epoch: j.epoch})
 		taken = append(taken, j)
 	}
 	if len(taken) == 0 {
 		return
 	}
-	err := d.log(m, entries, data)
-	if errors.Is(err, syscall.ENOSPC) && d.dropBallast() {
-		err = d.log(m, entries, data)
+	err := l.append(&frame, taken)
+	if errors.Is(err, syscall.ENOSPC) && l.makeRoom() {
+		err = l.append(&frame, taken)
 	}
 	for _, j := range taken {
 		j.done <- err
 	}
 }
 
-func (d *Disk) nextMarks() marks {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	m := d.head.marks
-	m.frame++
-	m.nextFile, m.fileFloor = d.nextFile, d.nextFile
-	for file := range d.unlogged {
-		m.fileFloor = min(m.fileFloor, file)
+// append writes one frame, syncs it and applies it.
+func (l *packLog) append(frame *record, jobs []*job) error {
+	if err := l.readyPack(); err != nil {
+		return fmt.Errorf("start a pack: %w", err)
 	}
-	return m
-}
-
-// log appends one frame, syncs it and applies it. After any failure the pack is
-// left for good, since a later sync of it would prove nothing. The next frame
-// then has the same number as the failed one, which replay allows for.
-func (d *Disk) log(m marks, entries []entry, data [][]byte) error {
-	if d.active == nil {
-		if err := d.openPack(); err != nil {
-			return fmt.Errorf("start a pack: %w", err)
-		}
-	}
-	pack := d.active
-	h := d.encodeFrame(m, entries, data)
-	_, err := pack.Write(d.buffer)
+	pack := l.active
+	l.buffer = pack.encode(l.buffer[:0], frame, jobs)
+	end := pack.size + int64(len(l.buffer))
+	_, err := pack.Write(l.buffer)
 	if err == nil {
 		err = pack.SyncData()
 	}
 	if err == nil {
-		err = d.apply(pack.number, pack.size, h, entries)
+		err = l.index.update(func(u *update) error {
+			u.advance(pack.pack, end)
+			return applyFrame(u, pack.pack, frame, jobs)
+		})
 	}
 	if err != nil {
-		d.closePack()
-		return fmt.Errorf("append to pack %x: %w", pack.number, err)
+		l.abandonPack(end)
+		return fmt.Errorf("append to pack %x: %w", pack.pack, err)
 	}
-	if pack.size += h.length(); pack.size >= d.opts.PackBytes {
-		d.closePack()
+	pack.size = end
+	if pack.size >= l.packBytes {
+		l.closePack()
 	}
 	return nil
 }
 
-func (d *Disk) encodeFrame(m marks, entries []entry, data [][]byte) header {
-	h := header{marks: m, entries: uint32(len(entries))}
-	b := append(d.buffer[:0], make([]byte, headerSize)...)
-	for i := range entries {
-		b = entries[i].append(b)
+// encode appends a frame to b, and tells the jobs and their records where they will be.
+func (p *activePack) encode(b []byte, frame *record, jobs []*job) []byte {
+	b = p.append(b, frame, p.size)
+	for _, j := range jobs {
+		j.pack, j.start = p.pack, p.size
+		for i := range j.records {
+			r := &j.records[i]
+			b = p.append(b, r, p.size+int64(len(b)))
+			if r.hasData() { // then all of the job's have
+				r.pack, r.offset = p.pack, p.size+int64(len(b))
+				b = append(append(b, j.data[i][0]...), j.data[i][1]...)
+			}
+		}
 	}
-	for _, p := range data {
-		b = append(b, p...)
-	}
-	h.entriesSum = wire.Checksum(0, b[headerSize:h.dataAt()])
-	h.dataLen, h.dataSum = uint32(len(b[h.dataAt():])), wire.Checksum(0, b[h.dataAt():])
-	h.append(b[:0])
-	d.buffer = b
-	return h
+	return b
 }
 
-func (d *Disk) packDir() string { return d.fs.PathJoin(d.dir, "packs") }
-
-func (d *Disk) packPath(number uint64) string {
-	return d.fs.PathJoin(d.packDir(), fmt.Sprintf("%010x%s", number, packSuffix))
+func applyFrame(u *update, pack uint64, frame *record, jobs []*job) error {
+	if _, err := u.apply(pack, frame); err != nil {
+		return err
+	}
+	for _, j := range jobs {
+		for i := range j.records {
+			if ok, err := u.apply(pack, &j.records[i]); err != nil {
+				return err
+			} else if !ok {
+				return fmt.Errorf("serial %#x already names another blob", j.records[i].Serial)
+			}
+		}
+	}
+	return nil
 }
 
-const packSuffix = ".pack"
-
-func (d *Disk) openPack() error {
-	d.mu.Lock()
-	d.newest++
-	number := d.newest
-	d.writing, d.packs[number] = number, &packUse{}
-	d.mu.Unlock()
-
-	file, err := d.fs.Create(d.packPath(number), writeCategory)
-	if err == nil {
-		d.active = &activePack{File: file, number: number}
-		err = durable.SyncDirVia(d.fs.OpenDir, d.packDir())
+// readyPack starts a pack if there is none, or if the present one was removed or cut
+// short: writes to its descriptor would still succeed, and be lost.
+func (l *packLog) readyPack() error {
+	f := l.folder
+	if l.active != nil {
+		if info, err := f.fs.Stat(l.active.path); err == nil && info.Size() == l.active.size {
+			return nil
+		}
+		l.closePack()
 	}
+	number := l.newest
+	for size := int64(0); size >= 0; { // someone may have put a pack back
+		number++
+		var err error
+		if size, err = f.sizeOf(f.packPath(number)); err != nil {
+			return err
+		}
+	}
+	// The folder may hold another disk by now, or be a bare mount point.
+	if err := f.present(); err != nil {
+		return err
+	}
+	l.writing.Store(number)
+	file, err := f.fs.Create(f.packPath(number), writeCategory)
 	if err != nil {
-		d.closePack()
+		l.closePack()
+		return err
+	}
+	l.newest, l.active = number, &activePack{File: file, framing: framing{f.marker, number}, path: f.packPath(number)}
+	if err := f.syncDir(f.path(packsDir)); err != nil {
+		l.abandonPack(0)
+		return err
+	}
+	return nil
+}
+
+// abandonPack leaves a pack for good after a failure, since a later sync of it would
+// prove nothing. Whatever it holds up to end was never acknowledged, and must not be
+// mistaken for a find.
+func (l *packLog) abandonPack(end int64) {
+	defer l.closePack()
+	pack := l.active
+	if pack.size == 0 && l.folder.remove(pack.path) == nil {
+		return
+	}
+	_ = l.index.update(func(u *update) error { // if it fails, the disk is opened again
+		u.advance(pack.pack, end)
+		return nil
+	})
+}
+
+func (l *packLog) closePack() {
+	if l.active != nil {
+		_ = l.active.Close() // all that counts was synced
+		l.active = nil
+	}
+	l.writing.Store(0)
+}
+
+// leave moves the head of the log out of a pack, if it is there.
+func (l *packLog) leave(pack uint64) error {
+	l.mu.Lock()
+	if l.writing.Load() == pack {
+		l.closePack()
+	}
+	l.mu.Unlock()
+	if l.index.summarize().lastPack != pack {
+		return nil
+	}
+	return l.submit(&job{})
+}
+
+// probe sends an empty frame the way that every copy goes, and reads it back from the
+// device. The frame also shows a later replay that the one before it was not torn.
+func (l *packLog) probe() error {
+	var j job
+	if err := l.submit(&j); err != nil {
+		return err
+	}
+	b, err := l.folder.readUncached(l.folder.packPath(j.pack), j.start, headerSize)
+	if _, ok := (framing{l.folder.marker, j.pack}).decode(b, j.start); ok {
+		return nil
+	} else if err == nil {
+		err = fmt.Errorf("pack %x does not hold what was just written to it", j.pack)
 	}
 	return err
-}
-
-func (d *Disk) closePack() {
-	if d.active != nil {
-		_ = d.active.Close() // all that counts was synced
-		d.active = nil
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.writing = 0
 }

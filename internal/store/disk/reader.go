@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,43 +15,69 @@ import (
 // A Reader reads one copy, and goes on doing so if it is moved or deleted.
 type Reader struct {
 	Copy
-	disk  *Disk
-	file  vfs.File
-	start int64
+	volume *volume
+	place  place
+	file   vfs.File
 }
 
-// Reader opens a copy. It fails with NotFound or Damaged if the disk cannot
-// serve it. The caller must Close the Reader.
+// Reader opens a copy. It fails with NotFound or Damaged if this disk has no good
+// one. The caller must Close the Reader.
 func (d *Disk) Reader(name Name) (*Reader, error) {
-	var tried place
+	v, err := d.enter()
+	if err != nil {
+		return nil, err
+	}
+	defer v.leave()
+	return v.reader(name)
+}
+
+func (v *volume) reader(name Name) (*Reader, error) {
 	for {
-		p, err := d.find(name)
+		p, err := v.index.find(name)
 		if err != nil {
 			return nil, err
 		}
-		if p == tried { // so it was neither moved nor deleted under us
-			return nil, d.damaged(name, "its file is missing")
-		}
-		path := d.packPath(p.pack)
-		if p.file != 0 {
-			path = d.filePath(p.file)
-		}
-		file, err := d.fs.Open(path)
+		file, err := v.fs.Open(v.pathOf(p))
 		if err == nil {
-			return &Reader{Copy: p.Copy, disk: d, file: file, start: p.offset}, nil
-		} else if !errors.Is(err, fs.ErrNotExist) {
+			return &Reader{Copy: p.Copy, volume: v, place: p, file: file}, nil
+		}
+		if moved, err := v.unreadable(p, err); !moved {
 			return nil, err
 		}
-		tried = p
 	}
 }
 
-func (d *Disk) damaged(name Name, why string) error {
-	if _, known := d.bad.Swap(name.Serial, true); !known {
-		d.findings.Add(1)
+// unreadable deals with an error from a copy's file.
+func (v *volume) unreadable(p place, cause error) (moved bool, err error) {
+	if err := v.blameDisk(cause); err != nil {
+		return false, err
 	}
-	d.opts.OnDamage(name)
-	return wire.Errorf(wire.Damaged, "copy %#x of inode %d: %s", name.Serial, name.Ino, why)
+	switch {
+	case errors.Is(cause, fs.ErrNotExist):
+		return v.damaged(p, absent, "its file is missing")
+	case errors.Is(cause, io.EOF):
+		return v.damaged(p, absent, "its file is cut short")
+	}
+	return v.damaged(p, rotten, cause.Error())
+}
+
+// damaged records damage, unless the copy was moved or deleted meanwhile. It always
+// returns an error.
+func (v *volume) damaged(p place, how damage, why string) (moved bool, err error) {
+	if !v.enter() {
+		return false, errOutOfService(errReopening)
+	}
+	defer v.leave()
+	there, err := v.setDamage([]place{p}, how, "a copy is damaged: "+why)
+	if err != nil {
+		return false, err
+	}
+	return len(there) == 0, wire.Errorf(wire.Damaged, "copy %#x of inode %d: %s", p.Serial, p.Ino, why)
+}
+
+func (r *Reader) rotten(why string) error {
+	_, err := r.volume.damaged(r.place, rotten, why)
+	return err
 }
 
 // Close releases the copy.
@@ -65,7 +90,7 @@ func (r *Reader) Fill(p []byte, offset int64) error {
 	if offset < 0 || offset > r.Size || int64(len(p)) > r.Size-offset {
 		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
 	}
-	defer r.disk.waits.end(r.disk.waits.begin())
+	defer r.volume.waits.end(r.volume.waits.begin())
 	for len(p) > 0 {
 		skip, n := offset%blockSize, len(p)
 		if offset+int64(n) < r.Size {
@@ -103,42 +128,44 @@ func (r *Reader) readBlocks(p []byte, offset int64) error {
 	for ; len(p) > 0; block++ {
 		n := min(len(p), blockSize)
 		if wire.Checksum(0, p[:n])^blockSalt(r.Blob, block) != order.Uint32(sums) {
-			return r.disk.damaged(r.Name, "a block fails its checksum")
+			return r.rotten("a block fails its checksum")
 		}
 		p, sums = p[n:], sums[sumSize:]
 	}
 	return nil
 }
 
-// readStored reads without verifying. Only errors that are about the copy count
-// as damage: running out of memory or descriptors must not get it thrown away.
+// readStored reads without verifying.
 func (r *Reader) readStored(p []byte, offset int64) error {
-	n, err := r.file.ReadAt(p, r.start+offset)
-	switch {
-	case n == len(p):
+	n, err := r.file.ReadAt(p, r.place.offset+offset)
+	if n == len(p) {
 		return nil
-	case errors.Is(err, io.EOF):
-		return r.disk.damaged(r.Name, "its file is cut short")
-	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EBADMSG):
-		return r.disk.damaged(r.Name, err.Error())
 	}
+	_, err = r.volume.unreadable(r.place, err)
 	return err
 }
 
 const verifyStep = 4 * blockSize
 
-// Verify reads and checks the whole of a copy.
+// Verify reads and checks the whole of a copy. If it is good, it is no longer listed as damaged.
 func (d *Disk) Verify(ctx context.Context, name Name) error {
-	return d.verify(name, func(int) error { return ctx.Err() })
+	return d.during(ctx, func(ctx context.Context, v *volume) error {
+		return v.verify(name, func(int) error { return ctx.Err() })
+	})
 }
 
 // verify calls pace before it reads each piece.
-func (d *Disk) verify(name Name, pace func(bytes int) error) error {
-	r, err := d.Reader(name)
+func (v *volume) verify(name Name, pace func(bytes int) error) error {
+	r, err := v.reader(name)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
+	// It is the device that is in question. Nor should a scrub fill the kernel's cache.
+	evict(r.file, r.place.offset, r.place.end())
+	if r.place.pack == 0 {
+		defer evict(r.file, 0, r.place.end())
+	}
 	buffer := make([]byte, min(r.Size, verifyStep))
 	var sum uint32
 	for offset := int64(0); offset < r.Size; offset += verifyStep {
@@ -152,7 +179,10 @@ func (d *Disk) verify(name Name, pace func(bytes int) error) error {
 		sum = wire.Checksum(sum, piece)
 	}
 	if sum != r.Checksum {
-		return d.damaged(name, "the whole fails its checksum")
+		return r.rotten("the whole fails its checksum")
 	}
-	return nil
+	if r.place.damage != undamaged {
+		_, err = v.setDamage([]place{r.place}, undamaged, "a copy that was damaged is whole again")
+	}
+	return err
 }

@@ -3,10 +3,11 @@ package disk
 import (
 	"context"
 	"errors"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -14,43 +15,115 @@ const (
 	scrubPage = 128
 	// seekBytes is the least that a read is charged, so that tiny copies are paced too.
 	seekBytes = 32 << 10
+	// scrubSaveEvery bounds the work that a crash makes the scrub repeat.
+	scrubSaveEvery = time.Minute
 )
 
-// Scrub verifies every copy once, at about the given rate, and tells OnDamage of
-// the bad ones. A pass that was interrupted goes on from where it had got to.
-func (d *Disk) Scrub(ctx context.Context, bytesPerSecond int64) error {
-	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), verifyStep)
-	pace := func(bytes int) error {
-		d.scrubbed.Add(int64(bytes))
-		return limiter.WaitN(ctx, max(bytes, seekBytes))
+// ScrubPace says how fast a scrub goes.
+type ScrubPace struct {
+	// Period is how long a pass may take, however much the disk holds. Zero is no limit.
+	Period time.Duration
+	// MinRate, in bytes a second, makes short work of a disk that holds little.
+	MinRate int64
+	// Rest is the pause between passes.
+	Rest time.Duration
+}
+
+func (p ScrubPace) rate(s summary) float64 {
+	if p.Period <= 0 {
+		return float64(p.MinRate)
 	}
-	var after uint64
-	if _, err := load(d.index, key(keyScrub), &after); err != nil {
-		return err
-	}
-	through := d.LastSerial()
-	for {
-		copies, more, err := d.List(after, through, scrubPage)
+	return max(float64(p.MinRate), float64(s.used+s.copies*seekBytes)/p.Period.Seconds())
+}
+
+// scrubState has times in Unix milliseconds, or zero if there is no such time.
+type scrubState struct {
+	began   uint64 // the pass that is under way
+	after   uint64 // the last serial that it has verified
+	covered uint64 // when the last whole pass began
+	ended   uint64 // and ended
+}
+
+func (s scrubState) encode() []byte { return encodeValue(s.began, s.after, s.covered, s.ended) }
+
+func (v *volume) loadScrub() (s scrubState, err error) {
+	_, err = v.index.load(key(keyScrub), &s.began, &s.after, &s.covered, &s.ended)
+	v.scrubCovered.Store(int64(s.covered))
+	return s, err
+}
+
+func (v *volume) saveScrub(s scrubState) error {
+	v.scrubCovered.Store(int64(s.covered))
+	return v.index.update(func(u *update) error {
+		u.set(key(keyScrub), s.encode())
+		u.backlog.unlogged = true
+		return nil
+	})
+}
+
+// Scrub waits until a pass is due, and verifies every copy once. A pass that was
+// interrupted, even by a restart, goes on at once from where it had got to.
+func (d *Disk) Scrub(ctx context.Context, pace ScrubPace) error {
+	return d.during(ctx, func(ctx context.Context, v *volume) error {
+		state, err := v.loadScrub()
 		if err != nil {
 			return err
 		}
-		for _, c := range copies {
-			err := d.verify(c.Name, pace)
-			if ctx.Err() != nil {
+		if state.began == 0 {
+			rested := max(time.Since(time.UnixMilli(int64(state.ended))), 0) // the clock may have been set back
+			if rested < pace.Rest && !wait.Sleep(ctx, pace.Rest-rested) {
 				return ctx.Err()
-			} else if err != nil && !errors.Is(err, wire.NotFound) {
-				d.opts.Log.Warn("the scrub found a bad copy", "error", err)
 			}
-			after = c.Serial
+			state.began = uint64(time.Now().UnixMilli())
 		}
-		if !more {
-			return d.index.Delete(key(keyScrub), pebble.NoSync)
+		err = d.scrubPass(ctx, v, pace, &state)
+		if err == nil {
+			state = scrubState{covered: state.began, ended: uint64(time.Now().UnixMilli())}
 		}
-		if err := d.index.Set(key(keyScrub), encodeValue(after), pebble.NoSync); err != nil {
-			return err
-		}
-	}
+		return errors.Join(err, v.saveScrub(state))
+	})
 }
 
-// Scrubbed returns how many bytes scrubs have read since the disk was opened.
+func (d *Disk) scrubPass(ctx context.Context, v *volume, pace ScrubPace, state *scrubState) error {
+	// The burst lets it make up for the moments when the disk is busy with others.
+	limiter := rate.NewLimiter(0, 16*verifyStep)
+	charge := func(bytes int) error {
+		d.scrubbed.Add(int64(bytes))
+		return limiter.WaitN(ctx, max(bytes, seekBytes))
+	}
+	through, saved := v.index.summarize().lastSerial, time.Now()
+	for more := true; more; {
+		var copies []Copy
+		var err error
+		if copies, more, err = v.index.list(state.after, through, scrubPage); err != nil {
+			return err
+		}
+		limiter.SetLimit(rate.Limit(pace.rate(v.index.summarize())))
+		for _, c := range copies {
+			if err := v.verify(c.Name, charge); err != nil && !errors.Is(err, wire.NotFound) && !errors.Is(err, wire.Damaged) {
+				return err
+			}
+			state.after = c.Serial
+			if time.Since(saved) > scrubSaveEvery {
+				if err := v.saveScrub(*state); err != nil {
+					return err
+				}
+				saved = time.Now()
+			}
+		}
+	}
+	return nil
+}
+
+// Scrubbed returns how many bytes scrubs have read since Open.
 func (d *Disk) Scrubbed() int64 { return d.scrubbed.Load() }
+
+// ScrubAge returns a time within which every copy has been written or verified. That is
+// not known after a rebuild of the index, until a whole pass has been made.
+func (d *Disk) ScrubAge() (age time.Duration, known bool) {
+	v := d.volume.Load()
+	if v == nil || v.scrubCovered.Load() == 0 {
+		return 0, false
+	}
+	return max(time.Since(time.UnixMilli(v.scrubCovered.Load())), 0), true
+}

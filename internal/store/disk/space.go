@@ -1,7 +1,14 @@
 package disk
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -16,8 +23,7 @@ const (
 	// and is given up when there is no other way to log a deletion.
 	ballastBytes = 2 << 20
 
-	// flushRoom is the least room in which the index is flushed. Pebble retries a
-	// failed flush without a pause, and cannot go on after a failed manifest.
+	// flushRoom is the least room in which the index is flushed.
 	flushRoom = 256 << 10
 
 	fullBelow = 64 << 10
@@ -26,117 +32,125 @@ const (
 
 var errFull = wire.Errorf(wire.NoSpace, "the store is full")
 
-type space struct {
-	capacity int64 // a limit on the sum of the copies' sizes, or zero
-	pending  int64 // promised to copies that are being written
-	total    int64 // of the disk
-	reserve  int64
-	free     int64 // on the disk, less the reserve and what was promised since it was measured
-}
-
-// room returns what is left on the disk, the reserve included.
-func (s *space) room() int64 { return s.free + s.reserve }
-
 // Space is how much a disk can hold.
 type Space struct {
 	Capacity, Free int64
 	Full           bool
 }
 
-// SetCapacity limits the sum of the copies' sizes. Zero leaves only the disk's limit.
-func (d *Disk) SetCapacity(bytes int64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.space.capacity = bytes
+// space shares out a volume's room.
+type space struct {
+	folder   *folder
+	capacity *atomic.Int64 // a limit on the sum of the copies' sizes, or zero
+	used     func() int64  // that sum
+
+	mu      sync.Mutex
+	pending int64 // promised to copies that are being written
+	total   int64 // of the disk
+	reserve int64
+	free    int64 // on the disk, less the reserve and what was promised since it was measured
 }
 
-// Space reports on the space for new copies.
-func (d *Disk) Space() Space {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	s := Space{Capacity: d.space.total, Free: d.freeLocked()}
-	if d.space.capacity > 0 {
-		s.Capacity = min(s.Capacity, d.space.capacity)
+// room returns what is left on the disk, the reserve included.
+func (s *space) room() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.free + s.reserve
+}
+
+func (s *space) reserved() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.reserve
+}
+
+func (s *space) report() Space {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := Space{Capacity: s.total, Free: s.freeLocked()}
+	if capacity := s.capacity.Load(); capacity > 0 {
+		r.Capacity = min(r.Capacity, capacity)
 	}
-	s.Full = s.Free < fullBelow
-	return s
+	r.Full = r.Free < fullBelow
+	return r
 }
 
-func (d *Disk) freeLocked() int64 {
-	free := d.space.free
-	if d.space.capacity > 0 {
-		free = min(free, d.space.capacity-int64(d.head.used)-d.space.pending)
+func (s *space) freeLocked() int64 {
+	free := s.free
+	if capacity := s.capacity.Load(); capacity > 0 {
+		free = min(free, capacity-s.used()-s.pending)
 	}
 	return max(free, 0)
 }
 
-func (d *Disk) reserve(bytes int64) error {
-	if d.tryReserve(bytes) {
+// promise sets room aside for a copy, until it is released.
+func (s *space) promise(bytes int64) error {
+	if s.tryPromise(bytes) {
 		return nil
 	}
-	d.measure() // space may have come back since the last look
-	if d.tryReserve(bytes) {
+	s.measure() // space may have come back since the last look
+	if s.tryPromise(bytes) {
 		return nil
 	}
 	return errFull
 }
 
-func (d *Disk) tryReserve(bytes int64) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if bytes > d.freeLocked() {
+func (s *space) tryPromise(bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bytes > s.freeLocked() {
 		return false
 	}
-	d.space.pending += bytes
-	d.space.free -= bytes
+	s.pending += bytes
+	s.free -= bytes
 	return true
 }
 
-func (d *Disk) release(bytes int64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.space.pending -= bytes
+func (s *space) release(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending -= bytes
 }
 
 // measure looks at the disk's free space, and takes or gives up the ballast.
-func (d *Disk) measure() {
+func (s *space) measure() {
 	total, free, reserve := int64(unbounded), int64(unbounded), int64(maxReserve)
-	if usage, err := d.fs.GetDiskUsage(d.dir); err == nil {
+	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil {
 		total = int64(usage.TotalBytes)
 		reserve = min(max(total/50, minReserve), maxReserve)
 		free = int64(usage.AvailBytes) - reserve
-		if usage.AvailBytes < ballastBytes && d.dropBallast() {
+		if usage.AvailBytes < ballastBytes && s.dropBallast() {
 			free += ballastBytes
 		} else if usage.AvailBytes > minReserve/2 {
-			d.takeBallast()
+			s.takeBallast()
 		}
+	} else if s.reserved() != 0 && !errors.Is(err, vfs.ErrUnsupported) {
+		return // the last figures are better than none
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.space.total, d.space.free, d.space.reserve = total, free, reserve
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.total, s.free, s.reserve = total, free, reserve
 }
 
-func (d *Disk) checkRoom() error {
-	d.measure()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.space.room() < flushRoom {
-		return wire.Errorf(wire.NoSpace, "the disk is full even of its reserve; free a few MiB on it")
+// roomFor is for the disk's own needs, which may use the reserve.
+func (s *space) roomFor(bytes int64) error {
+	s.measure()
+	if s.room() < bytes {
+		return fmt.Errorf("even the reserve is used up; free a few MiB: %w", syscall.ENOSPC)
 	}
 	return nil
 }
 
-func (d *Disk) ballastPath() string { return d.fs.PathJoin(d.dir, "ballast") }
-
 // takeBallast is best effort: not every file system can preallocate.
-func (d *Disk) takeBallast() {
-	if _, err := d.fs.Stat(d.ballastPath()); err == nil {
+func (s *space) takeBallast() {
+	f := s.folder
+	if _, err := f.fs.Stat(f.path(ballastFile)); err == nil || f.present() != nil {
 		return
 	}
-	if file, err := d.fs.Create(d.ballastPath(), writeCategory); err == nil {
+	if file, err := f.fs.Create(f.path(ballastFile), writeCategory); err == nil {
 		_ = file.Preallocate(0, ballastBytes)
 		_ = file.Close()
 	}
 }
 
-func (d *Disk) dropBallast() bool { return d.fs.Remove(d.ballastPath()) == nil }
+func (s *space) dropBallast() bool { return s.folder.fs.Remove(s.folder.path(ballastFile)) == nil }

@@ -24,11 +24,11 @@ func (w *diskWaits) end(start *list.Element) {
 	w.starts.Remove(start)
 }
 
-// Stalled returns the longest that any read or write has now been waiting for the disk.
-func (d *Disk) Stalled() time.Duration {
-	d.waits.mu.Lock()
-	defer d.waits.mu.Unlock()
-	if oldest := d.waits.starts.Front(); oldest != nil {
+// longest returns how long the oldest operation has been waiting.
+func (w *diskWaits) longest() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if oldest := w.starts.Front(); oldest != nil {
 		return time.Since(oldest.Value.(time.Time))
 	}
 	return 0

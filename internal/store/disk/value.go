@@ -34,44 +34,57 @@ func decodeValue(b []byte, fields ...*uint64) error {
 	return nil
 }
 
-// A place is where a copy's bytes are: in a file, or at an offset in a pack.
+type damage uint64
+
+const (
+	undamaged damage = iota
+	absent           // its file is missing or ends too soon
+	rotten           // its bytes are wrong or unreadable
+)
+
+// A place is where a copy's bytes are: at an offset in a pack or, if pack is zero,
+// in a file of their own.
 type place struct {
 	Copy
-	file, pack uint64
-	offset     int64
+	pack   uint64
+	offset int64
+	damage damage
 }
 
+// end returns how long the copy's file must be.
+func (p *place) end() int64 { return p.offset + storedSize(p.Size) }
+
 func (p *place) encode() []byte {
-	return encodeValue(p.Ino, p.Session, p.Number, uint64(p.Size), uint64(p.Checksum), p.file, p.pack, uint64(p.offset))
+	return encodeValue(p.Ino, p.Session, p.Number, uint64(p.Size), uint64(p.Checksum), p.pack, uint64(p.offset), uint64(p.damage))
 }
 
 func decodePlace(serial uint64, b []byte) (p place, err error) {
 	var size, checksum, offset uint64
-	if err := decodeValue(b, &p.Ino, &p.Session, &p.Number, &size, &checksum, &p.file, &p.pack, &offset); err != nil {
+	if err := decodeValue(b, &p.Ino, &p.Session, &p.Number, &size, &checksum, &p.pack, &offset, (*uint64)(&p.damage)); err != nil {
 		return p, err
 	}
-	if size > wire.MaxBlob || checksum > math.MaxUint32 || offset > math.MaxInt64/2 || (p.file == 0) == (p.pack == 0) {
+	if size > wire.MaxBlob || checksum > math.MaxUint32 || offset > math.MaxInt64/2 || p.damage > rotten {
 		return p, errBadValue
 	}
 	p.Serial, p.Size, p.Checksum, p.offset = serial, int64(size), uint32(checksum), int64(offset)
 	return p, nil
 }
 
-// A checkpoint says how far through the log the index is.
-type checkpoint struct {
+// A summary is what the index knows of the disk as a whole.
+type summary struct {
 	marks
-	pack, offset uint64 // where the next frame would be
-	used         uint64 // the sum of all copies' sizes
+	disk     uint64 // the disk's ID; zero until the index is complete
+	lastPack uint64 // the newest pack with a frame, and so with the marks
+	copies   uint64
+	used     uint64 // the sum of all copies' sizes
+	damaged  uint64 // copies
+	doubted  uint64 // 1 from when copies may have been lost without trace until the next life begins
 }
 
-func (c *checkpoint) fields() []*uint64 {
-	return append(c.marks.fields(), &c.pack, &c.offset, &c.used)
+func (s *summary) fields() []*uint64 {
+	return []*uint64{&s.frame, &s.lastSerial, &s.epoch, &s.disk, &s.lastPack, &s.copies, &s.used, &s.damaged, &s.doubted}
 }
 
-func (c *checkpoint) encode() []byte {
-	var values []uint64
-	for _, field := range c.fields() {
-		values = append(values, *field)
-	}
-	return encodeValue(values...)
+func (s *summary) encode() []byte {
+	return encodeValue(s.frame, s.lastSerial, s.epoch, s.disk, s.lastPack, s.copies, s.used, s.damaged, s.doubted)
 }

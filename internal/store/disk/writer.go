@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 
-	"github.com/twinfs/twinfs/internal/durable"
 	"github.com/twinfs/twinfs/internal/wire"
 )
-
-const folderShift = 12 // a folder holds 4,096 consecutive file numbers
 
 // A Writer builds one copy of any size. Nothing of it counts before Commit.
 type Writer struct {
@@ -20,10 +18,12 @@ type Writer struct {
 
 	small []byte // the bytes, while they would still fit in a pack
 
-	number   uint64 // of the file, until it is logged or removed
+	volume   *volume // where the file is; nil while there is none
 	file     *appender
+	leftover string // the file's path, until it is logged
+	serial   uint64
 	sums     blockSums
-	reserved int64
+	promised int64
 }
 
 // Create starts a copy. The caller must Close the Writer.
@@ -32,7 +32,7 @@ func (d *Disk) Create(blob Blob) *Writer {
 }
 
 // Write adds bytes to the copy. After an error, only Close may be called.
-func (w *Writer) Write(p []byte) (int, error) {
+func (w *Writer) Write(p []byte) (_ int, err error) {
 	size := w.size + int64(len(p))
 	if size > wire.MaxBlob {
 		return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
@@ -42,40 +42,43 @@ func (w *Writer) Write(p []byte) (int, error) {
 		w.small = append(w.small, p...)
 		return len(p), nil
 	}
-	if err := w.disk.reserve(size - w.reserved); err != nil {
+	if w.volume == nil {
+		if w.volume, err = w.disk.enter(); err != nil {
+			return 0, err
+		}
+		w.volume.leave() // only Commit needs it to be open
+	}
+	v := w.volume
+	if err := v.space.promise(size - w.promised); err != nil {
 		return 0, err
 	}
-	w.reserved = size
-	defer w.disk.waits.end(w.disk.waits.begin())
+	w.promised = size
+	defer v.waits.end(v.waits.begin())
 	if w.file == nil {
 		if err := w.createFile(); err != nil {
-			return 0, err
+			return 0, v.fileFailed(err)
 		}
 	}
 	w.sums.write(p)
 	if err := w.file.write(p); err != nil {
-		return 0, err
+		return 0, v.fileFailed(err)
 	}
 	return len(p), nil
 }
 
-func (w *Writer) createFile() error {
-	d := w.disk
-	d.mu.Lock()
-	w.number = d.nextFile
-	d.nextFile++
-	d.unlogged[w.number] = struct{}{}
-	d.mu.Unlock()
+// incomingPath is random, since an upload may outlast the volume that it began on.
+func (v *volume) incomingPath() string {
+	return v.path(filesDir, incomingDir, fmt.Sprintf("%016x", rand.Uint64()))
+}
 
-	if err := d.makeFolder(w.number >> folderShift); err != nil {
-		return err
-	}
-	path := d.filePath(w.number)
-	file, err := d.fs.Create(path, writeCategory)
+func (w *Writer) createFile() error {
+	v := w.volume
+	w.leftover = v.incomingPath()
+	file, err := v.fs.Create(w.leftover, writeCategory)
 	if err != nil {
 		return err
 	}
-	w.file = &appender{disk: d, path: path, file: file}
+	w.file = &appender{device: v.device, path: w.leftover, file: file}
 	w.sums.write(w.small)
 	err = w.file.write(w.small)
 	w.small = nil
@@ -86,123 +89,109 @@ func (w *Writer) createFile() error {
 func (w *Writer) Sum() (int64, uint32) { return w.size, w.checksum }
 
 // Commit returns once the copy is durable.
-func (w *Writer) Commit() (Copy, error) {
-	d := w.disk
+func (w *Writer) Commit() (c Copy, err error) {
 	if w.size <= MaxPacked {
-		return d.Put(w.blob, w.small, w.checksum)
+		return w.disk.Put(w.blob, w.small, w.checksum)
 	}
-	defer d.waits.end(d.waits.begin())
-	if err := w.file.write(w.sums.finish()); err != nil {
-		return Copy{}, err
+	v := w.volume
+	if !v.enter() {
+		return c, errOutOfService(errReopening)
 	}
-	if err := w.file.sync(); err != nil {
-		return Copy{}, err
+	defer v.leave()
+	defer v.waits.end(v.waits.begin())
+	if w.serial, err = v.log.serials.reserve(); err != nil {
+		return c, err
 	}
-	if err := durable.SyncDirVia(d.fs.OpenDir, d.folderPath(w.number>>folderShift)); err != nil {
-		return Copy{}, err
+	p := place{Copy: Copy{Name: Name{w.blob, w.serial}, Size: w.size, Checksum: w.checksum}}
+	if err := w.finishFile(p); err != nil {
+		v.groupMade.Store(0)
+		return c, v.fileFailed(err)
 	}
-	j := &job{entries: []entry{{op: opFile, Copy: Copy{Name: Name{Blob: w.blob}, Size: w.size, Checksum: w.checksum}, file: w.number}}}
-	if err := d.submit(j); err != nil {
-		return Copy{}, err
+	if err := v.log.submit(&job{records: []record{{op: opFile, place: p}}}); err != nil {
+		return c, err
 	}
-	w.releaseNumber()
-	return j.entries[0].Copy, nil
+	w.leftover = ""
+	return p.Copy, nil
 }
 
-// releaseNumber lets the file floor pass the file, which is now logged or removed.
-func (w *Writer) releaseNumber() {
-	w.disk.mu.Lock()
-	defer w.disk.mu.Unlock()
-	delete(w.disk.unlogged, w.number)
-	w.number = 0
+// finishFile names the file before it syncs it, so that one commit of the file
+// system's journal serves both. A power cut can then leave a torn file under a good
+// name, but no receipt for it, and its checksums give it away.
+func (w *Writer) finishFile(p place) error {
+	v, group := w.volume, p.Serial>>groupShift
+	if err := w.file.write(w.sums.finish()); err != nil {
+		return err
+	}
+	if v.groupMade.Load() != group+1 {
+		if err := v.present(); err != nil {
+			return err
+		}
+		if err := v.makeDir(v.groupPath(group)); err != nil {
+			return err
+		}
+		v.groupMade.Store(group + 1)
+	}
+	if err := v.fs.Rename(w.leftover, v.pathOf(p)); err != nil {
+		return err
+	}
+	w.leftover = v.pathOf(p)
+	if err := w.file.sync(); err != nil {
+		return err
+	}
+	return v.syncDir(v.groupPath(group))
 }
 
 // Close removes what was written, unless it was committed.
 func (w *Writer) Close() {
+	v := w.volume
+	if v == nil {
+		return
+	}
 	if w.file != nil {
 		w.file.close()
-		w.file = nil
 	}
-	if w.number != 0 {
-		if err := w.disk.removeFiles([]uint64{w.number}); err != nil {
-			w.disk.opts.Log.Warn("a partial copy stays until the next start", "error", err)
-		} else {
-			w.releaseNumber()
+	if w.leftover != "" {
+		if err := v.remove(w.leftover); err != nil {
+			v.logger.Warn("an unfinished copy stays for now", "error", err)
 		}
 	}
-	w.disk.release(w.reserved)
-	w.reserved = 0
+	v.log.serials.release(w.serial)
+	v.space.release(w.promised)
+	w.volume = nil
 }
 
-func (d *Disk) filesDir() string { return d.fs.PathJoin(d.dir, "blobs") }
-
-func (d *Disk) folderPath(folder uint64) string {
-	return d.fs.PathJoin(d.filesDir(), fmt.Sprintf("%07x", folder))
+// fileFailed has the next probe try a file too: the log may work where new files do not.
+func (v *volume) fileFailed(err error) error {
+	v.filesFailed.Store(true)
+	return err
 }
 
-func (d *Disk) filePath(number uint64) string {
-	return d.fs.PathJoin(d.folderPath(number>>folderShift), fmt.Sprintf("%010x", number))
-}
-
-// makeFolder returns once the folder durably exists.
-func (d *Disk) makeFolder(folder uint64) error {
-	if d.folderMade.Load() == folder+1 {
-		return nil
-	}
-	if err := d.fs.MkdirAll(d.folderPath(folder), 0o700); err != nil {
-		return err
-	}
-	if err := durable.SyncDirVia(d.fs.OpenDir, d.filesDir()); err != nil {
-		return err
-	}
-	d.folderMade.Store(folder + 1)
-	return nil
-}
-
-// removeFiles durably removes those of the files that exist.
-func (d *Disk) removeFiles(numbers []uint64) error {
-	folders := map[uint64]bool{}
-	for _, number := range numbers {
-		if err := d.fs.Remove(d.filePath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		folders[number>>folderShift] = true
-	}
-	for folder := range folders {
-		if err := durable.SyncDirVia(d.fs.OpenDir, d.folderPath(folder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if folder < d.checkpoint().fileFloor>>folderShift {
-			_ = d.fs.Remove(d.folderPath(folder)) // succeeds only if it is empty
-		}
-	}
-	return nil
-}
-
-// removeUnloggedFiles clears away the uploads that a crash interrupted. It looks
-// only above the file floor, so its cost does not grow with the disk.
-func (d *Disk) removeUnloggedFiles() error {
-	d.nextFile = max(d.head.nextFile, 1)
-	folders, err := d.numbered(d.filesDir(), "")
+func (v *volume) probeFile() error {
+	path := v.incomingPath()
+	file, err := v.fs.Create(path, writeCategory)
 	if err != nil {
 		return err
 	}
-	var partial []uint64
-	for _, folder := range folders {
-		if folder < d.head.fileFloor>>folderShift {
-			continue
-		}
-		numbers, err := d.numbered(d.folderPath(folder), "")
-		if err != nil {
+	_, err = file.Write(make([]byte, sectorSize))
+	return errors.Join(err, file.Sync(), file.Close(), v.remove(path))
+}
+
+// removeFiles durably removes those of the large copies that exist.
+func (v *volume) removeFiles(files []place) error {
+	groups := map[uint64]bool{}
+	for _, p := range files {
+		if err := v.remove(v.pathOf(p)); err != nil {
 			return err
 		}
-		for _, number := range numbers {
-			if logged, err := load(d.index, key(keyFile, number)); err != nil {
-				return err
-			} else if !logged {
-				partial = append(partial, number)
-			}
+		groups[p.Serial>>groupShift] = true
+	}
+	for group := range groups {
+		if err := v.syncDir(v.groupPath(group)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if group < v.log.serials.floor()>>groupShift {
+			_ = v.fs.Remove(v.groupPath(group)) // succeeds only if it is empty
 		}
 	}
-	return d.removeFiles(partial)
+	return nil
 }

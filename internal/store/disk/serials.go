@@ -1,0 +1,84 @@
+package disk
+
+import (
+	"sync"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+var errSuspended = wire.Errorf(wire.Unreachable, "the store is not registered")
+
+// serials numbers new copies. The high bits are a life, which the primary grants only
+// once, so no serial is used twice even if the disk forgets what it held.
+type serials struct {
+	mu      sync.Mutex
+	last    uint64          // in this life; zero between lives
+	pending map[uint64]bool // of large copies, from before their files have names until they are logged
+}
+
+func (s *serials) begin(life uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.last = life << wire.LifeShift
+}
+
+func (s *serials) suspend() { s.begin(0) }
+
+// life returns zero between lives.
+func (s *serials) life() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last >> wire.LifeShift
+}
+
+// number gives serials to a job's new packed copies. It fails if the job has a new
+// copy that is not of this life.
+func (s *serials) number(records []record) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range records {
+		switch r := &records[i]; {
+		case r.op == opPack && s.last == 0, r.op == opFile && r.Serial>>wire.LifeShift != s.last>>wire.LifeShift:
+			return errSuspended
+		case r.op == opPack:
+			s.last++
+			r.Serial = s.last
+		}
+	}
+	return nil
+}
+
+// reserve returns a serial for a large copy, which is pending until it is released.
+func (s *serials) reserve() (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.last == 0 {
+		return 0, errSuspended
+	}
+	s.last++
+	s.pending[s.last] = true
+	return s.last, nil
+}
+
+func (s *serials) release(serial uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.pending, serial)
+}
+
+func (s *serials) isPending(serial uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pending[serial]
+}
+
+// floor returns a serial below which no file is still to come.
+func (s *serials) floor() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	floor := s.last
+	for serial := range s.pending {
+		floor = min(floor, serial)
+	}
+	return floor
+}

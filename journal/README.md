@@ -42,6 +42,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 
 - [inodes-and-directories](inodes-and-directories.md): a directory is two keys, and a name is in its inode.
 - [extents-and-compaction](extents-and-compaction.md): extents in pages, and compaction by tiers.
+- [extents-in-a-tree](extents-in-a-tree.md): a truncation of any size reads a few pages, and the rest is released in steps.
 - [counting-and-the-trash](counting-and-the-trash.md): usage is counted in each change's own transaction.
 - [journal-segments](journal-segments.md): cheap syncs, and telling a torn tail from damage.
 - [reads-in-bundles](reads-in-bundles.md): what limited the rate of look-ups, with four servers on one machine.

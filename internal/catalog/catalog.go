@@ -20,8 +20,8 @@
 //
 // The keys, with numbers in big-endian order:
 //
-//	F ino                  a file's head, with its last page and one blob
-//	E ino end              an earlier page of extents
+//	F ino                  a file's head, with the root of its extents and one blob
+//	E ino page             a further page of the tree of extents
 //	B ino session number   a further blob
 //	Y ino session number   an inline blob's bytes
 //	S store                a store
@@ -55,9 +55,9 @@ const (
 	MaxUploads     = 4096      // in one save
 
 	maxReceipts = 8        // of one upload
-	maxBlobs    = 1 << 16  // in one file
-	maxPages    = 1 << 15  // in one file: about three million extents
+	maxBlobs    = 1 << 21  // in one file
 	maxRewrite  = 10 << 20 // bytes of pages that one save writes, so that its record fits in a message
+	editBytes   = 64       // the most that one edit adds to them
 )
 
 // Env is what the rules need to know of the world.
@@ -109,12 +109,13 @@ func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
 // and remembers the first value that was unreadable, so that the rules need no
 // error check at every step.
 type books struct {
-	r        kv.Reader
-	tx       kv.Txn // nil if the call only reads
-	stores   map[uint32]*Store
-	sums     *totals
-	troubles *trouble
-	err      error
+	r         kv.Reader
+	tx        kv.Txn // nil if the call only reads
+	stores    map[uint32]*Store
+	sums      *totals
+	troubles  *trouble
+	pageBytes int // read so far
+	err       error
 }
 
 func reading(r kv.Reader) *books { return &books{r: r} }
@@ -195,7 +196,7 @@ func appendFixed(key []byte, numbers []uint64) []byte {
 func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func headKey(ino uint64) []byte                   { return inoKey('F', ino) }
-func pageKey(ino, end uint64) []byte              { return inoKey('E', ino, end) }
+func pageKey(ino, id uint64) []byte               { return inoKey('E', ino, id) }
 func blobKey(ino uint64, id BlobID) []byte        { return inoKey('B', ino, id.Session, id.Number) }
 func inlineKey(ino uint64, id BlobID) []byte      { return inoKey('Y', ino, id.Session, id.Number) }
 func storeKey(store uint32) []byte                { return perStoreKey('S', store) }

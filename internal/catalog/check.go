@@ -15,9 +15,13 @@ func Check(r kv.Reader) error {
 	c.scanQueue(releases, everything, func(key, value []byte) bool {
 		c.expect['Q']++
 		return c.decode(key, value, func(d *decoder) {
-			ino, uses := d.release()
-			for _, u := range uses {
-				c.pending[BlobName{ino, u.id}] += uint64(-u.bytes)
+			r := d.release()
+			for _, u := range r.uses {
+				c.pending[BlobName{r.ino, u.id}] += uint64(-u.bytes)
+			}
+			for _, id := range r.pages {
+				c.expect['E']++
+				c.checkPages(c.newFile(r.ino), c.readPage(r.ino, id), func(e Extent) { c.pending[BlobName{r.ino, e.Blob}] += e.Length })
 			}
 		})
 	})
@@ -63,23 +67,27 @@ func (c *checker) requireKey(key, value []byte) {
 	c.require(string(got) == string(value), "key %c/%x has %x, and should have %x", key[0], key[1:], got, value)
 }
 
+// checkPages counts the pages below p, and visits the extents. Reading a page checks it
+// against its parent.
+func (c *checker) checkPages(f *file, p *page, visit func(Extent)) {
+	for _, e := range p.extents {
+		visit(e)
+	}
+	for i := range p.children {
+		c.expect['E']++
+		below := f.peek(p, &p.children[i])
+		c.require(below.len() > 0 && below.len() <= pageLimit, "inode %d has a page of %d entries", f.ino, below.len())
+		c.checkPages(f, below, visit)
+	}
+}
+
 func (c *checker) checkFile(ino uint64) {
 	f, _ := c.open(ino)
-	var pages, at uint64
-	f.storedPages(0, func(p *page) bool {
-		c.require(p.from == at && len(p.extents) > 0, "inode %d: the page that ends at %d is empty or out of place", ino, p.end)
-		pages, at = pages+1, p.end
-		return true
-	})
-	c.require(pages == f.pages && at == f.tail.from, "inode %d: its pages do not add up", ino)
-	c.expect['E'] += pages
-
 	used, reach := make(map[BlobID]uint64), make(map[BlobID]uint64)
-	f.eachExtent(0, func(e Extent) bool {
+	c.checkPages(f, f.root, func(e Extent) {
 		c.require(e.Length > 0, "inode %d has an empty extent at %d", ino, e.Offset)
 		used[e.Blob] += e.Length
 		reach[e.Blob] = max(reach[e.Blob], e.BlobOffset+e.Length)
-		return true
 	})
 	var blobs uint64
 	var short tally

@@ -86,7 +86,7 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 		// A merge at one site must not take bytes away from the other.
 		if b.Inline != 0 || b.sites() != sites || !b.covers(sites, f.available) {
 			waiting++
-			m.Later = m.Later || waiting >= fanIn || b.mostlyDead() || f.pages > 0
+			m.Later = m.Later || waiting >= fanIn || b.mostlyDead() || f.root.level > 0
 			return true
 		}
 		b = f.asKnown(b)

@@ -6,11 +6,14 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 )
 
-// batch is how many blobs or pages one transaction gets rid of.
-const batch = 256
+// How many blobs, and how many detached pages, one transaction gets rid of.
+const (
+	batch        = 256
+	releasePages = 64
+)
 
 // Drop removes a bounded part of a file that nobody can read any more, and
-// reports whether all of it is gone.
+// reports whether all of it is gone. Pages may be left for Release.
 func Drop(tx kv.Txn, _ Env, ino uint64, c *Contents) (done bool, err error) {
 	if c.Generation == 0 {
 		return true, nil
@@ -24,30 +27,21 @@ func Drop(tx kv.Txn, _ Env, ino uint64, c *Contents) (done bool, err error) {
 	return f.err == nil, f.close()
 }
 
-// dropSome works from the front, pages before blobs, so that what is left is
-// always a well-formed file.
+// dropSome takes the extents before the blobs, so that what is left is always a
+// well-formed file.
 func (f *file) dropSome() (done bool) {
-	end, pages := uint64(infinity), 0
-	f.storedPages(0, func(p *page) bool {
-		if pages++; pages == batch {
-			end = p.end
-		}
-		return pages < batch
-	})
-	f.splice(0, end)
+	f.splice(0, infinity)
 	f.version++
 	f.releaseOrDefer(f.uses)
-	if end == infinity {
-		var blobs []*Blob // those that only a deferred release keeps
-		f.eachBlob(func(b *Blob) bool {
-			blobs = append(blobs, b)
-			return len(blobs) < batch
-		})
-		for _, b := range blobs {
-			f.remove(b)
-		}
+	var blobs []*Blob // those that only a deferred release keeps
+	f.eachBlob(func(b *Blob) bool {
+		blobs = append(blobs, b)
+		return len(blobs) < batch
+	})
+	for _, b := range blobs {
+		f.remove(b)
 	}
-	if end != infinity || f.blobs > 0 {
+	if f.blobs > 0 {
 		f.flush()
 		return false
 	}
@@ -58,27 +52,49 @@ func (f *file) dropSome() (done bool) {
 	return true
 }
 
-// releaseOrDefer releases the first blobs now and queues the rest, so that
-// truncating a file of many blobs does not hold up everyone else.
+// A release is work that a large cut left for later, so as not to hold up everyone else.
+// Until it is done, blobs count as in use some bytes that are not.
+type release struct {
+	ino   uint64
+	uses  []use    // falls in the use of blobs
+	pages []uint64 // subtrees that are no longer in the file
+}
+
+// releaseOrDefer releases the first blobs now and queues the rest.
 func (f *file) releaseOrDefer(uses []use) {
 	now := min(len(uses), batch)
 	f.release(uses[:now])
-	for later := range slices.Chunk(uses[now:], batch) {
-		v := appendUints(newValue(16+8*len(later)), f.ino, uint64(len(later)))
-		for _, u := range later {
-			v = appendUints(u.id.append(v, f.ino), uint64(-u.bytes))
-		}
-		f.tx.Put(queueKey(releases, f.nextPlace()), v)
+	f.deferRelease(uses[now:], nil)
+}
+
+func (f *file) deferRelease(uses []use, pages []uint64) {
+	for some := range slices.Chunk(uses, batch) {
+		f.tx.Put(queueKey(releases, f.nextPlace()), release{ino: f.ino, uses: some}.encode())
+	}
+	for some := range slices.Chunk(pages, releasePages) {
+		f.tx.Put(queueKey(releases, f.nextPlace()), release{ino: f.ino, pages: some}.encode())
 	}
 }
 
-func (d *decoder) release() (ino uint64, uses []use) {
-	ino = d.Uint()
-	uses = make([]use, d.count())
-	for i := range uses {
-		uses[i] = use{d.blobID(ino), -int64(d.upTo(MaxFileSize))}
+func (r release) encode() []byte {
+	v := appendUints(newValue(16+8*len(r.uses)), r.ino, uint64(len(r.uses)))
+	for _, u := range r.uses {
+		v = appendUints(u.id.append(v, r.ino), uint64(-u.bytes))
 	}
-	return ino, uses
+	return appendUints(appendUints(v, uint64(len(r.pages))), r.pages...)
+}
+
+func (d *decoder) release() release {
+	r := release{ino: d.Uint()}
+	r.uses = make([]use, d.count())
+	for i := range r.uses {
+		r.uses[i] = use{d.blobID(r.ino), -int64(d.upTo(MaxFileSize))}
+	}
+	r.pages = make([]uint64, d.count())
+	for i := range r.pages {
+		r.pages[i] = d.Uint()
+	}
+	return r
 }
 
 // NextRelease returns the place of the first deferred release in a span, or zero.
@@ -90,17 +106,31 @@ func NextRelease(r kv.Reader, span Span) (place uint64) {
 	return place
 }
 
-// Release carries out a deferred release.
+// Release carries out a deferred release. What lies below its pages joins the queue.
 func Release(tx kv.Txn, place uint64) error {
-	var ino uint64
-	var uses []use
+	var r release
 	k, key := writing(tx), queueKey(releases, place)
-	if k.load(key, func(d *decoder) { ino, uses = d.release() }) {
-		tx.Delete(key)
-		if f, ok := k.open(ino); ok {
-			f.release(uses)
-			f.flush()
+	if !k.load(key, func(d *decoder) { r = d.release() }) {
+		return k.close()
+	}
+	tx.Delete(key)
+	f, exists := k.open(r.ino)
+	f.uses = r.uses
+	var below []uint64
+	for _, id := range r.pages {
+		p := k.readPage(r.ino, id)
+		tx.Delete(pageKey(r.ino, id))
+		for _, c := range p.children {
+			below = append(below, c.id)
 		}
+		for _, e := range p.extents {
+			f.use(e.Blob, -int64(e.Length))
+		}
+	}
+	f.deferRelease(nil, below)
+	if exists {
+		f.releaseOrDefer(f.uses)
+		f.flush()
 	}
 	return k.close()
 }

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"github.com/tidwall/btree"
-
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -11,28 +9,27 @@ type head struct {
 	version uint64     // of its layout; at least the number of the record that last saved it
 	savedAt wire.Sites // the sites that its last save was meant for
 	blobs   uint64
-	pages   uint64   // besides tail
 	churn   uint64   // blobs added since compaction last looked at it
 	review  uint64   // its place in the queue of fragmented files, or zero
 	short   tally    // of its blobs
 	holders storeSet // every store that has had a copy of a blob other than first
 	survey  survey
 	first   *Blob // one of its blobs, or nil
-	tail    *page
+	root    *page // of its extents
 }
 
 func (h *head) encode(ino uint64) []byte {
-	plain := h.pages == 0 && h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
-	v := appendUints(newValue(64+10*len(h.tail.extents)), h.version, h.blobs,
+	plain := h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
+	v := appendUints(newValue(64+10*h.root.len()), h.version, h.blobs,
 		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil))
 	if !plain {
-		v = h.short.append(appendUints(v, h.pages, h.churn, h.review))
+		v = h.short.append(appendUints(v, h.churn, h.review))
 		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.ticket), string(h.holders))
 	}
 	if h.first != nil {
 		v = h.first.append(v)
 	}
-	return h.tail.append(v, ino)
+	return h.root.append(v, ino)
 }
 
 func (d *decoder) head(ino uint64) (h head) {
@@ -41,7 +38,7 @@ func (d *decoder) head(ino uint64) (h head) {
 	d.bits(&site0, &site1, &plain, &hasBlob)
 	h.savedAt = wire.Sites(packBits(site0, site1))
 	if !plain {
-		d.uints(&h.pages, &h.churn, &h.review)
+		d.uints(&h.churn, &h.review)
 		h.short = d.tally()
 		h.survey = survey{wire.Sites(d.upTo(uint64(wire.BothSites))), d.Uint(), d.Uint()}
 		h.holders = d.Bytes()
@@ -49,7 +46,7 @@ func (d *decoder) head(ino uint64) (h head) {
 	if hasBlob {
 		h.first = d.blob(ino)
 	}
-	h.tail = d.page(ino, infinity)
+	h.root = d.page(ino)
 	return h
 }
 
@@ -61,10 +58,12 @@ type file struct {
 	counted tally // what the totals have for it
 
 	// What splice has done and flush has yet to write.
-	loaded btree.Map[uint64, *page] // by end
-	merged []uint64                 // the ends of pages that are no more
-	uses   []use
-	useOf  map[BlobID]int // indexes into uses, once there are many
+	freed    []uint64 // pages that are empty
+	detached []uint64 // subtrees that were cut out unread
+	emptied  int      // pages that a cut covered whole
+	split    bool     // some page was
+	uses     []use
+	useOf    map[BlobID]int // indexes into uses, once there are many
 }
 
 // use is a change in how many bytes of a blob the file uses.
@@ -74,7 +73,7 @@ type use struct {
 }
 
 func (k *books) newFile(ino uint64) *file {
-	return &file{books: k, ino: ino, head: head{tail: &page{end: infinity}}}
+	return &file{books: k, ino: ino, head: head{root: new(page)}}
 }
 
 // open returns a file, and whether the catalog has it.

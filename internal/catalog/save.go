@@ -10,7 +10,7 @@ import (
 // Save makes a file's next generation: the newest, with the edits applied in
 // order. It trusts nothing in the request. Unless the catalog itself is damaged,
 // a failure writes nothing and leaves c as it was. So does a save that changes
-// nothing.
+// nothing. Its cost follows the number of edits, and not the size of what they cut.
 func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.Upload, edits []*wire.Edit) error {
 	if len(uploads) > MaxUploads || len(edits) > MaxEdits {
 		return wire.Errorf(wire.TooLarge, "a save may have %d uploads and %d edits", MaxUploads, MaxEdits)
@@ -19,7 +19,6 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		return nil
 	}
 	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size, replaced: c.Replaced}
-	pages := s.pages
 	err := s.prepare(session, uploads, edits)
 	switch {
 	case s.err != nil:
@@ -30,14 +29,11 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	case len(s.uses) == 0 && s.size == c.Size && (c.Generation > 0 || env.LeastGeneration == 0):
 		return nil
 	}
-	next := Contents{Size: s.size, Stored: c.Stored, Generation: max(c.Generation+1, env.LeastGeneration), Replaced: s.replaced}
-	for _, u := range s.uses {
-		next.Stored += uint64(u.bytes)
-	}
+	next := Contents{Size: s.size, Stored: s.root.summary().stored, Generation: max(c.Generation+1, env.LeastGeneration), Replaced: s.replaced}
 	if err := s.checkSafety(next.Stored); err != nil {
 		return err
 	}
-	if s.pages > pages {
+	if s.split {
 		s.askForReview()
 	}
 	s.commit(uploads)
@@ -82,6 +78,10 @@ func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.E
 	for _, e := range edits {
 		if err := s.apply(e); err != nil {
 			return err
+		}
+		// What has been read will be written again, with what the edits add.
+		if s.pageBytes+len(edits)*editBytes > maxRewrite {
+			return wire.Errorf(wire.TooLarge, "the edits are scattered over too much of inode %d; save fewer at once", s.ino)
 		}
 	}
 	return nil
@@ -195,11 +195,8 @@ func (s *saving) checkSafety(stored uint64) error {
 	if stored == 0 {
 		blobs -= s.blobs
 	}
-	if blobs > maxBlobs && blobs > s.blobs || s.pages > maxPages {
+	if blobs > maxBlobs && blobs > s.blobs {
 		return wire.Errorf(wire.TooLarge, "inode %d is in too many pieces", s.ino)
-	}
-	if s.encodePages() > maxRewrite {
-		return wire.Errorf(wire.TooLarge, "the edits are scattered over too much of inode %d; save fewer at once", s.ino)
 	}
 	if stored > 0 && !s.baseIsWhole() && s.err == nil {
 		return wire.Errorf(wire.NeedsRepair, "inode %d is short of a copy", s.ino)

@@ -92,6 +92,7 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 			case <-r.busy.dropped(short[0].BlobName):
 			case <-sc.outdated:
 			case <-ctx.Done():
+				return ctx.Err()
 			}
 			continue
 		}
@@ -134,9 +135,10 @@ func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.Debt, erro
 }
 
 // copyUntilWhole makes the copies that blobs lack, but stops if the file becomes
-// whole without them.
+// whole without them, or the mode comes to ask for others.
 func (r *Repairer) copyUntilWhole(ctx context.Context, sc *scene, ino uint64, debts []catalog.Debt) error {
 	const workers = 8
+	sites := r.primary.Sites()
 	copying, stop := context.WithCancel(ctx)
 	defer stop()
 	for _, d := range debts {
@@ -159,7 +161,7 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *scene, ino uint64, de
 		case <-sc.outdated:
 		}
 		sc = r.scene.Load()
-		if short, err := r.shortfalls(ctx, ino, r.primary.Sites()); err == nil && len(short) == 0 {
+		if short, err := r.shortfalls(ctx, ino, sites); err == nil && len(short) == 0 || r.primary.Sites() != sites {
 			stop()
 			<-done
 			return nil

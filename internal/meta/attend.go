@@ -196,7 +196,8 @@ func (s *server) status(c call) (*wire.Reply, error) {
 	}
 	status.Traffic, status.SilentStores = s.traffic(), uint32(s.silentStores())
 	status.Build, status.Peers = transport.Build(), s.holder.Server.Peers()
-	status.DiskFaults, status.DamagedLedgers = s.diskFaults(), *s.damagedLedgers.Load()
+	status.DiskFaults, status.DiskCare = s.disks()
+	status.DamagedLedgers = *s.damagedLedgers.Load()
 	var storesErr, debtsErr, policyErr error
 	view := s.ledger.View(ledger.Latest)
 	status.Stores, storesErr = catalog.Stores(view)

@@ -88,34 +88,43 @@ func badSector(holder *seat.Holder, failure error) bool {
 // DiskStalled implements replica.Journal.
 func (j leasedJournal) DiskStalled() bool { return j.server.holder.Disk.Stalled() }
 
-// storeFaultLasts is how long a store's word on its disk is believed, if it says no more.
-const storeFaultLasts = 5 * time.Second
+// storeDiskLasts is how long a store's word on its disk is believed, if it says no more.
+const storeDiskLasts = 5 * time.Second
 
-// storeFaults is what stores' heartbeats have told the primary of their disks.
-type storeFaults struct{ byName sync.Map }
+// storeDisks is what stores' heartbeats have told the primary of their disks.
+type storeDisks struct{ byName sync.Map }
 
-type storeFault struct {
+type storeDisk struct {
 	fault *wire.DiskFault
+	care  *wire.DiskCare
 	heard time.Duration
 }
 
-func (f *storeFaults) note(now time.Duration, peer auth.Identity, beat *wire.StoreHeartbeat) {
-	switch {
-	case beat == nil:
-	case beat.Disk == nil:
-		f.byName.Delete(peer.Name)
-	default:
-		f.byName.Store(peer.Name, storeFault{wire.NewDiskFault(beat.Disk.Kind, beat.Disk.Reason), now})
+func (d *storeDisks) note(now time.Duration, peer auth.Identity, beat *wire.StoreHeartbeat) {
+	if beat == nil {
+		return
 	}
+	said := storeDisk{care: beat.Care.CloneVT(), heard: now}
+	if beat.Disk != nil {
+		said.fault = wire.NewDiskFault(beat.Disk.Kind, beat.Disk.Reason)
+	}
+	d.byName.Store(peer.Name, said)
 }
 
-// diskFaults returns what this server has heard of all nodes' disks, by name.
-func (s *server) diskFaults() map[string]*wire.DiskFault {
-	faults := s.holder.DiskFaults()
-	for name, value := range s.storeFaults.byName.Range {
-		if said := value.(storeFault); s.holder.Now()-said.heard < storeFaultLasts {
+// disks returns what this server has heard of all nodes' disks, by name.
+func (s *server) disks() (map[string]*wire.DiskFault, map[string]*wire.DiskCare) {
+	faults, care := s.holder.DiskFaults(), map[string]*wire.DiskCare{}
+	for name, value := range s.storeDisks.byName.Range {
+		said := value.(storeDisk)
+		if s.holder.Now()-said.heard >= storeDiskLasts {
+			continue
+		}
+		if said.fault != nil {
 			faults[name.(string)] = said.fault
 		}
+		if said.care != nil {
+			care[name.(string)] = said.care
+		}
 	}
-	return faults
+	return faults, care
 }

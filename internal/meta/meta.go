@@ -78,7 +78,7 @@ type server struct {
 	limits    clientLimits
 	stores    [2]storeNews
 
-	storeFaults    storeFaults
+	storeDisks     storeDisks
 	damagedLedgers atomic.Pointer[[]string]
 
 	editions storelist.Editions

@@ -65,7 +65,7 @@ type storeNews struct {
 
 func (s *server) noteHeartbeat(peer auth.Identity, beat *wire.StoreHeartbeat) {
 	if site, ok := s.grid.SiteIndex(peer.Site); ok && peer.Role == auth.RoleStore {
-		s.storeFaults.note(s.holder.Now(), peer, beat)
+		s.storeDisks.note(s.holder.Now(), peer, beat)
 		s.stores[site].due.Store(int64(s.holder.Now() + heartbeatLate))
 		s.stores[site].crossed.Add(beat.GetLinkSent())
 		s.stores[1-site].crossed.Add(beat.GetLinkReceived())

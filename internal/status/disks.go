@@ -19,6 +19,9 @@ const mostDiskFaults = 5
 // withDisk adds to a node what any server has heard of its disk. A node that has stepped
 // aside counts as down, since that is what the rest of the grid must make of it.
 func (s *survey) withDisk(n Node) Node {
+	if care := s.best.DiskCare[n.Name]; care != nil {
+		n.QuarantinedFiles, n.QuarantinedBytes, n.ScrubAgeSeconds = care.QuarantinedFiles, care.QuarantinedBytes, care.ScrubAgeSeconds
+	}
 	for _, answer := range s.answers {
 		fault := answer.DiskFaults[n.Name]
 		if fault == nil {
@@ -62,6 +65,7 @@ func (s *survey) explainDisks(r *Report) {
 			r.risk("%s has one metadata server with room, so alone it could only delete.", n.Site)
 		}
 	}
+	s.explainCare(r)
 	if s.best.Full && r.Mode != ReadOnly {
 		r.Summary = "Saves fail (ENOSPC): a metadata server that cannot be spared has a full disk. Files can be read and deleted."
 	}
@@ -71,4 +75,34 @@ func (s *survey) explainDisks(r *Report) {
 				server.Name, kept[len(kept)-1])
 		}
 	}
+}
+
+// explainCare speaks of stores' quarantines and scrubs.
+func (s *survey) explainCare(r *Report) {
+	var keeping, overdue []string
+	var files, bytes uint64
+	// The oldest check is from the start of the last whole pass, so it may be two periods old.
+	limit := s.grid.Tuning.ScrubPeriod * 5 / 2
+	for _, n := range r.Nodes {
+		if n.QuarantinedFiles > 0 {
+			keeping, files, bytes = append(keeping, n.Name), files+n.QuarantinedFiles, bytes+n.QuarantinedBytes
+		}
+		if n.ScrubAgeSeconds != nil && limit > 0 && float64(*n.ScrubAgeSeconds) > limit.Seconds() {
+			overdue = append(overdue, n.Name)
+		}
+	}
+	if len(keeping) > 0 {
+		r.todo("%s set aside %s (%s) in quarantine/; the log says why. Check the disk, and delete them once `twinfs fsck` finds nothing lost.",
+			someStores(keeping), human.Count(files, "file"), human.Bytes(bytes))
+	}
+	if len(overdue) > 0 {
+		r.risk("The scrub is overdue on %s, so rot may have gone unnoticed for over %s.", someStores(overdue), human.Duration(limit))
+	}
+}
+
+func someStores(names []string) string {
+	if len(names) > mostDiskFaults {
+		names = append(names[:mostDiskFaults:mostDiskFaults], human.Count(len(names)-mostDiskFaults, "more store"))
+	}
+	return human.List(names)
 }

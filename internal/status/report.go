@@ -106,6 +106,11 @@ type Node struct {
 	Capacity uint64 `json:"capacity,omitempty"`
 	Free     uint64 `json:"free,omitempty"`
 	Full     bool   `json:"full,omitempty"`
+	// What it could not account for, and has set aside.
+	QuarantinedFiles uint64 `json:"quarantined_files,omitempty"`
+	QuarantinedBytes uint64 `json:"quarantined_bytes,omitempty"`
+	// Every copy on it has been written or verified within this time. It is nil if that is not known.
+	ScrubAgeSeconds *uint64 `json:"scrub_age_seconds,omitempty"`
 }
 
 // Healthy reports whether saves reach both sites and every node that keeps data is up, on a sound disk.

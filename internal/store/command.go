@@ -78,6 +78,10 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 			return err
 		})
 	case cmd.List != nil:
+		if err := s.checkDisk(); err != nil { // the index might answer from memory, or hang
+			return nil, err
+		}
+		reply.Disk = s.disk.Fault()
 		err = s.within(cmd.Incarnation, func() (err error) {
 			reply.Copies, reply.More, err = s.list(cmd.List)
 			return err

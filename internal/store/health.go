@@ -38,6 +38,16 @@ func (s *server) fitToRegister() bool {
 	return s.disk.ID() != 0 && (fault == nil || fault.Kind == wire.DiskFault_FULL)
 }
 
+func (s *server) care() *wire.DiskCare {
+	quarantine := s.disk.Quarantined()
+	care := &wire.DiskCare{QuarantinedFiles: uint64(quarantine.Files), QuarantinedBytes: uint64(quarantine.Bytes)}
+	if age, known := s.disk.ScrubAge(); known {
+		seconds := uint64(age.Seconds())
+		care.ScrubAgeSeconds = &seconds
+	}
+	return care
+}
+
 func (s *server) audit(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.choreFailed(ctx, "the audit of the disk's files stopped", s.disk.Audit(ctx))

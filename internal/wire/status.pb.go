@@ -92,6 +92,7 @@ type Status struct {
 	SilentStores   uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
 	HungUpStores   []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
 	DiskFaults     map[string]*DiskFault  `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by node, as each has lately told this server
+	DiskCare       map[string]*DiskCare   `protobuf:"bytes,65,rep,name=disk_care,json=diskCare,proto3" json:"disk_care,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // by store, likewise
 	Full           bool                   `protobuf:"varint,61,opt,name=full,proto3" json:"full,omitempty"`                                                                                                        // it is the primary, and refuses what takes space
 	DamagedLedgers []string               `protobuf:"bytes,62,rep,name=damaged_ledgers,json=damagedLedgers,proto3" json:"damaged_ledgers,omitempty"`                                                               // the folders that this server has set aside
 	LinkPolicy     *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
@@ -261,6 +262,13 @@ func (x *Status) GetHungUpStores() []string {
 func (x *Status) GetDiskFaults() map[string]*DiskFault {
 	if x != nil {
 		return x.DiskFaults
+	}
+	return nil
+}
+
+func (x *Status) GetDiskCare() map[string]*DiskCare {
+	if x != nil {
+		return x.DiskCare
 	}
 	return nil
 }
@@ -671,7 +679,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xf0\a\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x80\t\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -695,7 +703,8 @@ const file_status_proto_rawDesc = "" +
 	"\rsilent_stores\x18\x15 \x01(\rR\fsilentStores\x12$\n" +
 	"\x0ehung_up_stores\x18\x16 \x03(\tR\fhungUpStores\x12B\n" +
 	"\vdisk_faults\x18< \x03(\v2!.twinfs.v1.Status.DiskFaultsEntryR\n" +
-	"diskFaults\x12\x12\n" +
+	"diskFaults\x12<\n" +
+	"\tdisk_care\x18A \x03(\v2\x1f.twinfs.v1.Status.DiskCareEntryR\bdiskCare\x12\x12\n" +
 	"\x04full\x18= \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_ledgers\x18> \x03(\tR\x0edamagedLedgers\x126\n" +
 	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
@@ -705,7 +714,10 @@ const file_status_proto_rawDesc = "" +
 	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x1aS\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\x1aP\n" +
+	"\rDiskCareEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.twinfs.v1.DiskCareR\x05value:\x028\x01\"\xc7\x01\n" +
 	"\tPeerBuild\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -756,7 +768,7 @@ func file_status_proto_rawDescGZIP() []byte {
 }
 
 var file_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_status_proto_goTypes = []any{
 	(PeerBuild_Fit)(0),  // 0: twinfs.v1.PeerBuild.Fit
 	(*Status)(nil),      // 1: twinfs.v1.Status
@@ -766,33 +778,37 @@ var file_status_proto_goTypes = []any{
 	(*VoterStatus)(nil), // 5: twinfs.v1.VoterStatus
 	(*Event)(nil),       // 6: twinfs.v1.Event
 	nil,                 // 7: twinfs.v1.Status.DiskFaultsEntry
-	(*StoreInfo)(nil),   // 8: twinfs.v1.StoreInfo
-	(*Debts)(nil),       // 9: twinfs.v1.Debts
-	(*Position)(nil),    // 10: twinfs.v1.Position
-	(*LinkPolicy)(nil),  // 11: twinfs.v1.LinkPolicy
-	(*LinkUse)(nil),     // 12: twinfs.v1.LinkUse
-	(*DiskFault)(nil),   // 13: twinfs.v1.DiskFault
+	nil,                 // 8: twinfs.v1.Status.DiskCareEntry
+	(*StoreInfo)(nil),   // 9: twinfs.v1.StoreInfo
+	(*Debts)(nil),       // 10: twinfs.v1.Debts
+	(*Position)(nil),    // 11: twinfs.v1.Position
+	(*LinkPolicy)(nil),  // 12: twinfs.v1.LinkPolicy
+	(*LinkUse)(nil),     // 13: twinfs.v1.LinkUse
+	(*DiskFault)(nil),   // 14: twinfs.v1.DiskFault
+	(*DiskCare)(nil),    // 15: twinfs.v1.DiskCare
 }
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
-	8,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	9,  // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
+	9,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
+	10, // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
 	6,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
-	10, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
+	11, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
 	3,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic
 	7,  // 6: twinfs.v1.Status.disk_faults:type_name -> twinfs.v1.Status.DiskFaultsEntry
-	11, // 7: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
-	12, // 8: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
-	2,  // 9: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	0,  // 10: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	4,  // 11: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	10, // 12: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	13, // 13: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 7: twinfs.v1.Status.disk_care:type_name -> twinfs.v1.Status.DiskCareEntry
+	12, // 8: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
+	13, // 9: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
+	2,  // 10: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
+	0,  // 11: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	4,  // 12: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	11, // 13: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	14, // 14: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	15, // 15: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -809,7 +825,7 @@ func file_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_status_proto_rawDesc), len(file_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -454,6 +454,7 @@ func (m *StoreCommandReply) CloneVT() *StoreCommandReply {
 	r := new(StoreCommandReply)
 	r.More = m.More
 	r.LastSerial = m.LastSerial
+	r.Disk = m.Disk.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Placed, len(rhs))
 		for k, v := range rhs {
@@ -1131,6 +1132,9 @@ func (this *StoreCommandReply) EqualVT(that *StoreCommandReply) bool {
 		return false
 	}
 	if this.LastSerial != that.LastSerial {
+		return false
+	}
+	if !this.Disk.EqualVT(that.Disk) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2342,6 +2346,18 @@ func (m *StoreCommandReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disk != nil {
+		size, err := m.Disk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8a
+	}
 	if m.LastSerial != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSerial))
 		i--
@@ -2840,6 +2856,10 @@ func (m *StoreCommandReply) SizeVT() (n int) {
 	}
 	if m.LastSerial != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSerial))
+	}
+	if m.Disk != nil {
+		l = m.Disk.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5721,6 +5741,42 @@ func (m *StoreCommandReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Disk == nil {
+				m.Disk = &DiskFault{}
+			}
+			if err := m.Disk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -70,7 +70,7 @@ func (x ChangeStore_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeStore_Action.Descriptor instead.
 func (ChangeStore_Action) EnumDescriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{5, 0}
+	return file_upkeep_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Upkeep is a request about stores and copies. Reply: upkeep.
@@ -348,6 +348,7 @@ type StoreHeartbeat struct {
 	LinkReceived  uint64     `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
 	Visitors      []*Visitor `protobuf:"bytes,20,rep,name=visitors,proto3" json:"visitors,omitempty"` // the reply's revoked lists those to refuse
 	Disk          *DiskFault `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`         // absent while the disk is sound
+	Care          *DiskCare  `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +446,74 @@ func (x *StoreHeartbeat) GetDisk() *DiskFault {
 	return nil
 }
 
+func (x *StoreHeartbeat) GetCare() *DiskCare {
+	if x != nil {
+		return x.Care
+	}
+	return nil
+}
+
+// DiskCare is how a store's looking after its disk stands.
+type DiskCare struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	QuarantinedFiles uint64                 `protobuf:"varint,1,opt,name=quarantined_files,json=quarantinedFiles,proto3" json:"quarantined_files,omitempty"`
+	QuarantinedBytes uint64                 `protobuf:"varint,2,opt,name=quarantined_bytes,json=quarantinedBytes,proto3" json:"quarantined_bytes,omitempty"`
+	ScrubAgeSeconds  *uint64                `protobuf:"varint,3,opt,name=scrub_age_seconds,json=scrubAgeSeconds,proto3,oneof" json:"scrub_age_seconds,omitempty"` // every copy was written or verified within this time; absent if unknown
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DiskCare) Reset() {
+	*x = DiskCare{}
+	mi := &file_upkeep_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskCare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskCare) ProtoMessage() {}
+
+func (x *DiskCare) ProtoReflect() protoreflect.Message {
+	mi := &file_upkeep_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskCare.ProtoReflect.Descriptor instead.
+func (*DiskCare) Descriptor() ([]byte, []int) {
+	return file_upkeep_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DiskCare) GetQuarantinedFiles() uint64 {
+	if x != nil {
+		return x.QuarantinedFiles
+	}
+	return 0
+}
+
+func (x *DiskCare) GetQuarantinedBytes() uint64 {
+	if x != nil {
+		return x.QuarantinedBytes
+	}
+	return 0
+}
+
+func (x *DiskCare) GetScrubAgeSeconds() uint64 {
+	if x != nil && x.ScrubAgeSeconds != nil {
+		return *x.ScrubAgeSeconds
+	}
+	return 0
+}
+
 // Visitor is a credential that has used a store.
 type Visitor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -458,7 +527,7 @@ type Visitor struct {
 
 func (x *Visitor) Reset() {
 	*x = Visitor{}
-	mi := &file_upkeep_proto_msgTypes[3]
+	mi := &file_upkeep_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +539,7 @@ func (x *Visitor) String() string {
 func (*Visitor) ProtoMessage() {}
 
 func (x *Visitor) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[3]
+	mi := &file_upkeep_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +552,7 @@ func (x *Visitor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visitor.ProtoReflect.Descriptor instead.
 func (*Visitor) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{3}
+	return file_upkeep_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Visitor) GetRole() string {
@@ -527,7 +596,7 @@ type ReportCopy struct {
 
 func (x *ReportCopy) Reset() {
 	*x = ReportCopy{}
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +608,7 @@ func (x *ReportCopy) String() string {
 func (*ReportCopy) ProtoMessage() {}
 
 func (x *ReportCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[4]
+	mi := &file_upkeep_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +621,7 @@ func (x *ReportCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportCopy.ProtoReflect.Descriptor instead.
 func (*ReportCopy) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{4}
+	return file_upkeep_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportCopy) GetIno() uint64 {
@@ -588,7 +657,7 @@ type ChangeStore struct {
 
 func (x *ChangeStore) Reset() {
 	*x = ChangeStore{}
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +669,7 @@ func (x *ChangeStore) String() string {
 func (*ChangeStore) ProtoMessage() {}
 
 func (x *ChangeStore) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[5]
+	mi := &file_upkeep_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +682,7 @@ func (x *ChangeStore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeStore.ProtoReflect.Descriptor instead.
 func (*ChangeStore) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{5}
+	return file_upkeep_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeStore) GetName() string {
@@ -646,7 +715,7 @@ type SurveyStores struct {
 
 func (x *SurveyStores) Reset() {
 	*x = SurveyStores{}
-	mi := &file_upkeep_proto_msgTypes[6]
+	mi := &file_upkeep_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +727,7 @@ func (x *SurveyStores) String() string {
 func (*SurveyStores) ProtoMessage() {}
 
 func (x *SurveyStores) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[6]
+	mi := &file_upkeep_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +740,7 @@ func (x *SurveyStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyStores.ProtoReflect.Descriptor instead.
 func (*SurveyStores) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{6}
+	return file_upkeep_proto_rawDescGZIP(), []int{7}
 }
 
 // ReleaseStrays lets deletion go on at a site where a forced promotion stopped it.
@@ -684,7 +753,7 @@ type ReleaseStrays struct {
 
 func (x *ReleaseStrays) Reset() {
 	*x = ReleaseStrays{}
-	mi := &file_upkeep_proto_msgTypes[7]
+	mi := &file_upkeep_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +765,7 @@ func (x *ReleaseStrays) String() string {
 func (*ReleaseStrays) ProtoMessage() {}
 
 func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[7]
+	mi := &file_upkeep_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +778,7 @@ func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStrays.ProtoReflect.Descriptor instead.
 func (*ReleaseStrays) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{7}
+	return file_upkeep_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleaseStrays) GetSite() uint32 {
@@ -733,7 +802,7 @@ type StoreReport struct {
 
 func (x *StoreReport) Reset() {
 	*x = StoreReport{}
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +814,7 @@ func (x *StoreReport) String() string {
 func (*StoreReport) ProtoMessage() {}
 
 func (x *StoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[8]
+	mi := &file_upkeep_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +827,7 @@ func (x *StoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreReport.ProtoReflect.Descriptor instead.
 func (*StoreReport) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{8}
+	return file_upkeep_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreReport) GetInfo() *StoreInfo {
@@ -813,7 +882,7 @@ type UpkeepReply struct {
 
 func (x *UpkeepReply) Reset() {
 	*x = UpkeepReply{}
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +894,7 @@ func (x *UpkeepReply) String() string {
 func (*UpkeepReply) ProtoMessage() {}
 
 func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[9]
+	mi := &file_upkeep_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +907,7 @@ func (x *UpkeepReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpkeepReply.ProtoReflect.Descriptor instead.
 func (*UpkeepReply) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{9}
+	return file_upkeep_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpkeepReply) GetStore() uint32 {
@@ -925,7 +994,7 @@ type Debts struct {
 
 func (x *Debts) Reset() {
 	*x = Debts{}
-	mi := &file_upkeep_proto_msgTypes[10]
+	mi := &file_upkeep_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1006,7 @@ func (x *Debts) String() string {
 func (*Debts) ProtoMessage() {}
 
 func (x *Debts) ProtoReflect() protoreflect.Message {
-	mi := &file_upkeep_proto_msgTypes[10]
+	mi := &file_upkeep_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1019,7 @@ func (x *Debts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debts.ProtoReflect.Descriptor instead.
 func (*Debts) Descriptor() ([]byte, []int) {
-	return file_upkeep_proto_rawDescGZIP(), []int{10}
+	return file_upkeep_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Debts) GetSingleSiteFiles() uint64 {
@@ -1061,7 +1130,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
-	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\xae\x02\n" +
+	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\xd7\x02\n" +
 	"\x0eStoreHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1072,7 +1141,13 @@ const file_upkeep_proto_rawDesc = "" +
 	" \x01(\x04R\blinkSent\x12#\n" +
 	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12.\n" +
 	"\bvisitors\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\bvisitors\x12(\n" +
-	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\"l\n" +
+	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\x12'\n" +
+	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\"\xab\x01\n" +
+	"\bDiskCare\x12+\n" +
+	"\x11quarantined_files\x18\x01 \x01(\x04R\x10quarantinedFiles\x12+\n" +
+	"\x11quarantined_bytes\x18\x02 \x01(\x04R\x10quarantinedBytes\x12/\n" +
+	"\x11scrub_age_seconds\x18\x03 \x01(\x04H\x00R\x0fscrubAgeSeconds\x88\x01\x01B\x14\n" +
+	"\x12_scrub_age_seconds\"l\n" +
 	"\aVisitor\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1144,48 +1219,50 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 }
 
 var file_upkeep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_upkeep_proto_goTypes = []any{
 	(ChangeStore_Action)(0), // 0: twinfs.v1.ChangeStore.Action
 	(*Upkeep)(nil),          // 1: twinfs.v1.Upkeep
 	(*RegisterStore)(nil),   // 2: twinfs.v1.RegisterStore
 	(*StoreHeartbeat)(nil),  // 3: twinfs.v1.StoreHeartbeat
-	(*Visitor)(nil),         // 4: twinfs.v1.Visitor
-	(*ReportCopy)(nil),      // 5: twinfs.v1.ReportCopy
-	(*ChangeStore)(nil),     // 6: twinfs.v1.ChangeStore
-	(*SurveyStores)(nil),    // 7: twinfs.v1.SurveyStores
-	(*ReleaseStrays)(nil),   // 8: twinfs.v1.ReleaseStrays
-	(*StoreReport)(nil),     // 9: twinfs.v1.StoreReport
-	(*UpkeepReply)(nil),     // 10: twinfs.v1.UpkeepReply
-	(*Debts)(nil),           // 11: twinfs.v1.Debts
-	(*LinkPolicy)(nil),      // 12: twinfs.v1.LinkPolicy
-	(*DiskFault)(nil),       // 13: twinfs.v1.DiskFault
-	(*BlobID)(nil),          // 14: twinfs.v1.BlobID
-	(*Copy)(nil),            // 15: twinfs.v1.Copy
-	(*StoreInfo)(nil),       // 16: twinfs.v1.StoreInfo
+	(*DiskCare)(nil),        // 4: twinfs.v1.DiskCare
+	(*Visitor)(nil),         // 5: twinfs.v1.Visitor
+	(*ReportCopy)(nil),      // 6: twinfs.v1.ReportCopy
+	(*ChangeStore)(nil),     // 7: twinfs.v1.ChangeStore
+	(*SurveyStores)(nil),    // 8: twinfs.v1.SurveyStores
+	(*ReleaseStrays)(nil),   // 9: twinfs.v1.ReleaseStrays
+	(*StoreReport)(nil),     // 10: twinfs.v1.StoreReport
+	(*UpkeepReply)(nil),     // 11: twinfs.v1.UpkeepReply
+	(*Debts)(nil),           // 12: twinfs.v1.Debts
+	(*LinkPolicy)(nil),      // 13: twinfs.v1.LinkPolicy
+	(*DiskFault)(nil),       // 14: twinfs.v1.DiskFault
+	(*BlobID)(nil),          // 15: twinfs.v1.BlobID
+	(*Copy)(nil),            // 16: twinfs.v1.Copy
+	(*StoreInfo)(nil),       // 17: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
 	3,  // 1: twinfs.v1.Upkeep.heartbeat:type_name -> twinfs.v1.StoreHeartbeat
-	5,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
-	6,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
-	7,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
-	8,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
-	12, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
-	4,  // 7: twinfs.v1.StoreHeartbeat.visitors:type_name -> twinfs.v1.Visitor
-	13, // 8: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
-	14, // 9: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
-	15, // 10: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
-	0,  // 11: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
-	16, // 12: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
-	9,  // 13: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	11, // 14: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
-	4,  // 15: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
+	7,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
+	8,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
+	9,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
+	13, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
+	5,  // 7: twinfs.v1.StoreHeartbeat.visitors:type_name -> twinfs.v1.Visitor
+	14, // 8: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
+	4,  // 9: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
+	15, // 10: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
+	16, // 11: twinfs.v1.ReportCopy.copy:type_name -> twinfs.v1.Copy
+	0,  // 12: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
+	17, // 13: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
+	10, // 14: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
+	12, // 15: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
+	5,  // 16: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_upkeep_proto_init() }
@@ -1204,13 +1281,14 @@ func file_upkeep_proto_init() {
 		(*Upkeep_ReleaseStrays)(nil),
 		(*Upkeep_SetLinkPolicy)(nil),
 	}
+	file_upkeep_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upkeep_proto_rawDesc), len(file_upkeep_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

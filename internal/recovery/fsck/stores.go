@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -34,6 +35,9 @@ func (c *checker) compareStore(ctx context.Context, store *seenStore) error {
 		reply, err := c.stores.Command(ctx, store.Info(), &wire.StoreCommand{List: &wire.ListCopies{After: after, Limit: pageCopies}})
 		if err != nil {
 			return err
+		}
+		if fault := reply.Disk; fault != nil && fault.Kind != wire.DiskFault_FULL {
+			return diskhealth.Err(fault) // the grid does not count on its copies, so neither does this
 		}
 		listed, more := reply.Copies, reply.More && len(reply.Copies) > 0
 		var through uint64

@@ -1,0 +1,163 @@
+package test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+func TestAStoresDiskFailsFillsOrIsSwappedUnderLoad(t *testing.T) {
+	row(t, "store-disk-breaks", "store-disk-fills", "store-disk-breaks", "store-disk-swapped")
+}
+
+func TestAnIdleStoreStepsAsideForItsDiskSaysWhyAndComesBack(t *testing.T) {
+	t.Parallel()
+	for kind, fault := range map[string]faultfs.Fault{"failing": faultfs.Fail, "read-only": faultfs.ReadOnly, "hung": faultfs.Hang} {
+		t.Run(kind, func(t *testing.T) {
+			gridtest.Long(t)
+			g := startCopyGrid(t, "--set=store_gone_after=6s")
+			g.fill("f", 40)
+			g.waitForOneCopyAtEachSite()
+			victim := g.busiest(1)
+			pid := processOf(g.Grid, victim).PID
+
+			g.BreakDisk(fault, victim)
+			g.WaitFor("word of the disk", func(r *status.Report) bool { return nodeIn(r, victim).Disk != nil })
+			if report, err := g.Try("fsck"); err == nil || !strings.Contains(report, victim+": ") || !strings.Contains(report, "disk is "+kind) {
+				t.Errorf("fsck gave %v:\n%s", err, report)
+			}
+			wantAside(t, g.Grid, victim, kind)
+			g.waitForOneCopyAtEachSite(victim)
+
+			g.MendDisk(victim)
+			g.WaitHealthy()
+			g.waitForOneCopyAtEachSite()
+			if now := processOf(g.Grid, victim); now.PID != pid {
+				t.Errorf("%s did not outlive its disk's fault: %+v", victim, now)
+			}
+			g.readFromOnly(gridtest.South)
+		})
+	}
+}
+
+func TestAStoreThatStartsOnAReadOnlyDiskServesTheLastCopies(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=1")
+	g.fill("f", 10)
+	g.waitForOneCopyAtEachSite()
+	const store = "southmere-store1"
+	g.Kill("northgate-store1", store)
+	g.BreakDisk(faultfs.ReadOnly, store)
+	g.Start(store)
+	wantAside(t, g.Grid, store, "read-only")
+	g.readAll(gridtest.South)
+}
+
+func TestFilesRemovedUnderAnIdleStoreAreMadeAgain(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=1")
+	g.fill("f", 40)
+	g.waitForOneCopyAtEachSite()
+	disk := g.Disk("southmere-store1")
+	g.must(errors.Join(os.RemoveAll(filepath.Join(disk, "packs")), os.RemoveAll(filepath.Join(disk, "blobs"))))
+	gridtest.Eventually(t, "new copies", func() error {
+		for name, data := range g.files {
+			if !g.intactAt(gridtest.South, data) {
+				return fmt.Errorf("%s is not on the disk", name)
+			}
+		}
+		return nil
+	})
+	g.waitForOneCopyAtEachSite()
+	g.readFromOnly(gridtest.South)
+}
+
+func TestAStoreRebuildsItsIndexAndOwnsUpToWhatItSetAside(t *testing.T) {
+	g := startCopyGrid(t, "--stores=1")
+	g.fill("f", 40)
+	g.waitForOneCopyAtEachSite()
+	const store = "southmere-store1"
+	g.Kill("northgate-store1", store) // so that nothing can be made again
+	packs, err := filepath.Glob(filepath.Join(g.Disk(store), "packs", "*.pack"))
+	g.must(err)
+	pack, err := os.OpenFile(packs[0], os.O_WRONLY, 0)
+	g.must(err)
+	_, err = pack.WriteAt([]byte("rot"), 20) // in the first header, which is of no copy
+	g.must(errors.Join(err, pack.Close(), os.RemoveAll(filepath.Join(g.Disk(store), "index"))))
+
+	g.Start(store)
+	r := g.WaitFor("word of the quarantine", func(r *status.Report) bool {
+		return nodeIn(r, store).State == status.Up && nodeIn(r, store).QuarantinedFiles == 1
+	})
+	if text, _ := g.Try("status"); !strings.Contains(text, store+" set aside 1 file") {
+		t.Errorf("the status is:\n%s", text)
+	}
+	if nodeIn(r, store).QuarantinedBytes == 0 {
+		t.Errorf("the store is %+v", nodeIn(r, store))
+	}
+	wantPage(t, processOf(g.Grid, store).Metrics+"/metrics", "twinfs_store_quarantined_files 1")
+	g.readAll(gridtest.South)
+}
+
+// The lab's faults are imitations. These are the kernel's own.
+func TestAStoreOutlivesTheFaultsOfARealFileSystem(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.Need(t, "mkfs.ext4")
+	if os.Geteuid() != 0 {
+		t.Skip("only root can mount a loop device")
+	}
+	g := startCopyGrid(t, "--stores=1")
+	const store = "southmere-store1"
+	disk, image := g.Disk(store), filepath.Join(t.TempDir(), "image")
+	run := func(words ...string) error { return exec.Command(words[0], words[1:]...).Run() }
+	g.Wipe(store)
+	g.must(errors.Join(run("truncate", "-s", "200M", image), run("mkfs.ext4", "-q", image)))
+	if err := run("mount", "-o", "loop", image, disk); err != nil {
+		t.Skipf("there are no loop devices here: %v", err)
+	}
+	t.Cleanup(func() { run("umount", "-l", disk) })
+	g.Start(store)
+	g.WaitHealthy()
+	pid := processOf(g.Grid, store).PID
+	g.fill("f", 40)
+	g.waitForOneCopyAtEachSite()
+
+	const shutdown, withoutFlushing = 0x8004587D, 2 // EXT4_IOC_SHUTDOWN
+	dir, err := os.Open(disk)
+	g.must(err)
+	g.must(errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutdown, withoutFlushing), dir.Close()))
+	wantAside(t, g.Grid, store, "failing")
+	g.readAll(gridtest.South)
+
+	// That it can be unmounted shows that the store has let go of every file.
+	gridtest.Eventually(t, "the disk to be free", func() error { return run("umount", disk) })
+	wantPage(t, processOf(g.Grid, store).Metrics+"/readyz", "the data folder is empty")
+	if below, _ := os.ReadDir(disk); len(below) > 0 {
+		t.Errorf("it has written to the file system below: %v", below)
+	}
+	g.must(run("mount", "-o", "loop", image, disk))
+	g.WaitHealthy()
+
+	filler := filepath.Join(disk, "filler")
+	if run("dd", "if=/dev/zero", "of="+filler, "bs=1M") == nil {
+		t.Fatal("the disk did not fill")
+	}
+	wantAside(t, g.Grid, store, "full")
+	g.must(os.Remove(filler))
+	g.WaitHealthy()
+	if now := processOf(g.Grid, store); now.PID != pid {
+		t.Errorf("%s did not outlive its disk's faults: %+v", store, now)
+	}
+	g.Kill("northgate-store1")
+	g.readAll(gridtest.South)
+}

@@ -2,7 +2,10 @@ package repair
 
 import (
 	"errors"
+	"flag"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -12,6 +15,8 @@ import (
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
+
+var seeds = flag.Uint64("seeds", 4, "how many random histories of disks to try")
 
 func emptyDisk() *disk { return &disk{copies: map[uint64]*held{}} }
 
@@ -284,4 +289,92 @@ func TestUrgeLetsALargeFileBeChangedAtOneSite(t *testing.T) {
 		g.must(g.repairer.Urge(g.Context(), file))
 		g.must(g.save(file, more))
 	})
+}
+
+func TestAComparisonDoesNotWaitForADeletion(t *testing.T) {
+	withRig(t, func(g *rig) {
+		u := g.write(file, "data", north1, south1)
+		g.locked(func() {
+			g.verifying = time.Hour
+			g.put(north2, catalog.BlobName{Ino: file, ID: catalog.IDOf(u.Id)}, []byte("data"))
+		})
+		time.Sleep(aWhile) // the surplus copy's deletion now waits for the other two
+		g.swap(north2, emptyDisk())
+		if time.Sleep(aMoment); g.debts().StoresInSurvey != 0 {
+			g.Errorf("debts: %v", g.debts())
+		}
+	})
+}
+
+// intact counts the copies of a blob on the given disks.
+func intact(disks []*disk, name catalog.BlobName) (n int) {
+	for _, d := range disks {
+		for _, h := range d.copies {
+			if h.name == name {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func TestWhateverIsDoneWithDisksNoLastCopyIsDeletedAndEveryCopyIsFound(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			withRig(t, func(g *rig) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				shelves, saved := map[uint32][]*disk{}, map[uint64]catalog.BlobName{}
+				for step := range 60 {
+					id := north1 + random.Uint32N(6)
+					switch random.IntN(8) {
+					case 0:
+						g.locked(func() { shelves[id] = append(shelves[id], g.disks[id].clone()) })
+					case 1:
+						shelves[id] = append(shelves[id], g.swap(id, emptyDisk()))
+					case 2, 3:
+						if n := len(shelves[id]); n > 0 {
+							i := random.IntN(n)
+							shelves[id][i] = g.swap(id, shelves[id][i])
+						}
+					case 4:
+						g.power(random.IntN(2) == 0, id)
+					case 5:
+						g.promote()
+					default:
+						ino := file + random.Uint64N(8)
+						u := g.upload(ino, fmt.Sprint(step), north1+id%3, south1+random.Uint32N(3))
+						if !slices.Contains(u.Receipts, nil) && g.save(ino, u, &wire.Edit{Kind: wire.Edit_TRUNCATE}) == nil {
+							saved[ino] = catalog.BlobName{Ino: ino, ID: catalog.IDOf(u.Id)}
+						}
+					}
+					mounted := func() (copies map[uint64]int) {
+						copies = map[uint64]int{}
+						g.locked(func() {
+							for ino, name := range saved {
+								copies[ino] = intact(slices.Collect(maps.Values(g.disks)), name)
+							}
+						})
+						return copies
+					}
+					before := mounted()
+					time.Sleep([]time.Duration{roundTrip, time.Second, grace, goneAfter}[random.IntN(4)] * time.Duration(50+random.IntN(100)) / 100)
+					for ino, n := range mounted() {
+						if n == 0 && before[ino] > 0 {
+							g.Fatalf("after step %d, the last copy of inode %d was deleted", step, ino)
+						}
+					}
+				}
+				g.power(true, north1, north2, north3, south1, south2, south3)
+				time.Sleep(2 * aWhile)
+				for ino, name := range saved {
+					var copies int
+					g.locked(func() { copies = intact(slices.Collect(maps.Values(g.disks)), name) })
+					if counted := g.counted(ino); len(counted) != copies || copies != 0 && copies != 2 {
+						g.Errorf("inode %d has %d copies, and is counted on %v", ino, copies, counted)
+					}
+				}
+			})
+		})
+	}
 }

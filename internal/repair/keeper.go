@@ -19,6 +19,8 @@ type keeper struct {
 	*Repairer
 	id   uint32
 	news wait.Bell // the store's row has changed
+	// stopChores ends the work that can wait, some of which waits long for other stores.
+	stopChores atomic.Pointer[context.CancelFunc]
 
 	serials  delay         // of the last on its disk
 	newestAt time.Duration // when its newest copies are next compared
@@ -32,7 +34,7 @@ type audit struct {
 	after uint64 // the last serial of the page before
 	at    time.Duration
 	// findings is the store's count of what it has found wrong. When that passes
-	// covered, a whole round is made without a pause.
+	// covered, a whole round is made in a hurry.
 	findings atomic.Uint64
 	covered  uint64
 	hurry    bool
@@ -73,6 +75,14 @@ func (k *keeper) run(ctx context.Context) {
 	}
 }
 
+// wake has the keeper look at its store's row at once. Saves may be waiting for a comparison.
+func (k *keeper) wake() {
+	k.news.Ring()
+	if stop := k.stopChores.Load(); stop != nil {
+		(*stop)()
+	}
+}
+
 // spread returns the time in which every store gets a turn of the given length.
 func (r *Repairer) spread(perStore time.Duration) time.Duration {
 	return time.Duration(len(r.scene.Load().stores)) * perStore
@@ -86,6 +96,12 @@ func (k *keeper) round(ctx context.Context) {
 	k.note(ctx, "comparing a store's inventory", k.settleDoubt(ctx, s))
 	k.note(ctx, "draining a store", k.markLeaving(ctx, s))
 	if s.State != catalog.Up || s.InDoubt() {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	k.stopChores.Store(&cancel)
+	if len(k.news) > 0 {
 		return
 	}
 	if now := k.clock.now(); now >= k.newestAt {
@@ -143,8 +159,8 @@ func (k *keeper) auditSome(ctx context.Context) error {
 		a.after, a.covered, a.hurry = 0, findings, findings != 0
 	}
 	for range pagesPerRound {
-		now := k.clock.now()
-		if now < a.at && !a.hurry {
+		now, began := k.clock.now(), time.Now()
+		if due := now >= a.at || a.hurry && k.hurries.allows(); !due {
 			break
 		}
 		a.at = now + max(k.tuning.Grace/8, k.spread(auditPerStore))
@@ -156,10 +172,13 @@ func (k *keeper) auditSome(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if a.hurry && c.Differences() == 0 {
+			k.hurries.spend(time.Since(began))
+		}
 		a.after = c.Through
 		if c.Through >= s.Compared {
 			a.after, a.hurry = 0, false
-		} else if c.Differences() > 0 {
+		} else if c.Missing() > 0 {
 			a.hurry = true // where there is one there are more
 		}
 	}

@@ -76,7 +76,8 @@ type Repairer struct {
 	busy     claims[catalog.BlobName] // being copied or composed in the background
 	urged    claims[catalog.BlobName] // being copied for a save that waits
 	urgings  urgings
-	retries  retryBudget
+	hurries  timeBudget // for audits that find nothing
+	retries  timeBudget
 	hopeless recent[catalog.BlobName] // no source was sound at the last try
 	verified recent[suspect]
 	suspects chan suspect

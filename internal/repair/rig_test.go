@@ -55,6 +55,7 @@ type rig struct {
 	mislays    int           // orders to settle that will never be answered
 	settling   time.Duration // how long the others take
 	copying    time.Duration // how long an order to replicate takes
+	verifying  time.Duration // and one to verify
 	committing time.Duration // and a transaction
 	views      int
 	listed     int      // copies, by all stores
@@ -224,6 +225,8 @@ func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
+	case len(cmd.Verify) > 0:
+		return roundTrip + g.verifying
 	case len(cmd.Replicate) > 0:
 		return roundTrip + g.copying
 	case len(cmd.Put) == 0:

@@ -13,7 +13,7 @@ import (
 // and takes turns with new entries so that neither holds up the other.
 type walk struct {
 	longestPause time.Duration
-	retries      *retryBudget // if it shares one with other walks
+	retries      *timeBudget // if it shares one with other walks
 
 	mu       sync.Mutex
 	fresh    uint64       // every place through this has been visited
@@ -69,14 +69,14 @@ func wasted(cost time.Duration, taken, seen int) time.Duration {
 	return cost - cost*time.Duration(taken)/time.Duration(max(seen, 1))
 }
 
-// A retryBudget keeps the further passes of many walks, together, to a tenth of a
-// processor. A nil one allows everything.
-type retryBudget struct {
+// A timeBudget keeps work that is likely to be in vain, for all stores together, to a
+// tenth of the time. A nil one allows everything.
+type timeBudget struct {
 	mu    sync.Mutex
 	until time.Time // when what has been spent is paid for
 }
 
-func (b *retryBudget) allows() bool {
+func (b *timeBudget) allows() bool {
 	if b == nil {
 		return true
 	}
@@ -85,7 +85,7 @@ func (b *retryBudget) allows() bool {
 	return time.Until(b.until) < time.Second
 }
 
-func (b *retryBudget) spend(cost time.Duration) {
+func (b *timeBudget) spend(cost time.Duration) {
 	if b == nil {
 		return
 	}

@@ -255,7 +255,7 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 		case was.keepers[id] == nil:
 			r.tasks.Go(func() { k.run(ctx) })
 		case differs(is.stores[id], was.stores[id]):
-			k.news.Ring()
+			k.wake()
 		}
 	}
 	return nil

@@ -42,6 +42,10 @@ func TestDamageThatCouldNotBeReportedOutlastsARestart(t *testing.T) {
 	if stamp := r.restart(n); stamp != 0 {
 		t.Errorf("a damaged disk came back with the stamp %d, so its inventory would not be compared", stamp)
 	}
+	listed := r.command(0, &wire.StoreCommand{List: &wire.ListCopies{After: receipt.Copy.Serial - 1, Limit: 1}}).Copies
+	if len(listed) != 1 || !listed[0].Damaged {
+		t.Errorf("the inventory does not show the damage: %v", listed)
+	}
 }
 
 func TestAnOrderForAnotherIncarnationDoesNothing(t *testing.T) {

@@ -1,0 +1,33 @@
+package test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// As when the stores start before their volumes are mounted.
+func TestRealDisksThatReturnAfterEmptyOnesAreTakenBack(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t)
+	g.fill("f", 40)
+	g.waitForOneCopyAtEachSite()
+	g.outlastTheSweep(gridtest.North)
+	stores := slices.Concat(g.storesAt(gridtest.North), g.storesAt(gridtest.South))
+	swap := func() {
+		for _, store := range stores {
+			g.SwapDisk(store)
+		}
+		g.Start(stores...)
+	}
+	for range 2 {
+		swap()
+		g.WaitFor("every file to be missed", func(r *status.Report) bool { return r.UnreachableFiles == 40 })
+		swap()
+		g.waitForOneCopyAtEachSite()
+		g.wantSound()
+	}
+	g.readFromOnly(gridtest.South)
+}

@@ -85,19 +85,31 @@ func (e *Entry) Xattrs(ctx context.Context) (all map[string][]byte, err error) {
 	if all = map[string][]byte{}; !e.info.attr.GetHasXattrs() {
 		return all, nil
 	}
-	c, file := e.at.client, e.at.ref
-	list, err := c.do(ctx, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: file}}})
+	list, err := e.at.client.do(ctx, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: e.at.ref}}})
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range list.Names {
-		reply, err := c.do(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: file, Name: name}}})
-		if err != nil {
+		if all[string(name)], err = e.xattr(ctx, name); err != nil {
 			return nil, err
 		}
-		all[string(name)] = reply.Data
 	}
 	return all, nil
+}
+
+// Xattr returns one extended attribute, or fails with syscall.ENODATA.
+func (e *Entry) Xattr(ctx context.Context, attribute string) (value []byte, err error) {
+	defer e.describe(ctx, &err, "getxattr")
+	if !e.info.attr.GetHasXattrs() {
+		return nil, flagged(wire.NoAttribute, e.at.stale)
+	}
+	return e.xattr(ctx, []byte(attribute))
+}
+
+func (e *Entry) xattr(ctx context.Context, name []byte) ([]byte, error) {
+	get := &wire.GetXattr{File: e.at.ref, Name: name}
+	reply, err := e.at.client.do(ctx, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: get}})
+	return reply.GetData(), err
 }
 
 // SetAttrs changes the file's attributes, in one step.

@@ -33,3 +33,6 @@ One run each, of 100,000 files of 4 KiB in 100 directories, with `twinfs up` (9 
 | `cp -r` out, at the other site | 8.9 | 11,200 |
 | `cp -r` within the grid | 8.1 | 12,300 |
 | `rm -r` | 3.1 | 32,000 |
+
+**Later.** A time does not identify a copy: two trees with the same times were merged, and different files were skipped.
+[A mark that names the source](copies-keep-or-refuse.md) replaced it.

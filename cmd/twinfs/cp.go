@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -23,20 +24,26 @@ func cpCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cp SOURCE... DEST",
 		Short: "Copy files to, from or within the grid",
-		Long: `Copy files to, from or within the grid, hundreds at a time, keeping modes, times
-and symbolic links. A path on the grid is written twinfs:/path.
+		Long: `Copy files to, from or within the grid, hundreds at a time, keeping modes, times,
+symbolic links and holes. A path on the grid is written twinfs:/path. If DEST is a
+directory, sources are copied into it. As with cp, new files follow a default ACL
+there, and a file that is replaced keeps its owner and permissions.
+
+With -a, every copy also gets its source's owner, group, ACLs, extended attributes
+and hard links. One that cannot is left out, and the command says what it would lose.
 
 It is safe to interrupt. A file shows only when it is whole, and the same command
-run again skips each file that has its source's size and time.
-
-If DEST is a directory, sources are copied into it, unless it is itself the copy
-that an earlier run made or began.`,
-		Example: "  twinfs cp -r results twinfs:/results\n  twinfs cp twinfs:/results/run1.h5 .",
-		Args:    argCount(2, -1),
+run again continues each directory that it had made and not finished.`,
+		Example: "  twinfs cp -r results twinfs:/results\n  twinfs cp twinfs:/results/run1.h5 .\n" +
+			"  twinfs cp -a --exclude '*.tmp' --no-preserve=group project twinfs:/ada/",
+		Args: argCount(2, -1),
 	}
 	t := newTransfer(cmd)
 	cmd.Flags().BoolVarP(&t.Recursive, "recursive", "r", false, "copy directories and all that is in them")
+	cmd.Flags().BoolVarP(&t.Archive, "archive", "a", false, "as -r, and keep owners, ACLs, extended attributes, hard links and special files")
+	cmd.Flags().BoolVar(&t.SkipUnchanged, "skip-unchanged", false, "leave each file that already has its source's size and time")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		t.Recursive = t.Recursive || t.Archive
 		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
 	})
 }
@@ -49,12 +56,15 @@ func syncCommand(a *app) *cobra.Command {
 on the grid is written twinfs:/path. The other may be on any mounted file system,
 so this is also the way in from Gfarm or Lustre. It is safe to interrupt.
 
+It keeps all that "cp -a" does: owners, ACLs, extended attributes, hard links and
+holes. A file that would lose any is left out, unless --no-preserve allows that, and
+then its mode is narrowed so that nobody gains a right.
+
 With --delete it refuses stale answers, since an old listing would delete new files.`,
 		Example: "  twinfs sync /gfarm/project twinfs:/project\n  twinfs sync --checksum --delete --dry-run twinfs:/project backup",
 		Args:    argCount(2, 2),
 	}
 	t := newTransfer(cmd)
-	t.Recursive = true
 	cmd.Flags().BoolVarP(&t.Checksum, "checksum", "c", false, "read both sides and compare every byte, whatever the times")
 	cmd.Flags().BoolVar(&t.Delete, "delete", false, "remove from DEST what SOURCE lacks")
 	cmd.Flags().BoolVarP(&t.DryRun, "dry-run", "n", false, "list the changes, and make none")
@@ -78,7 +88,10 @@ type transfer struct {
 
 func newTransfer(cmd *cobra.Command) *transfer {
 	t := &transfer{cmd: cmd}
-	cmd.Flags().BoolVarP(&t.verbose, "verbose", "v", false, "list each change")
+	cmd.Flags().StringArrayVar(&t.Exclude, "exclude", nil,
+		"neither copy nor delete what matches this `pattern`, such as '*.tmp', 'build/' or '/logs/**/*.out'; may be repeated")
+	cmd.Flags().Var(&t.NoPreserve, "no-preserve", "do without some of: owner, group, acl, xattr, links, holes")
+	cmd.Flags().BoolVarP(&t.verbose, "verbose", "v", false, "list each change and each failure")
 	cmd.Flags().BoolVar(&t.json, "json", false, "print the totals, and any listed changes, as lines of JSON")
 	return t
 }
@@ -95,7 +108,9 @@ func (t *transfer) run(ctx context.Context, c *client.Client, args []string, wor
 	case listed && t.json:
 		t.Changed = func(c treecopy.Change) { writeJSON(out, c) }
 	case listed:
-		t.Changed = func(c treecopy.Change) { fmt.Fprintf(out, "%-6s %s\n", c.Action, human.Printable(c.Path)) }
+		t.Changed = func(c treecopy.Change) {
+			fmt.Fprintf(out, "%-6s %s\n", c.Action, human.Printable(cmp.Or(c.Error, c.Path)))
+		}
 	}
 	job, start, hide := treecopy.New(c, t.Options), time.Now(), func() {}
 	if t.Changed == nil && term.IsTerminal(int(os.Stderr.Fd())) {

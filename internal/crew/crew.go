@@ -13,25 +13,29 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-const (
-	// Size is how many leaves of weight 1 run at once: enough for 20,000 a second
-	// at 25 ms each.
-	Size     = 512
-	branches = 128
-)
+// Size is how many leaves of weight 1 usually run at once: enough for 20,000 a second
+// at 25 ms each.
+const Size = 512
 
 // A Crew is shared by the whole of one walk.
 type Crew struct {
+	size             int64
 	leaves, branches *semaphore.Weighted
 }
 
-// New returns an idle crew.
-func New() *Crew {
-	return &Crew{leaves: semaphore.NewWeighted(Size), branches: semaphore.NewWeighted(branches)}
+// New returns an idle crew of the usual size.
+func New() *Crew { return NewOfSize(Size) }
+
+// NewOfSize returns an idle crew that runs so many leaves at once, and a quarter as many branches.
+func NewOfSize(size int64) *Crew {
+	return &Crew{size: size, leaves: semaphore.NewWeighted(size), branches: semaphore.NewWeighted(size / 4)}
 }
 
+// Size returns how many leaves of weight 1 run at once.
+func (c *Crew) Size() int64 { return c.size }
+
 // Leaf waits for room and starts work in the group, unless ctx ends first. The
-// work must not use the crew, and its weight must not exceed Size.
+// work must not use the crew, and its weight must not exceed the crew's size.
 func (c *Crew) Leaf(ctx context.Context, group *sync.WaitGroup, weight int64, work func()) {
 	if c.leaves.Acquire(ctx, weight) != nil {
 		return

@@ -10,7 +10,7 @@ import (
 
 func TestATreeDeeperThanTheCrewIsWalkedWithinItsBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const depth, width = 2 * branches, 10
+		const depth, width = 2 * Size / 4, 10
 		c := New()
 		var running, done atomic.Int64
 		var walk func(level int)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -49,10 +50,15 @@ func testRclone(t *testing.T, w *world) {
 	}
 	rclone := func(args ...string) string {
 		return run(t, []string{
-			"RCLONE_CONFIG=/dev/null", "RCLONE_CA_CERT=" + authority, "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1",
+			"RCLONE_CONFIG=/dev/null", "RCLONE_WEBDAV_VENDOR=owncloud", "RCLONE_CA_CERT=" + authority, "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1",
 			"RCLONE_WEBDAV_URL=" + w.Status().Gateways["southmere-gateway"], "RCLONE_WEBDAV_BEARER_TOKEN=" + w.issuer.Token(nil),
 		}, "rclone", args...)
 	}
+	rclone("sync", local, ":webdav:cloned/first")
+	// A change that keeps the size, which the user's guide's settings must not miss.
+	changed := filepath.Join(local, "sub dir/größer")
+	succeed(t, os.WriteFile(changed, []byte(strings.Repeat("SUB DIR/größer", 100_000)), 0))
+	succeed(t, os.Chtimes(changed, time.Time{}, time.Now().Add(time.Minute)))
 	rclone("sync", local, ":webdav:cloned/first")
 	rclone("move", ":webdav:cloned/first", ":webdav:cloned/second")
 	rclone("copy", ":webdav:cloned/second", ":webdav:cloned/third")

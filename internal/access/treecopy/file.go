@@ -1,150 +1,206 @@
 package treecopy
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"sync/atomic"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // leaf copies anything but a directory.
 func (j *Job) leaf(ctx context.Context, from, to entry) error {
-	kind := from.info.Mode().Type()
-	if kind != 0 && kind != fs.ModeSymlink {
-		return fmt.Errorf("%s is a device, pipe or socket, and was left out", from)
+	if kind := from.info.mode.Type(); kind != 0 && kind != fs.ModeSymlink && !j.Archive {
+		return fmt.Errorf("%s is a device, pipe or socket, and was left out; give -a to copy it", from.path)
 	}
-	if err := j.makeWay(ctx, from, &to); err != nil {
-		return err
-	}
-	if kind == fs.ModeSymlink {
-		return j.symlink(ctx, from, to)
-	}
-	return j.file(ctx, from, to)
-}
-
-func (j *Job) symlink(ctx context.Context, from, to entry) error {
-	target, err := from.dir.readlink(ctx, from.name)
+	source, err := from.dir.listed(ctx, from.info)
 	if err != nil {
 		return err
 	}
-	if to.info != nil {
-		if old, err := to.dir.readlink(ctx, to.name); err == nil && old == target {
-			j.unchanged.Add(1)
-			return nil
+	err = j.leafOf(ctx, source, from, to)
+	if errors.Is(err, wire.Gone) && from.onGrid() { // it may have been replaced since it was listed
+		if source, missing := from.dir.find(ctx, from.name); missing == nil {
+			return j.leafOf(ctx, source, from, to)
 		}
-	}
-	if err := to.sure(); err != nil {
-		return err
-	}
-	err = j.change("link", to, func() error {
-		if to.info != nil {
-			if err := to.dir.removeAll(ctx, to.name); err != nil {
-				return err
-			}
-		}
-		return to.dir.symlink(ctx, target, to.name)
-	})
-	if err == nil {
-		j.copied.Add(1)
 	}
 	return err
 }
 
-func (j *Job) file(ctx context.Context, from, to entry) error {
-	same, err := j.sameContents(ctx, from, to)
-	if err != nil {
+// leafOf closes the source.
+func (j *Job) leafOf(ctx context.Context, source file, from, to entry) error {
+	defer source.close()
+	if source.info().mode.Type() != from.info.mode.Type() {
+		return fmt.Errorf("%s: %w", from.path, errChanged)
+	}
+	from.info = source.info()
+	if err := j.makeWay(ctx, from, &to); err != nil {
 		return err
 	}
-	if !same {
-		if err := j.change("copy", to, func() error { return j.transfer(ctx, from, to) }); err != nil {
-			return err
-		}
-		if j.copied.Add(1); j.DryRun {
-			j.bytes.Add(from.info.Size())
-		}
-		return nil
+	if from.info.links < 2 || !j.keeps(Links) {
+		_, err := j.ensureCopy(ctx, source, from, to)
+		return err
 	}
-	j.unchanged.Add(1)
-	j.skippedBytes.Add(from.info.Size())
-	mode, modTime := from.info.Mode().Perm(), from.info.ModTime()
-	if to.info.Mode().Perm() == mode && to.info.ModTime().Equal(modTime) {
-		return nil
+	c, first := j.links.meet(from.info)
+	if !first {
+		return j.link(ctx, c, from, to)
 	}
-	return j.change("attrs", to, func() error { return setAttrs(ctx, to, to.info, mode, modTime) })
+	defer close(c.done)
+	c.path = to.path
+	c.ref, c.err = j.ensureCopy(ctx, source, from, to)
+	return c.err
 }
 
-// transfer takes the time from the open file before it reads. So a source that
-// changes meanwhile ends up with a later time than its copy, and is copied again
-// by the next run.
-func (j *Job) transfer(ctx context.Context, from, to entry) error {
-	source, err := from.dir.open(ctx, from.name)
-	if err != nil {
-		return err
+func (j *Job) ensureCopy(ctx context.Context, source file, from, to entry) (fileRef, error) {
+	if (j.SkipUnchanged || to.work != nil) && to.info != nil && to.info.mode.Type() == from.info.mode.Type() {
+		if ref, kept, err := j.keep(ctx, source, from, to); kept || err != nil {
+			return ref, err
+		}
 	}
-	defer source.Close()
-	info, err := source.Stat()
-	if err != nil {
-		return err
-	}
-	return to.dir.put(ctx, to, &meter{ctx: ctx, source: source, total: &j.bytes}, info.Mode().Perm(), info.ModTime())
+	return j.transfer(ctx, source, from, to)
 }
 
-func (j *Job) sameContents(ctx context.Context, from, to entry) (bool, error) {
+// keep leaves the destination's file in place if it has the source's contents, and
+// corrects its attributes.
+func (j *Job) keep(ctx context.Context, source file, from, to entry) (_ fileRef, kept bool, err error) {
+	dest, err := to.dir.listed(ctx, to.info)
+	if err != nil {
+		return fileRef{}, false, err
+	}
+	defer dest.close()
+	if same, err := j.sameContents(ctx, source, dest); err != nil || !same {
+		return fileRef{}, false, err
+	}
+	if j.keeps(Links) && !j.links.claim(dest.info(), from.info) {
+		return fileRef{}, false, nil
+	}
+	if j.Archive {
+		want, err := j.attrsFor(ctx, source, from, to)
+		if err != nil {
+			return fileRef{}, false, err
+		}
+		steps, err := stepsTo(ctx, dest, want)
+		switch {
+		case err != nil:
+			return fileRef{}, false, err
+		case len(steps) == 0:
+		case dest.info().links > 1: // its other names may be a snapshot's, which must not change
+			return fileRef{}, false, nil
+		default:
+			if err := checkKept(ctx, to, want); err != nil {
+				return fileRef{}, false, err
+			}
+			if err := j.change("attrs", to, func() error { return takeSteps(steps) }); err != nil {
+				return fileRef{}, false, err
+			}
+		}
+	}
+	j.skip(from)
+	return dest.ref(), true, nil
+}
+
+func (j *Job) skip(from entry) {
+	if j.unchanged.Add(1); from.info.mode.IsRegular() {
+		j.skippedBytes.Add(from.info.size)
+	}
+}
+
+func (j *Job) sameContents(ctx context.Context, source, dest file) (bool, error) {
+	from, to := source.info(), dest.info()
 	switch {
-	case to.info == nil || to.info.Size() != from.info.Size():
+	case from.mode.Type() != to.mode.Type():
 		return false, nil
-	case !j.Checksum:
-		return to.info.ModTime().Equal(from.info.ModTime()), nil
-	}
-	a, err := from.dir.open(ctx, from.name)
-	if err != nil {
-		return false, err
-	}
-	defer a.Close()
-	b, err := to.dir.open(ctx, to.name)
-	if err != nil {
-		return false, err
-	}
-	defer b.Close()
-	return equal(ctx, a, b, min(from.info.Size()+1, 256<<10))
-}
-
-func equal(ctx context.Context, a, b io.Reader, chunk int64) (bool, error) {
-	read := func(r io.Reader, p []byte) ([]byte, error) {
-		n, err := io.ReadFull(r, p)
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			err = nil
-		}
-		return p[:n], err
-	}
-	for bufferA, bufferB := make([]byte, chunk), make([]byte, chunk); ; {
-		x, errA := read(a, bufferA)
-		y, errB := read(b, bufferB)
-		if err := cmp.Or(errA, errB, ctx.Err()); err != nil || !bytes.Equal(x, y) {
+	case from.mode.Type() == fs.ModeSymlink:
+		want, err := source.readlink(ctx)
+		if err != nil {
 			return false, err
 		}
-		if len(x) < len(bufferA) {
-			return true, nil
+		have, err := dest.readlink(ctx)
+		return have == want, err
+	case !from.mode.IsRegular():
+		return from.device == to.device, nil
+	case from.size != to.size:
+		return false, nil
+	case !j.Checksum:
+		return from.mtime.Equal(to.mtime), nil
+	}
+	a, err := source.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer a.close()
+	b, err := dest.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer b.close()
+	return equalContents(ctx, a, b)
+}
+
+// transfer puts a new file under the destination's name. It takes the attributes from the
+// open file before it reads. So a source that changes meanwhile ends up with a later time
+// than its copy, and is copied again by the next sync.
+func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fileRef, err error) {
+	n := newFile{kind: from.info.mode.Type(), device: from.info.device, replace: j.howToReplace(from, to)}
+	action, dataBytes := "copy", int64(0)
+	switch n.kind {
+	case fs.ModeSymlink:
+		if n.target, err = source.readlink(ctx); err != nil {
+			return ref, err
 		}
+		action = "link"
+	case 0:
+		opened, err := source.open(ctx)
+		if err != nil {
+			return ref, err
+		}
+		defer opened.close()
+		if err := j.admit(opened.info(), from.depth); err != nil {
+			return ref, err
+		}
+		spans, filled, err := dataOf(ctx, opened, to.dir.maxRanges())
+		if err != nil {
+			return ref, err
+		} else if filled && j.keeps(Holes) {
+			return ref, &LossError{Path: to.path, Lost: Holes, Cause: fmt.Errorf("it has more than %d", to.dir.maxRanges())}
+		}
+		for _, s := range spans {
+			dataBytes += s.end - s.start
+		}
+		j.skippedBytes.Add(opened.info().size - dataBytes)
+		source, n.fill = opened, func(w sink) error { return pour(ctx, w, opened, spans, &j.bytes) }
 	}
+	if n.attrs, err = j.attrsFor(ctx, source, from, to); err != nil {
+		return ref, err
+	}
+	if err := checkKept(ctx, to, n.attrs); err != nil {
+		return ref, err
+	}
+	err = j.change(action, to, func() error {
+		made, err := to.dir.put(ctx, to.name, n)
+		if err == nil {
+			ref = made.ref()
+			made.close()
+		}
+		return err
+	})
+	if err != nil {
+		return ref, err
+	}
+	if j.copied.Add(1); j.DryRun {
+		j.bytes.Add(dataBytes)
+	}
+	return ref, nil
 }
 
-// A meter counts the bytes that are read, and stops when its context ends.
-type meter struct {
-	ctx    context.Context
-	source io.Reader
-	total  *atomic.Int64
-}
-
-func (m *meter) Read(p []byte) (int, error) {
-	if err := m.ctx.Err(); err != nil {
-		return 0, err
+// howToReplace follows cp: a plain copy onto another's file leaves who may use that as it was.
+func (j *Job) howToReplace(from, to entry) client.Replace {
+	switch {
+	case to.info == nil:
+		return client.Never
+	case !j.Archive && to.work == nil && from.info.mode.IsRegular() && to.info.mode.IsRegular():
+		return client.Overwrite
 	}
-	n, err := m.source.Read(p)
-	m.total.Add(int64(n))
-	return n, err
+	return client.Unlink
 }

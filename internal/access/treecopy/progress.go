@@ -25,9 +25,12 @@ func (j *Job) ShowProgress(ctx context.Context, terminal io.Writer, sources []st
 	var size measure
 	var group sync.WaitGroup
 	group.Go(func() {
+		l := newLocator(j.grid)
+		defer l.close()
+		exclude, _ := parsePatterns(j.Exclude)
 		for _, source := range sources {
-			if e, err := j.locate(ctx, source); err == nil && e.info != nil {
-				size.add(ctx, e)
+			if e, err := l.source(ctx, source, true); err == nil {
+				size.add(ctx, e, exclude)
 			}
 		}
 	})
@@ -64,21 +67,25 @@ func (j *Job) ShowProgress(ctx context.Context, terminal io.Writer, sources []st
 // A measure is the size of a tree. It leaves errors for the copy to find.
 type measure struct{ files, bytes atomic.Int64 }
 
-func (m *measure) add(ctx context.Context, e entry) {
+func (m *measure) add(ctx context.Context, e entry, exclude patterns) {
 	if !e.isDir() {
-		if m.files.Add(1); e.info.Mode().IsRegular() {
-			m.bytes.Add(e.info.Size())
+		if m.files.Add(1); e.info.mode.IsRegular() {
+			m.bytes.Add(e.info.size)
 		}
 		return
 	}
-	d, err := e.dir.sub(ctx, e.name)
+	f, d, err := enter(ctx, e)
 	if err != nil {
 		return
 	}
-	for info, err := range d.list(ctx) {
+	f.close()
+	defer d.close()
+	for i, err := range d.list(ctx) {
 		if err != nil || ctx.Err() != nil {
 			return
 		}
-		m.add(ctx, entry{dir: d, name: info.Name(), info: info})
+		if child := e.child(d, i.name, i); !exclude.match(child.below, i) {
+			m.add(ctx, child, exclude)
+		}
 	}
 }

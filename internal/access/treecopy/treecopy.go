@@ -1,25 +1,27 @@
-// Package treecopy makes one tree of files like another, where either may be local
-// or on the grid. It is the engine of `twinfs cp` and `twinfs sync`.
+// Package treecopy makes one tree of files like another, where either may be local or
+// on the grid. It is the engine of `twinfs cp`, `twinfs sync` and the gateway's COPY.
 //
-// It may be stopped at any moment, even by SIGKILL, and run again:
+// Invariants:
+//   - A file gets its name, contents and attributes in one step, as a new inode. So a
+//     copy may be stopped at any moment, and never changes a file's other names.
+//   - A new directory is its maker's alone until all that is under it has arrived or failed.
+//   - A file is skipped only if that was asked for, or in a tree that an unfinished copy
+//     of the same source made. A mark on the top of such a tree says which source that is.
+//   - An archive copy gives a file all that its source has, or leaves it out and says what
+//     would be lost. What the user gives up is made up for by taking rights away.
+//   - Only the paths that the user wrote are followed through symbolic links. Whoever else
+//     can change either tree can make the copy fail, but cannot lead it outside.
 //
-//   - A file gets its name, contents and time in one step. So one that has its
-//     source's size and time is whole, and is skipped.
-//   - A directory is made with a mode of its own, unfinished, and gets its
-//     source's mode and time only when all that is under it has arrived or failed.
-//
-// The two sides of a directory are read in order of name and merged, so there is
-// no request for a file that needs no work, and no list of the whole tree.
-//
-// Owners, extended attributes and the set-user-ID and set-group-ID bits of files
-// are not copied. Hard links become separate files.
+// The two sides of a directory are read in order of name and merged, so there is no
+// list of the whole tree. Only files with several names are remembered.
+// journal/copies-keep-or-refuse.md has the reasons.
 package treecopy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"strings"
 	"sync"
@@ -31,188 +33,232 @@ import (
 	"github.com/twinfs/twinfs/internal/human"
 )
 
-// Scheme marks a path as being on the grid.
-const Scheme = "twinfs:"
-
-// Options say what counts as a difference, and what to do about it.
+// Options say what is copied, what counts as a difference, and what to do about it.
 type Options struct {
 	Recursive bool // take directories
-	Checksum  bool // compare the contents of files of the same size, whatever their times
-	Delete    bool // remove what the source lacks
-	DryRun    bool // change nothing
+	// Archive keeps owners, ACLs, extended attributes, hard links and special files, as well
+	// as modes, times, symbolic links and holes. NoPreserve is what it may give up.
+	Archive    bool
+	NoPreserve Properties
+	Exclude    []string // patterns for files that are neither copied nor deleted
 
-	// Changed, if set, hears of each change once it is made, one call at a time.
+	SkipUnchanged bool // leave a file that has its source's size and time
+	Checksum      bool // before leaving one, compare its contents in place of its time
+	Delete        bool // remove what the source lacks
+	DryRun        bool // change nothing
+
+	// Width, unless zero, is how many files are copied at once, in place of hundreds.
+	Width int64
+	// Admit, if set, is asked about each source on the grid: when it is found, and again
+	// when it has been opened. The top's depth is zero. An error leaves the source out.
+	Admit func(source *client.Info, depth int) error
+	// Changed, if set, hears of each change once it is made or has failed, one call at a time.
 	Changed func(Change)
 }
 
+// ErrSkip is for Options.Admit to leave out a source, when it is found, without that being a failure.
+var ErrSkip = errors.New("skip this file")
+
+var errChanged = errors.New("it was replaced during the copy")
+
 // A Change is one thing done at the destination.
 type Change struct {
-	Action string `json:"action"` // copy, link, mkdir, delete or attrs
+	Action string `json:"action"` // copy, link, mkdir, delete, attrs or failed
 	Path   string `json:"path"`
+	Error  string `json:"error,omitempty"`
 }
 
 // Totals counts the work so far.
 type Totals struct {
-	Copied    int64 `json:"copied"` // files and symbolic links
+	Copied    int64 `json:"copied"` // all but directories
 	Bytes     int64 `json:"bytes"`
 	Unchanged int64 `json:"unchanged"`
-	Deleted   int64 `json:"deleted"` // a directory counts as one
+	Deleted   int64 `json:"deleted"` // with no Exclude, a whole tree counts as one
 	Failed    int64 `json:"failed"`
 }
 
 // A Job is one run of a command.
 type Job struct {
 	Options
-	grid *client.Client
-	crew *crew.Crew
-	stop context.CancelCauseFunc
+	grid      *client.Client
+	crew      *crew.Crew
+	stop      context.CancelCauseFunc
+	excluded  patterns
+	resumable bool // the trees that it makes are marked until they are whole
+	links     hardLinks
 
 	copied, bytes, unchanged, deleted, failed atomic.Int64
 	skippedBytes                              atomic.Int64
 
-	mu           sync.Mutex // guards firstFailure, and calls of Changed
+	mu           sync.Mutex // guards the rest, and calls of Changed
 	firstFailure error
+	lost         Properties
 }
 
-// New prepares a job, for one call of Copy or Sync.
-func New(grid *client.Client, o Options) *Job { return &Job{Options: o, grid: grid, crew: crew.New()} }
+// New prepares a job, for one call of Copy, CopyAs or Sync.
+func New(grid *client.Client, o Options) *Job {
+	return &Job{
+		Options: o, grid: grid, crew: crew.NewOfSize(cmp.Or(o.Width, crew.Size)),
+		links: hardLinks{copies: map[sourceID]*linkedCopy{}, kept: map[fileID]fileID{}},
+	}
+}
 
 // Totals may be called while the job runs.
 func (j *Job) Totals() Totals {
 	return Totals{Copied: j.copied.Load(), Bytes: j.bytes.Load(), Unchanged: j.unchanged.Load(), Deleted: j.deleted.Load(), Failed: j.failed.Load()}
 }
 
-// locate finds a path as the user wrote it, following a symbolic link there.
-func (j *Job) locate(ctx context.Context, written string) (e entry, err error) {
-	e = entry{dir: localDir(""), name: written}
-	if name, ok := strings.CutPrefix(written, Scheme); ok {
-		e = entry{dir: gridDir{j.grid.Dir}, name: "/" + strings.TrimLeft(name, "/")}
-	}
-	if e.info, err = e.dir.stat(ctx, e.name); errors.Is(err, fs.ErrNotExist) {
-		e.missing, err = err, nil
-	}
-	return e, err
-}
+func (j *Job) keeps(p Properties) bool { return j.Archive && j.NoPreserve&p == 0 }
 
-// Sync makes dest like source.
+// A pair is a source and what is to become its copy.
+type pair struct{ from, to entry }
+
+// Sync makes dest like source. It is an archive copy that skips unchanged files.
 func (j *Job) Sync(ctx context.Context, source, dest string) error {
-	return j.run(ctx, []string{source}, dest, func(_ context.Context, _, to entry) (entry, error) { return to, nil })
-}
-
-// Copy copies sources as cp does: into dest if that is a directory, and otherwise
-// as dest. But a dest that an earlier run made from the one source is continued,
-// where cp would put a second copy inside it.
-func (j *Job) Copy(ctx context.Context, sources []string, dest string) error {
-	return j.run(ctx, sources, dest, func(ctx context.Context, from, to entry) (entry, error) {
-		slash, name := strings.HasSuffix(dest, "/"), path.Base(from.name)
-		switch {
-		case !to.isDir() && (len(sources) > 1 || slash && !from.isDir()):
-			return to, fmt.Errorf("%s is not a directory; make it first", dest)
-		case !to.isDir(), name == ".", name == "..", name == "/":
-			return to, nil
-		case len(sources) == 1 && resumes(ctx, from, to):
-			return to, nil
+	j.Recursive, j.Archive, j.SkipUnchanged = true, true, true
+	return j.run(ctx, func(l *locator) ([]pair, error) {
+		from, err := l.source(ctx, source, true)
+		if err != nil {
+			return nil, err
 		}
-		return j.locate(ctx, strings.TrimRight(dest, "/")+"/"+name)
+		to, err := l.dest(ctx, dest, true)
+		return []pair{{from, to}}, err
 	})
 }
 
-// resumes reports whether the directory to is an earlier copy of from. A finished
-// one has the same time, to the nanosecond. Local clocks tick coarsely enough for
-// that to be chance, so its first name must also be one of the source's.
-func resumes(ctx context.Context, from, to entry) bool {
-	if !from.isDir() {
-		return false
-	}
-	if to.info.Mode()&keptDirBits&^fs.ModeSetgid == unfinished {
-		return true
-	}
-	if !from.info.ModTime().Equal(to.info.ModTime()) {
-		return false
-	}
-	first := firstName(ctx, to, "")
-	return firstName(ctx, from, first) == first
-}
-
-// firstName returns a directory's first name that is not below least, if any.
-func firstName(ctx context.Context, e entry, least string) string {
-	if d, err := e.dir.sub(ctx, e.name); err == nil {
-		for info, err := range d.list(ctx) {
-			if err == nil && info.Name() >= least {
-				return info.Name()
-			}
+// CopyAs copies source to the very name dest. Unless replace is set, that must be free.
+func (j *Job) CopyAs(ctx context.Context, source, dest string, replace bool) error {
+	return j.run(ctx, func(l *locator) ([]pair, error) {
+		from, err := l.source(ctx, source, true)
+		if err != nil {
+			return nil, err
 		}
-	}
-	return ""
+		to, err := l.dest(ctx, dest, false)
+		if !replace {
+			to.info = nil
+		}
+		return []pair{{from, to}}, err
+	})
 }
 
-func (j *Job) run(ctx context.Context, sources []string, dest string, target func(ctx context.Context, from, to entry) (entry, error)) error {
-	ctx, j.stop = context.WithCancelCause(ctx)
-	defer j.stop(nil)
-	destination, err := j.locate(ctx, dest)
+// Copy copies sources as cp does: into dest if that is a directory, and otherwise as
+// dest. But an unfinished copy of the one source is continued, where cp would put a
+// second copy inside it.
+func (j *Job) Copy(ctx context.Context, sources []string, dest string) error {
+	j.resumable = true
+	return j.run(ctx, func(l *locator) (pairs []pair, err error) {
+		into, err := l.dest(ctx, dest, true)
+		if err != nil {
+			return nil, err
+		}
+		taken := map[string]string{}
+		for _, source := range sources {
+			from, err := l.source(ctx, source, !j.Archive)
+			if err != nil {
+				return nil, err
+			}
+			to, name := into, path.Base(strings.TrimPrefix(from.path, Scheme))
+			named := name != "." && name != ".." && name != "/"
+			switch {
+			case named && j.excluded.match(name, from.info) && len(sources) > 1:
+				continue
+			case !into.isDir() && (len(sources) > 1 || strings.HasSuffix(dest, "/") && !from.isDir()):
+				return nil, fmt.Errorf("%s is not a directory; make it first", dest)
+			case !into.isDir(), !named, len(sources) == 1 && j.isUnfinishedCopy(ctx, from, into):
+			default:
+				if to, err = l.dest(ctx, strings.TrimRight(dest, "/")+"/"+name, false); err != nil {
+					return nil, err
+				}
+			}
+			if other, ok := taken[to.path]; ok {
+				return nil, fmt.Errorf("%s and %s would both become %s; copy them one at a time", other, source, to.path)
+			}
+			taken[to.path], pairs = source, append(pairs, pair{from, to})
+		}
+		return pairs, nil
+	})
+}
+
+func (j *Job) isUnfinishedCopy(ctx context.Context, from, to entry) bool {
+	source, err := from.dir.find(ctx, from.name)
+	if err != nil {
+		return false
+	}
+	defer source.close()
+	f, d, err := enter(ctx, to)
+	if err != nil {
+		return false
+	}
+	defer f.close()
+	defer d.close()
+	return from.isDir() && d.hasMark(ctx, j.markOf(source))
+}
+
+// run checks every source before it changes anything.
+func (j *Job) run(ctx context.Context, find func(*locator) ([]pair, error)) (err error) {
+	if j.excluded, err = parsePatterns(j.Exclude); err != nil {
+		return err
+	}
+	l := newLocator(j.grid)
+	defer l.close()
+	pairs, err := find(l)
 	if err != nil {
 		return err
 	}
-	// Every source is checked before anything is changed.
-	var pairs [][2]entry
-	taken := map[string]string{}
-	for _, source := range sources {
-		from, err := j.locate(ctx, source)
-		if err = errors.Join(err, from.missing); err != nil {
+	for _, p := range pairs {
+		if err := j.check(p.from, p.to); err != nil {
 			return err
 		}
-		to, err := target(ctx, from, destination)
-		if err == nil {
-			err = j.check(ctx, from, to)
-		}
-		if err != nil {
-			return err
-		}
-		if other, ok := taken[to.String()]; ok {
-			return fmt.Errorf("%s and %s would both become %s; copy them one at a time", other, source, to)
-		}
-		taken[to.String()], pairs = source, append(pairs, [2]entry{from, to})
 	}
+	ctx, j.stop = context.WithCancelCause(ctx)
+	defer j.stop(nil)
 	var group sync.WaitGroup
-	for _, pair := range pairs {
-		j.start(ctx, &group, pair[0], pair[1])
+	for _, p := range pairs {
+		j.start(ctx, &group, p.from, p.to)
 	}
 	group.Wait()
 	return j.outcome(ctx)
 }
 
-func (j *Job) check(ctx context.Context, from, to entry) error {
-	source, fromGrid := from.dir.(gridDir)
-	_, toGrid := to.dir.(gridDir)
+func (j *Job) check(from, to entry) error {
 	switch {
 	case from.isDir() && !j.Recursive:
-		return fmt.Errorf("%s is a directory; give -r to copy it", from)
+		return fmt.Errorf("%s is a directory; give -r to copy it", from.path)
 	case to.info != nil && from.isDir() != to.isDir():
-		return fmt.Errorf("only one of %s and %s is a directory; choose another destination", from, to)
-	case !fromGrid || !toGrid || !from.isDir():
+		return fmt.Errorf("only one of %s and %s is a directory; choose another destination", from.path, to.path)
+	case !from.onGrid() || !to.onGrid():
+		return nil
+	case !from.isDir() && to.info != nil && from.info.id == to.info.id:
+		return fmt.Errorf("%s and %s are the same file; choose another destination", from.path, to.path)
+	case !from.isDir():
 		return nil
 	}
-	a, err := source.realPath(ctx, from)
-	if err != nil {
-		return err
+	// An entry's directory has no symbolic links in its path.
+	realPath := func(e entry) string {
+		return strings.TrimSuffix(path.Join(e.dir.(*gridDir).Path(), e.name), "/") + "/"
 	}
-	b, err := source.realPath(ctx, to)
-	if err == nil && (strings.HasPrefix(b, a) || j.Delete && strings.HasPrefix(a, b)) {
-		return fmt.Errorf("one of %s and %s is inside the other; choose another destination", from, to)
+	if a, b := realPath(from), realPath(to); strings.HasPrefix(b, a) || j.Delete && strings.HasPrefix(a, b) {
+		return fmt.Errorf("one of %s and %s is inside the other; choose another destination", from.path, to.path)
 	}
-	return err
+	return nil
 }
 
 // fail records a failure. The job goes on past one that concerns a single file.
-func (j *Job) fail(ctx context.Context, err error) {
+func (j *Job) fail(ctx context.Context, at entry, err error) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
-	j.failed.Add(1)
+	if j.failed.Add(1); at.work != nil {
+		at.work.failed.Store(true)
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.firstFailure == nil {
-		j.firstFailure = err
+	j.firstFailure = cmp.Or(j.firstFailure, err)
+	if loss, ok := errors.AsType[*LossError](err); ok {
+		j.lost |= loss.Lost
+	}
+	if j.Changed != nil {
+		j.Changed(Change{Action: "failed", Path: at.path, Error: err.Error()})
 	}
 	for _, general := range []error{client.ErrReadOnly, client.ErrUnknownOutcome, client.ErrStale, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS} {
 		if errors.Is(err, general) {
@@ -222,13 +268,17 @@ func (j *Job) fail(ctx context.Context, err error) {
 }
 
 func (j *Job) outcome(ctx context.Context) error {
+	err := j.firstFailure
 	switch failed := j.failed.Load(); {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case failed > 1:
-		return fmt.Errorf("%s failed, of which the first: %w", human.Count(failed, "file"), j.firstFailure)
+		err = fmt.Errorf("%s failed, of which the first: %w", human.Count(failed, "file"), err)
 	}
-	return j.firstFailure
+	if j.lost != 0 {
+		return fmt.Errorf("%w; give --no-preserve=%v to copy without that", err, j.lost|j.NoPreserve)
+	}
+	return err
 }
 
 // change makes one change and reports it, or in a dry run only reports it.
@@ -241,7 +291,7 @@ func (j *Job) change(action string, at entry, do func() error) error {
 	if j.Changed != nil {
 		j.mu.Lock()
 		defer j.mu.Unlock()
-		j.Changed(Change{Action: action, Path: at.String()})
+		j.Changed(Change{Action: action, Path: at.path})
 	}
 	return nil
 }

@@ -45,7 +45,10 @@ func picture(t *testing.T, root string) map[string]string {
 		}
 		info, err := e.Info()
 		must(t, err)
-		contents, _ := fs.ReadFile(tree, name)
+		var contents []byte
+		if e.Type().IsRegular() {
+			contents, _ = fs.ReadFile(tree, name)
+		}
 		all[name] = fmt.Sprintf("%v %d %s", info.Mode(), info.ModTime().UnixNano(), contents)
 		return nil
 	}))
@@ -69,7 +72,7 @@ func syncChanges(t *testing.T, o Options) string {
 }
 
 func TestACopyStoppedAtAnyChangeIsFinishedByRunningItAgain(t *testing.T) {
-	for stopAfter := 1; stopAfter <= 9; stopAfter++ {
+	for stopAfter := 1; stopAfter <= 8; stopAfter++ { // it makes eight
 		plant(t, "src/a", "src/b/c", "src/b/d/e", "src/f")
 		must(t, os.Symlink("nowhere", "src/link"))
 		ctx, stop := context.WithCancel(t.Context())
@@ -96,7 +99,7 @@ func TestCopyGoesIntoADirectoryThatIsNotItsOwnWork(t *testing.T) {
 	when := time.Unix(1e9, 0)
 	must(t, os.Chtimes("src", when, when), os.Chtimes("dst", when, when))
 	for range 2 {
-		must(t, New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"))
+		must(t, New(nil, Options{Archive: true, Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"))
 		wantSame(t, "src", "dst/src")
 	}
 }
@@ -141,7 +144,7 @@ func TestALinkAtTheDestinationIsNotWrittenThrough(t *testing.T) {
 func TestOneBadFileDoesNotStopTheRest(t *testing.T) {
 	plant(t, "src/a", "src/z", "dst/a/precious")
 	must(t, syscall.Mkfifo("src/pipe", 0o644))
-	err := New(nil, Options{Recursive: true}).Sync(t.Context(), "src", "dst")
+	err := New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src/."}, "dst")
 	if err == nil || !strings.HasPrefix(err.Error(), "2 files failed") {
 		t.Errorf("got %v", err)
 	}
@@ -158,7 +161,7 @@ func TestACopyThatLeftOutItsFirstFileIsStillContinued(t *testing.T) {
 			t.Error("a pipe was left out in silence")
 		}
 	}
-	if got := picture(t, "dst"); len(got) != 2 {
-		t.Errorf("dst is %v", got)
-	}
+	must(t, os.Remove("src/a"), os.WriteFile("dst/"+partialName("killed"), nil, 0o600))
+	must(t, New(nil, Options{Recursive: true}).Copy(t.Context(), []string{"src"}, "dst"))
+	wantSame(t, "src", "dst")
 }

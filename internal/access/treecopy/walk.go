@@ -2,190 +2,385 @@ package treecopy
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
+	"path"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/crew"
-)
-
-const (
-	// unfinished is the mode of a directory that is still being filled. The sticky
-	// bit means nothing on one that only its owner can write, so it is free to
-	// serve as a mark.
-	unfinished  = fs.ModeSticky | 0o700
-	keptDirBits = fs.ModePerm | fs.ModeSetgid | fs.ModeSticky
+	"github.com/twinfs/twinfs/internal/namespace/acl"
 )
 
 // An entry is a name in a directory, and what has that name.
 type entry struct {
-	dir     dir
-	name    string
-	info    fs.FileInfo // nil if nothing has
-	missing error       // says so, for a path that the user wrote
+	dir   dir
+	name  string
+	info  *info  // nil if nothing has
+	path  string // as a user would write it
+	below string // its path from the top of the tree
+	depth int
+
+	// For a destination:
+	work      *ownWork    // nil unless it is in a tree that this copy made
+	forbidden fs.FileMode // the permissions that its directory's default ACL withholds
 }
 
-func (e entry) isDir() bool { return e.info != nil && e.info.IsDir() }
+func (e entry) isDir() bool { return e.info != nil && e.info.mode.IsDir() }
 
-func (e entry) String() string { return e.dir.show(e.name) }
+func (e entry) onGrid() bool { return strings.HasPrefix(e.path, Scheme) }
+
+// child returns an entry of e, which is open as d.
+func (e entry) child(d dir, name string, i *info) entry {
+	e.dir, e.name, e.info, e.depth = d, name, i, e.depth+1
+	e.path, e.below = strings.TrimRight(e.path, "/")+"/"+name, path.Join(e.below, name)
+	return e
+}
+
+// sure fails if the entry is possibly stale. Its name may then hold anything, even a whole tree.
+func (e entry) sure() error {
+	if e.info.onGrid != nil && e.info.onGrid.Stale() {
+		return fmt.Errorf("%s was not replaced: %w", e.path, client.ErrStale)
+	}
+	return nil
+}
+
+// ownWork is a tree that this copy made, in this run or an earlier one. Its top has a mark
+// that names the source, until all of it has arrived.
+type ownWork struct {
+	mark   string // empty if the copy does not resume
+	failed atomic.Bool
+}
+
+const (
+	markXattr  = "user.twinfs-unfinished" // on the grid
+	markPrefix = ".twinfs-unfinished-"    // of a local file's name
+)
+
+func (j *Job) markOf(source file) string {
+	sum := sha256.Sum256(fmt.Append(nil, source.identity(), " ", j.Archive))
+	return fmt.Sprintf("%x", sum[:12])
+}
+
+// partialName is for a file that is about to be renamed into place.
+func partialName(unique string) string { return ".twinfs-" + unique + ".partial" }
+
+func isPartial(name string) bool {
+	matched, _ := path.Match(partialName("*"), name)
+	return matched
+}
 
 // start begins to make to like from.
 func (j *Job) start(ctx context.Context, group *sync.WaitGroup, from, to entry) {
+	if err := j.admit(from.info, from.depth); err != nil {
+		if !errors.Is(err, ErrSkip) {
+			j.fail(ctx, to, err)
+		}
+		return
+	}
 	if from.isDir() {
-		j.crew.Branch(group, func() { j.fail(ctx, j.directory(ctx, from, to)) })
+		j.crew.Branch(group, func() { j.fail(ctx, to, j.directory(ctx, from, to)) })
 		return
 	}
 	// Small files need numbers in flight; large ones need only enough to fill the
 	// link, and finish sooner for not sharing it.
-	weight := min(1+from.info.Size()>>18, crew.Size/16)
-	j.crew.Leaf(ctx, group, weight, func() { j.fail(ctx, j.leaf(ctx, from, to)) })
+	weight := min(1+from.info.size>>18, max(1, j.crew.Size()/16))
+	j.crew.Leaf(ctx, group, weight, func() { j.fail(ctx, to, j.leaf(ctx, from, to)) })
+}
+
+func (j *Job) admit(source *info, depth int) error {
+	if j.Admit == nil || source.onGrid == nil {
+		return nil
+	}
+	return j.Admit(source.onGrid, depth)
+}
+
+// makeWay deals with something of another type where a copy is to go. Only a symbolic
+// link gives way without Delete. Between files that are not directories, the copy
+// itself takes the name.
+func (j *Job) makeWay(ctx context.Context, from entry, to *entry) error {
+	if to.info == nil || to.info.mode.IsRegular() && from.info.mode.IsRegular() || to.isDir() && from.isDir() {
+		return nil
+	}
+	if kind := to.info.mode.Type(); !j.Delete && kind != fs.ModeSymlink && kind != from.info.mode.Type() {
+		return fmt.Errorf("%s is in the way, being another type of file than %s; remove it", to.path, from.path)
+	}
+	if err := to.sure(); err != nil || !to.isDir() && !from.isDir() {
+		return err
+	}
+	old := *to
+	to.info = nil
+	return j.remove(ctx, old)
 }
 
 func (j *Job) remove(ctx context.Context, e entry) error {
-	err := j.change("delete", e, func() error { return e.dir.removeAll(ctx, e.name) })
+	remove := e.dir.remove
+	if e.isDir() && len(j.excluded) == 0 { // otherwise it may hold files that are excluded
+		remove = e.dir.removeAll
+	}
+	err := j.change("delete", e, func() error { return remove(ctx, e.name) })
 	if err == nil {
 		j.deleted.Add(1)
 	}
 	return err
 }
 
-// makeWay removes something of another type from where a copy is to go. Only a
-// symbolic link gives way without Delete.
-func (j *Job) makeWay(ctx context.Context, from entry, to *entry) error {
-	if to.info == nil || to.info.Mode().Type() == from.info.Mode().Type() {
-		return nil
+// startRemoval removes what the source lacks, apart from the files that are excluded.
+func (j *Job) startRemoval(ctx context.Context, group *sync.WaitGroup, e entry) {
+	switch {
+	case j.excluded.match(e.below, e.info):
+	case e.isDir() && len(j.excluded) > 0:
+		j.crew.Branch(group, func() { j.fail(ctx, e, j.prune(ctx, e)) })
+	default:
+		j.crew.Leaf(ctx, group, 1, func() { j.fail(ctx, e, j.remove(ctx, e)) })
 	}
-	if !j.Delete && to.info.Mode().Type() != fs.ModeSymlink {
-		return fmt.Errorf("%s is in the way, being another type of file than %s; remove it", to, from)
-	}
-	if err := to.sure(); err != nil {
-		return err
-	}
-	to.info = nil
-	return j.remove(ctx, *to)
 }
 
-// sure fails if the entry is possibly stale. Its name may then hold anything, even a whole tree.
-func (e entry) sure() error {
-	if info, ok := e.info.(*client.Info); ok && info.Stale() {
-		return fmt.Errorf("%s was not replaced: %w", e, client.ErrStale)
+func (j *Job) prune(ctx context.Context, e entry) error {
+	f, d, err := enter(ctx, e)
+	if err != nil {
+		return err
+	}
+	f.close()
+	defer d.close()
+	var children sync.WaitGroup
+	defer children.Wait()
+	for i, err := range d.list(ctx) {
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		j.startRemoval(ctx, &children, e.child(d, i.name, i))
+	}
+	children.Wait()
+	if err := j.remove(ctx, e); !errors.Is(err, syscall.ENOTEMPTY) {
+		return err
 	}
 	return nil
 }
 
-func (j *Job) directory(ctx context.Context, from, to entry) error {
-	source, err := from.dir.sub(ctx, from.name)
+// enter opens a directory, unless something else has taken its name. The caller closes both.
+func enter(ctx context.Context, e entry) (file, dir, error) {
+	f, err := e.dir.find(ctx, e.name)
 	if err != nil {
+		return nil, nil, err
+	}
+	var d dir
+	if f.info().mode.IsDir() {
+		d, err = f.enter(ctx)
+	} else {
+		err = fmt.Errorf("%s: %w", e.path, errChanged)
+	}
+	if err != nil {
+		f.close()
+		return nil, nil, err
+	}
+	return f, d, nil
+}
+
+func (j *Job) directory(ctx context.Context, from, to entry) error {
+	self, source, err := enter(ctx, from)
+	if err != nil {
+		return err
+	}
+	defer source.close()
+	want, err := j.attrsFor(ctx, self, from, to)
+	mark := ""
+	if j.resumable && to.work == nil {
+		mark = j.markOf(self)
+	}
+	if self.close(); err != nil {
 		return err
 	}
 	if err := j.makeWay(ctx, from, &to); err != nil {
 		return err
 	}
-	dest, err := j.enter(ctx, to)
+	open := j.reopen
+	if to.info == nil {
+		open = j.mkdir
+	}
+	dest, err := open(ctx, to, want, mark)
 	if err != nil {
 		return err
 	}
+	defer dest.close()
 	var children sync.WaitGroup
-	err = j.merge(ctx, &children, source, dest, to.info != nil)
+	err = j.merge(ctx, &children, from, source, dest)
 	children.Wait()
-	if err != nil || j.DryRun || ctx.Err() != nil {
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
-	// Through the directory itself, since its name may lead elsewhere by now.
-	return j.finish(ctx, from, entry{dir: dest, name: ".", info: to.info})
+	return j.finish(ctx, dest)
 }
 
-// enter makes sure that a directory exists and can be written.
-func (j *Job) enter(ctx context.Context, to entry) (dest dir, err error) {
-	switch {
-	case to.info == nil:
-		err = j.change("mkdir", to, func() error { return to.dir.mkdir(ctx, to.name, unfinished) })
-		if j.DryRun {
-			return imagined{dir: to.dir, name: to.name}, nil
-		}
-	case to.info.Mode()&0o700 != 0o700 && !j.DryRun:
-		err = to.dir.chmod(ctx, to.name, to.info.Mode()|0o700)
+// A destDir is a directory that is being filled.
+type destDir struct {
+	dir
+	self    entry  // with the work and the default ACL that hold inside it
+	marked  bool   // it is the top of its work
+	final   *attrs // to be given when it is full, if any
+	refusal error  // why it cannot be given its source's attributes
+}
+
+func (j *Job) mkdir(ctx context.Context, to entry, want attrs, mark string) (*destDir, error) {
+	if err := checkKept(ctx, to, want); err != nil {
+		return nil, err
 	}
+	dest := &destDir{dir: imagined{to.dir}, self: to, marked: mark != "", final: &want}
+	if to.work == nil {
+		dest.self.work = &ownWork{mark: mark}
+	}
+	return dest, j.change("mkdir", to, func() error {
+		f, err := to.dir.mkdir(ctx, to.name, mark)
+		if err != nil {
+			return err
+		}
+		defer f.close()
+		dest.dir, err = f.enter(ctx)
+		return err
+	})
+}
+
+// reopen prepares a directory that was already there.
+func (j *Job) reopen(ctx context.Context, to entry, want attrs, mark string) (_ *destDir, err error) {
+	f, d, err := enter(ctx, to)
 	if err != nil {
 		return nil, err
 	}
-	return to.dir.sub(ctx, to.name)
+	defer f.close()
+	defer func() {
+		if err != nil {
+			d.close()
+		}
+	}()
+	dest := &destDir{dir: d, self: to, marked: mark != "" && d.hasMark(ctx, mark)}
+	if dest.marked {
+		dest.self.work = &ownWork{mark: mark}
+	}
+	// Under the copy's own work, every directory has inherited the same default ACL.
+	if dest.self.work == nil && !j.Archive {
+		if dest.self.forbidden, err = forbiddenIn(ctx, f); err != nil {
+			return nil, err
+		}
+	}
+	mode := f.info().mode &^ fs.ModeType
+	switch {
+	case dest.self.work != nil:
+		dest.final = &want
+	case j.Archive:
+		// Before anything goes into it, as it may be open to more people than its source is.
+		err := j.restrict(ctx, f, to, want)
+		public := want.mode&0o055 == 0o055 && want.access == nil
+		if _, lost := errors.AsType[*LossError](err); err != nil && (!public || !lost && !errors.Is(err, fs.ErrPermission)) {
+			return nil, err
+		} else if err != nil {
+			dest.refusal = err
+			return dest, nil
+		}
+		dest.final, mode = &want, want.mode
+	case mode&ownerOnly != ownerOnly:
+		dest.final = &attrs{mode: mode}
+	}
+	if mode&ownerOnly == ownerOnly || j.DryRun {
+		return dest, nil
+	}
+	return dest, f.set(ctx, client.Attrs{Mode: new(mode | ownerOnly)})
+}
+
+// forbiddenIn returns the permissions that a directory withholds from new files.
+func forbiddenIn(ctx context.Context, f file) (fs.FileMode, error) {
+	value, err := f.xattr(ctx, acl.DefaultXattr)
+	if err != nil {
+		return 0, err
+	}
+	defaults, err := acl.Parse(value)
+	if defaults == nil {
+		return 0, err
+	}
+	return fs.ModePerm &^ fs.FileMode(defaults.Mode()), nil
+}
+
+// restrict gives a directory all its attributes but the times.
+func (j *Job) restrict(ctx context.Context, f file, to entry, want attrs) error {
+	want.mtime = time.Time{}
+	steps, err := stepsTo(ctx, f, want)
+	if err != nil || len(steps) == 0 {
+		return err
+	}
+	if err := checkKept(ctx, to, want); err != nil {
+		return err
+	}
+	return j.change("attrs", to, func() error { return takeSteps(steps) })
 }
 
 // merge starts the work for each name in either directory. The destination's
 // listing is always ahead of the names being added to it, so it never shows them.
 // An error in the source's ends the merge, so nothing is deleted on its strength.
-func (j *Job) merge(ctx context.Context, children *sync.WaitGroup, source, dest dir, existed bool) error {
-	var there fs.FileInfo
+func (j *Job) merge(ctx context.Context, children *sync.WaitGroup, from entry, source dir, dest *destDir) error {
+	var there *info
 	var destErr error
 	advance := func() {}
-	if existed {
+	if dest.self.info != nil {
 		next, stop := iter.Pull2(dest.list(ctx))
 		defer stop()
 		advance = func() { there, destErr, _ = next() }
 		advance()
 	}
+	// A run that was killed may have left partial files. A local listing is read whole
+	// before any work starts, so it has none of this run's.
+	tidies := dest.self.work != nil && !dest.self.onGrid()
 	extra := func() {
-		if e := (entry{dir: dest, name: there.Name()}); j.Delete {
-			j.crew.Leaf(ctx, children, 1, func() { j.fail(ctx, j.remove(ctx, e)) })
+		if j.Delete || tidies && isPartial(there.name) {
+			j.startRemoval(ctx, children, dest.self.child(dest.dir, there.name, there))
 		}
 		advance()
 	}
-	for info, err := range source.list(ctx) {
+	for i, err := range source.list(ctx) {
 		if err != nil {
 			return err
 		}
-		for there != nil && there.Name() < info.Name() {
+		for there != nil && there.name < i.name {
 			extra()
 		}
-		to := entry{dir: dest, name: info.Name()}
-		if there != nil && there.Name() == info.Name() {
+		to := dest.self.child(dest.dir, i.name, nil)
+		if there != nil && there.name == i.name {
 			to.info = there
 			advance()
 		}
 		if destErr != nil || ctx.Err() != nil {
 			return destErr
 		}
-		j.start(ctx, children, entry{dir: source, name: info.Name(), info: info}, to)
+		if !j.excluded.match(to.below, i) && !strings.HasPrefix(i.name, markPrefix) {
+			j.start(ctx, children, from.child(source, i.name, i), to)
+		}
 	}
-	for j.Delete && there != nil {
+	for (j.Delete || tidies) && there != nil {
 		extra()
 	}
 	return destErr
 }
 
-// finish gives a directory its source's time and then its mode, so that at every
-// moment one or the other shows it to be a copy.
-func (j *Job) finish(ctx context.Context, from, to entry) error {
-	want, err := from.dir.stat(ctx, from.name) // a listing's directory times may lag
-	if err != nil {
-		return err
+// finish gives a directory its attributes, now that all that is under it has arrived or failed.
+func (j *Job) finish(ctx context.Context, dest *destDir) error {
+	if dest.final == nil || j.DryRun {
+		return dest.refusal
 	}
-	have, err := to.dir.stat(ctx, to.name)
-	if err != nil {
-		return err
-	}
-	// A group that the destination hands down is the project's, so it stays.
-	mode := want.Mode()&keptDirBits | have.Mode()&fs.ModeSetgid
-	err = setAttrs(ctx, to, have, mode, want.ModTime())
-	if to.info != nil && errors.Is(err, fs.ErrPermission) {
-		return nil // someone else's directory, which the caller may only add to
-	}
-	return err
-}
-
-func setAttrs(ctx context.Context, e entry, have fs.FileInfo, mode fs.FileMode, modTime time.Time) error {
-	if !have.ModTime().Equal(modTime) {
-		if err := e.dir.chtimes(ctx, e.name, modTime); err != nil {
+	if work := dest.self.work; dest.marked && !work.failed.Load() {
+		// Without its mark it will not be resumed, so from here on an interruption must wait.
+		ctx = context.WithoutCancel(ctx)
+		if err := dest.unmark(ctx, work.mark); err != nil {
 			return err
 		}
 	}
-	if have.Mode()&^fs.ModeType == mode {
-		return nil
+	f, err := dest.find(ctx, ".")
+	if err != nil {
+		return err
 	}
-	return e.dir.chmod(ctx, e.name, mode)
+	defer f.close()
+	return update(ctx, f, *dest.final)
 }

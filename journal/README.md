@@ -96,6 +96,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 ## Operating
 
 - [status-without-a-primary](status-without-a-primary.md): `twinfs status` asks every metadata server.
+- [status-from-the-rules](status-from-the-rules.md): what `twinfs status` says of saves and remedies is computed, and tested against the protocol.
 - [protocol-versions](protocol-versions.md): every connection agrees on a version in its TLS handshake, and `status` shows who is refused.
 - [watching-without-slowing](watching-without-slowing.md): metrics, the console and the audit log.
 - [following-the-guide](following-the-guide.md): what fresh machines and a real systemd found wrong.

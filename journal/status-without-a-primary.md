@@ -23,3 +23,5 @@ all was up and safe, and a script that took the other site away on that word got
 - A gap of 40 ms remained for a lone store, which `twinfs check` then hit. So a store is `unknown` from when its stream
   ends.
 - Counting unheard stores as single-site files was rejected: it would raise a false alarm after every failover.
+
+**Later.** Its sentences about saves and remedies were written by hand for each fault, and some were false. They are now [computed](status-from-the-rules.md).

@@ -76,7 +76,7 @@ func printPlan(w io.Writer, grid *config.Grid) error {
 	}
 	fmt.Fprintf(w, "\nWith credentials/admin.pem, `twinfs status` and `twinfs mount DIR --site %s` then work.\n", grid.Sites[0])
 	fmt.Fprintln(w, "Keep authority.pem off those machines: it can issue any credential.")
-	for _, warning := range provision.SharedHosts(grid) {
+	for _, warning := range append(provision.SharedHosts(grid), provision.TooFewStores(grid)...) {
 		fmt.Fprintln(w, "warning:", warning)
 	}
 	return nil

@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // Machines says where the nodes of a real grid run.
@@ -106,6 +108,22 @@ func SharedHosts(g *config.Grid) []string {
 		})
 		if j >= 0 {
 			warnings = append(warnings, fmt.Sprintf("%s and %s share %s, so they will fail together", g.Nodes[j].Name, a.Name, hostOf(a)))
+		}
+	}
+	return warnings
+}
+
+// TooFewStores warns of each site that could not take saves while the other is away.
+func TooFewStores(g *config.Grid) (warnings []string) {
+	var stores [2]int
+	for _, n := range g.Stores() {
+		site, _ := g.SiteIndex(n.Site)
+		stores[site]++
+	}
+	for i, site := range g.Sites {
+		if !wire.SiteSet(i).CoveredBy(stores) {
+			warnings = append(warnings, fmt.Sprintf("%s has %s, and a site that goes on alone needs two: every save will fail while %s is away",
+				site, human.Count(stores[i], "store"), g.Sites[1-i]))
 		}
 	}
 	return warnings

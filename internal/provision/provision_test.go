@@ -46,6 +46,12 @@ func TestEveryNodeOfANewGridCanStart(t *testing.T) {
 	if got := SharedHosts(g); len(got) != 1 || !strings.Contains(got[0], "west-store2 and west-store3") {
 		t.Errorf("the warnings are %q", got)
 	}
+	if got := TooFewStores(g); len(got) > 0 {
+		t.Errorf("the warnings are %q", got)
+	}
+	if got := TooFewStores(Plan(dir, DefaultSites, [2]int{2, 1})); len(got) != 1 || !strings.Contains(got[0], "southmere has 1 store") {
+		t.Errorf("with one store at a site, the warnings are %q", got)
+	}
 	again, _ := machines().Plan(dir)
 	if _, err := Create(again, time.Hour); err == nil || !strings.Contains(err.Error(), "never overwritten") {
 		t.Errorf("a second grid in the same folder gave %v", err)

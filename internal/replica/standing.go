@@ -106,6 +106,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		voter := &wire.VoterStatus{
 			Name: r.Names[seat], Heard: r.voter.Heard(now, seat), Recovering: g.GetRecovering(), Blank: g.GetBlank(),
 			InSync: roster.InSync(committed).Has(seat), Whole: g.GetJournal().GetWhole(), Last: g.GetJournal().GetLast(),
+			Vouched: g.GetJournal().GetVouched(),
 		}
 		// The roster lists a restarted server until it is dropped, whatever its disk now holds.
 		if p := r.primary; p != nil && p.others().Has(seat) && voter.InSync {

@@ -1,6 +1,10 @@
 package roster
 
-import "time"
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/wire"
+)
 
 // recover ends the recovery once the voter has learned, from peers who know
 // that it has restarted, everything that it may have promised before.
@@ -74,6 +78,23 @@ func (v *Voter) soleSiteSuffices(present, blank Seats) bool {
 	// Two empty disks may have been the two that had a commit.
 	return (blank & trio).Count() <= 1
 }
+
+// Voting returns those of some running voters that vote, or will once they have heard from
+// one another, if all have a roster that lists inSync and no change of it is under way.
+func Voting(inSync, running, recovering, blank Seats) Seats {
+	for seat := range (running & recovering).All() {
+		v := Voter{Config: Config{Seat: seat}, blank: blank.Has(seat)}
+		v.log.base = &wire.RosterEntry{Roster: &wire.Roster{InSync: uint32(inSync)}}
+		if v.enough(running.Without(seat), blank&running.Without(seat)) {
+			// It is no longer blank, which may be enough for others.
+			return Voting(inSync, running, recovering.Without(seat), blank.Without(seat))
+		}
+	}
+	return running &^ recovering
+}
+
+// IsMajority reports whether the seats are enough to change the roster.
+func (s Seats) IsMajority() bool { return s.Count() >= majority }
 
 // forcedTerms is how far a forced promotion moves the term on, so that its
 // entries prevail over any that only the lost voters know of.

@@ -2,10 +2,8 @@ package status
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/roster"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -47,16 +45,15 @@ func (s *survey) explain(r *Report) {
 		s.explainReadOnly(r)
 	case r.Mode == SingleSite:
 		s.explainSingleSite(r)
-	case r.SingleSiteFiles > 0 || r.StoresInSurvey > 0:
-		r.Summary = "New saves are safe at both sites. Older files are still being copied."
+		s.explainSaves(r)
 	default:
-		r.Summary = "Every saved file is safe at both sites."
+		s.explainSaves(r)
 	}
 	s.explainDisks(r)
 	for i, site := range s.grid.Sites {
 		if !r.down(site) && !r.cutOff(site) {
 			explainServers(r, site)
-			explainStores(r, site, s.otherSite(site))
+			explainStores(r, site)
 		}
 		if wire.Sites(s.best.Debts.GetKeptSites()).Has(i) {
 			r.why("Since a forced promotion or a restore, %s deletes nothing, so that what was given up can be recovered.", site)
@@ -104,7 +101,6 @@ func (s *survey) otherSite(site string) string {
 
 func (s *survey) explainSingleSite(r *Report) {
 	here, away := r.LeaseSite, s.otherSite(r.LeaseSite)
-	r.Summary = fmt.Sprintf("Saves go on, but reach only %s. They survive the loss of a server, not of that site.", here)
 	switch {
 	case r.OnlySite == here:
 	case r.down(away):
@@ -117,50 +113,6 @@ func (s *survey) explainSingleSite(r *Report) {
 		r.why("%s has no running store, and cannot rejoin without one.", away)
 	default:
 		r.why("%s is back, and rejoins as soon as its metadata has caught up.", away)
-	}
-}
-
-func (s *survey) explainReadOnly(r *Report) {
-	r.Summary = "Writes are refused. Closed files can be read, flagged as possibly stale."
-	if s.best.Serving {
-		r.Summary = "Writes are refused. Closed files can be read."
-	}
-	lost := slices.IndexFunc(s.grid.Sites[:], r.down)
-	switch {
-	case lost >= 0:
-		s.explainLostSite(r, lost)
-	case !s.best.Serving:
-		r.why("No server holds the write lease. After a failure or a restart, that lasts a few seconds.")
-		r.todo("Ask again shortly. If it lasts, check the paths between the sites and the witness.")
-	}
-	if s.best.WaitingFor != "" {
-		r.why("%s reports: %s.", s.best.Server, s.best.WaitingFor)
-	}
-}
-
-// explainLostSite says why the site that is left cannot take writes alone.
-func (s *survey) explainLostSite(r *Report, lost int) {
-	away, here := s.grid.Sites[lost], s.grid.Sites[1-lost]
-	switch {
-	case wire.Sites(s.best.Sites) == wire.SiteSet(lost):
-		r.why("%s is down or out of reach, and it alone has the newest changes: %s was away when they were saved.", away, here)
-		r.risk("Whatever was saved at %s while %s was away. None of it is lost if %s's disks come back.", away, here, away)
-		r.todo("Bring %s back. Only if it is gone for good, give those changes up: `twinfs promote %s --lose %s`.", away, here, away)
-	case len(r.names("witness", "", Down)) > 0:
-		r.why("%s and the witness are both down or out of reach, so %s cannot tell that it is the only writer.", away, here)
-		r.todo("Bring back %s. The witness is enough only if it has not restarted. Nothing saved is lost.", away)
-	case len(r.names("meta", here, Down)) > 0:
-		r.why("%s is down or out of reach, and %s has one metadata server left. A change must be put on two machines.", away, here)
-		r.todo("Bring back %s, or %s's other metadata server; `twinfs node replace` puts that on another machine. Nothing saved is lost.", away, here)
-	case voterIn(s.best, s.grid.Voters()[roster.Witness].Name).GetBlank():
-		r.why("%s is down or out of reach, and the witness, whose disk is empty, cannot vouch that %s has the newest changes.", away, here)
-		r.todo("Bring %s back. To go on without it, `twinfs promote %s --lose %s`. That loses nothing if %[2]s was the last to take writes, and its disks are not from a backup.", away, here, away)
-	case wire.Sites(s.best.Sites) == wire.BothSites && len(r.names("witness", "", CatchingUp)) > 0:
-		r.why("%s is down or out of reach, and the witness, having restarted, cannot vouch that %s has the newest changes.", away, here)
-		r.todo("Bring %s back. If it is gone for good, `twinfs promote %s` says what going on without it would risk.", away, here)
-	default:
-		r.why("%s is down or out of reach, and %s has yet to take over.", away, here)
-		r.todo("Ask again shortly: writes resume by themselves once the nodes at %s and the witness have caught up.", here)
 	}
 }
 
@@ -182,35 +134,20 @@ func explainServers(r *Report, site string) {
 	}
 }
 
-func explainStores(r *Report, site, other string) {
+func explainStores(r *Report, site string) {
 	if down := r.soundNames("store", site, Down, Gone); len(down) > 0 {
 		r.why("%s down.", are(down))
 		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
 	}
 	var full []string
-	usable := 0
 	for _, n := range r.Nodes {
-		switch {
-		case n.Role != "store" || n.Site != site || n.State != Up:
-		case n.Full:
+		if n.Role == "store" && n.Site == site && n.State == Up && n.Full {
 			full = append(full, n.Name)
-		default:
-			usable++
 		}
 	}
 	if len(full) > 0 {
 		r.why("%s full.", are(full))
 		r.todo("Delete files, or add a store at %s.", site)
-	}
-	switch {
-	case r.Mode == TwoSite && usable == 0:
-		if len(r.names("store", site, Unknown)) == 0 {
-			r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)
-			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, other)
-		}
-		r.risk("No store at %s can take a copy, so saves that need one wait or fail.", site)
-	case r.Mode == SingleSite && site == r.LeaseSite && usable < 2:
-		r.risk("A save needs two stores at %s and has %d, so saves wait or fail.", site, usable)
 	}
 }
 

@@ -51,6 +51,11 @@ type Report struct {
 	// Gateways has the URL of each, by name.
 	Gateways map[string]string `json:"gateways,omitempty"`
 
+	Saves Saves `json:"saves"`
+	// ResumesWith is set if the grid is read-only for want of voters. Starting all of any
+	// one list, on the disks that they had, is enough.
+	ResumesWith [][]string `json:"resumes_with,omitempty"`
+
 	Summary string   `json:"summary"`
 	Why     []string `json:"why"`
 	AtRisk  []string `json:"at_risk"`
@@ -168,6 +173,7 @@ func (s *survey) report() *Report {
 	r.Nodes = append(r.Nodes, s.stores(r)...)
 	r.Nodes = append(r.Nodes, s.gateways()...)
 	s.addBuilds(r)
+	r.Saves = s.saves(r)
 	s.explain(r)
 	if r.StoresInSurvey > 0 {
 		r.SingleSiteFiles = max(r.SingleSiteFiles, 1) // scripts take zero to mean safe

@@ -69,7 +69,7 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 	}
 	status := &wire.Status{
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
-		Sites: uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 3, Seq: s.committed},
+		Sites: uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
 	if s.empty {
 		status.Epoch = 0
@@ -79,7 +79,8 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 		if n.Role != "store" {
 			status.Voters = append(status.Voters, &wire.VoterStatus{
 				Name: n.Name, Heard: s.hears(server, n.Name), Recovering: among(s.recovering, n.Name), Whole: true,
-				InSync: atSite && sites.Has(site) && !among(s.down, n.Name), Last: &wire.Position{Epoch: 2, Seq: s.journals[n.Name]},
+				Vouched: !among(s.recovering, n.Name),
+				InSync:  atSite && sites.Has(site) && (s.primary == "" || !among(s.down, n.Name)), Last: &wire.Position{Epoch: 2, Seq: s.journals[n.Name]},
 			})
 			continue
 		}
@@ -126,7 +127,7 @@ var faults = []struct {
 	{"nothing is wrong", scene{primary: north1},
 		TwoSite, list{"Every saved file is safe at both sites", "northgate, held by northgate-meta1 in epoch 3"}},
 	{"a store dies", scene{primary: north1, down: list{"southmere-store2"}},
-		TwoSite, list{"southmere-store2 is down", "Start southmere-store2 again"}},
+		TwoSite, list{"southmere-store2 is down", "Start southmere-store2 again", "a store that does not answer", "could not take saves alone"}},
 	{"a site's stores fill", scene{primary: north1, full: list{"southmere"}},
 		TwoSite, list{"southmere-store1 and southmere-store2 are full", "No store at southmere can take a copy", "add a store at southmere"}},
 	{"a store comes back empty", scene{primary: north1, debts: &wire.Debts{StoresInSurvey: 1}},
@@ -148,7 +149,14 @@ var faults = []struct {
 	{"only a path to the witness is cut", scene{primary: north1, cut: [][2]string{{"northgate", "witness"}}},
 		TwoSite, list{"The witness is running, but cut off from northgate", "Mend the path"}},
 	{"a site and the witness are down", scene{down: list{"southmere", "witness"}},
-		ReadOnly, list{"Writes are refused", "flagged", "southmere and the witness are both down", "Nothing saved is lost"}},
+		ReadOnly, list{"Writes are refused", "flagged", "southmere and the witness are both down", "Nothing saved is lost",
+			"they had: southmere-meta1 and southmere-meta2; or southmere-meta1 and witness; or southmere-meta2 and witness.", "they may be taking writes"}},
+	{"the witness of a sole site is down", scene{sites: northOnly, down: list{"southmere", "witness"}},
+		ReadOnly, list{"they had: southmere-meta1 and southmere-meta2; or witness."}},
+	{"a sole site has one store left", scene{primary: north1, sites: northOnly, down: list{"southmere", "northgate-store1"}},
+		SingleSite, list{"single-site: Saves fail", "need two stores there, and 1 can take them"}},
+	{"every path is cut", scene{cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}, {"southmere", "witness"}}},
+		ReadOnly, list{"northgate-meta1 does not hear southmere-meta1 and southmere-meta2"}},
 	{"a site is down, and a metadata server at the other", scene{sites: northOnly, down: list{"southmere", north2}},
 		ReadOnly, list{"must be put on two machines", "Start northgate-meta2 again, on an empty disk", "Nothing saved is lost"}},
 	{"the primary has no second machine", scene{primary: north1, unwritable: true, sites: northOnly, down: list{"southmere", north2}, waitingFor: "too few servers are in sync"},
@@ -156,7 +164,7 @@ var faults = []struct {
 	{"a site is down, and the witness restarts", scene{sites: northOnly, down: list{"southmere"}, recovering: list{"witness"}},
 		ReadOnly, list{"writes resume by themselves", "The witness has restarted"}},
 	{"the witness restarts before a dead site is dropped", scene{down: list{"southmere"}, recovering: list{"witness"}},
-		ReadOnly, list{"cannot vouch that northgate has the newest changes", "Bring southmere back"}},
+		ReadOnly, list{"cannot vouch that northgate has the newest changes", "on the disks that they had: southmere-meta1; or southmere-meta2."}},
 	{"the single-site holder dies, and the stale site returns", scene{sites: southOnly, down: list{"southmere"}},
 		ReadOnly, list{"it alone has the newest changes", "twinfs promote northgate --lose southmere"}},
 	{"the holder dies while the other site lacks contents", scene{primary: north1, sites: northOnly, down: list{"southmere"}, debts: &wire.Debts{UnreachableFiles: 7}},

@@ -193,6 +193,7 @@ func (m *VoterStatus) CloneVT() *VoterStatus {
 	r.Blank = m.Blank
 	r.InSync = m.InSync
 	r.Whole = m.Whole
+	r.Vouched = m.Vouched
 	r.Last = m.Last.CloneVT()
 	r.LagNanos = m.LagNanos
 	if len(m.unknownFields) > 0 {
@@ -564,6 +565,9 @@ func (this *VoterStatus) EqualVT(that *VoterStatus) bool {
 		return false
 	}
 	if this.Blank != that.Blank {
+		return false
+	}
+	if this.Vouched != that.Vouched {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1134,6 +1138,18 @@ func (m *VoterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Vouched {
+		i--
+		if m.Vouched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Blank {
 		i--
 		if m.Blank {
@@ -1501,6 +1517,9 @@ func (m *VoterStatus) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagNanos))
 	}
 	if m.Blank {
+		n += 3
+	}
+	if m.Vouched {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3190,6 +3209,26 @@ func (m *VoterStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Blank = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vouched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vouched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

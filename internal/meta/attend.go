@@ -91,7 +91,7 @@ func (o *office) keepAlive(c call) (reply *wire.Reply, err error) {
 	tooMany := len(holds) > fewHolds && !o.limits.holds.Allow(c.from.who, len(holds))
 	err = o.View(c.from.ctx, func(r kv.Reader) error {
 		if reply = namespace.KeepAlive(r, env, c.Request); reply.Failure == nil && !tooMany {
-			namespace.VoidFalseHolds(r, env, c.Session, holds)
+			namespace.CheckHolds(r, env, c.Session, holds)
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -105,14 +106,21 @@ func (c *call) checkTicket(ref *wire.Ref) error {
 	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
 }
 
-// VoidFalseHolds empties the holds on inodes that a session neither numbered nor has a
-// ticket for. They stay in the list, so as to count against its limit.
-func VoidFalseHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
-	holder := env.Peer.Holder()
+// CheckHolds empties the holds on inodes that a session neither numbered nor has a
+// ticket for. They stay in the list, so as to count against its limit. It gives the
+// others the user for whom the peer really acts.
+func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
+	holder, users := env.Peer.Holder(), map[uint32]uint32{}
 	for i, h := range holds {
 		if h.GetTicket() != env.Seal.Ticket(holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
 			holds[i] = nil
+			continue
 		}
+		if _, known := users[h.Uid]; !known {
+			who, _ := accounts.Resolve(r, env.Peer, &wire.Caller{Uid: h.Uid}) // nobody, if it fails
+			users[h.Uid] = who.UID
+		}
+		h.Uid = users[h.Uid]
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/namespace/quota"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -21,6 +22,21 @@ func (n *inode) charge() quota.Charge {
 		c.DeletedBytes, c.DeletedFiles = c.Bytes, c.Files
 	}
 	return c
+}
+
+// ByteQuota returns how many bytes a user may have, or zero if no limit is known.
+func ByteQuota(r kv.Reader, uid uint32) uint64 {
+	a, _ := quota.Load(r.Peek, quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)})
+	return uint64(a.MaxBytes)
+}
+
+// Owner returns an inode's owner.
+func Owner(r kv.Reader, ino uint64) (uid uint32, exists bool) {
+	n, err := loadInode(r, ino)
+	if err != nil {
+		return 0, false
+	}
+	return n.uid, true
 }
 
 // chargeIn returns the charge for an empty file that the caller makes in dir.

@@ -66,7 +66,7 @@ func (k *keeper) nextCandidates(ctx context.Context, span catalog.Span) (s *cata
 		return nil, nil, err
 	}
 	for i, c := range seen {
-		c.InUse = verdicts[i] != catalog.Delete || k.inUse(s, c.Dead)
+		c.InUse = verdicts[i] != catalog.Delete || k.inUse(ctx, s, c.Dead)
 		if verdicts[i] == catalog.TakeBack || !c.InUse {
 			candidates = append(candidates, c)
 		} else {
@@ -80,16 +80,12 @@ func (k *keeper) nextCandidates(ctx context.Context, span catalog.Span) (s *cata
 // inUse reports whether a reader may have a layout with a dead copy, or a writer may
 // yet commit it. Until the clients at its site have had time to say what they hold,
 // since the promotion and since the site came into sync, any may.
-func (r *Repairer) inUse(s *catalog.Store, d catalog.Dead) bool {
+func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) bool {
 	sc := r.scene.Load()
 	if !sc.sites.Has(s.Site) || r.clock.now()-sc.since[s.Site] <= r.tuning.Grace {
 		return true
 	}
-	version, held := r.primary.Held(d.Ino)
-	if held && version < d.Version {
-		return true
-	}
-	return d.Orphan && (r.busy.has(d.BlobName) || r.urged.has(d.BlobName) || held && r.primary.SessionAlive(d.ID.Session))
+	return d.Orphan && (r.busy.has(d.BlobName) || r.urged.has(d.BlobName)) || r.primary.Retains(ctx, s.ID, d)
 }
 
 // delete has the candidates judged, and deletes those that are condemned. It returns

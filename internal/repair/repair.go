@@ -43,9 +43,8 @@ type Primary interface {
 	// Update runs a transaction, and returns once it is committed. If do fails,
 	// nothing is written.
 	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
-	// Held returns the oldest layout of a file that a live session is using.
-	Held(ino uint64) (version uint64, held bool)
-	SessionAlive(id uint64) bool
+	// Retains reports whether a dead copy is to stay for a client that has its file open.
+	Retains(ctx context.Context, store uint32, d catalog.Dead) bool
 	// Changes returns how many clients' changes have been answered, and how long
 	// they took in all.
 	Changes() (count uint64, took time.Duration)

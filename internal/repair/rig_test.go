@@ -177,8 +177,11 @@ func (g *rig) Held(ino uint64) (version uint64, ok bool) {
 
 func (g *rig) Changes() (uint64, time.Duration) { return 0, 0 }
 
-func (g *rig) SessionAlive(id uint64) bool { return id == session }
-func (g *rig) Close() error                { return nil }
+func (g *rig) Retains(_ context.Context, _ uint32, d catalog.Dead) bool {
+	version, held := g.Held(d.Ino)
+	return held && (version < d.Version || d.Orphan && d.ID.Session == session)
+}
+func (g *rig) Close() error { return nil }
 
 func (g *rig) Pick(_ context.Context, site int, not ...uint32) (*wire.StoreInfo, error) {
 	g.mu.Lock()

@@ -2394,6 +2394,7 @@ type Hold struct {
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Ticket        uint64                 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // as in a Ref; without it the hold is ignored
+	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`        // as in a Caller: whom the old generations and uncommitted uploads count against
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2445,6 +2446,13 @@ func (x *Hold) GetVersion() uint64 {
 func (x *Hold) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Hold) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
 	}
 	return 0
 }
@@ -3911,11 +3919,12 @@ const file_meta_proto_rawDesc = "" +
 	"TakeInodes\"\x0e\n" +
 	"\fCloseSession\"2\n" +
 	"\tKeepAlive\x12%\n" +
-	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"J\n" +
+	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\\\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\"\xf1\x03\n" +
+	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xf1\x03\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +

@@ -1,6 +1,6 @@
 // Package tenancy is the primary's knowledge of which clients are alive and which
 // files they have open. It ends the sessions that fall silent, and reclaims the
-// files that have no name and that nobody holds. It also drives the namespace's
+// files that have no name and that nobody holds. It limits what stores keep for open files. It also drives the namespace's
 // other slow work: expiring the trash, and counting the files of new projects.
 //
 // None of this knowledge is durable. A new primary starts every clock afresh, and
@@ -11,9 +11,9 @@ package tenancy
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/catalog"
@@ -49,8 +49,18 @@ type Keeper struct {
 	mu       sync.Mutex
 	surveyed bool // tenants has every session that was open when the term began
 	tenants  map[uint64]*tenant
-	holds    map[uint64]map[uint64]uint64 // inode, session: oldest layout version
-	silent   int                          // tenants that have not reported in this term
+	holds    map[uint64]map[uint64]hold // by inode, then session
+	silent   int                        // tenants that have not reported in this term
+
+	retaining  sync.Mutex // never held with mu
+	retained   retained
+	complained time.Time
+	capacity   atomic.Uint64 // of all the stores
+}
+
+type hold struct {
+	version uint64 // the oldest layout in use
+	uid     uint32
 }
 
 type tenant struct {
@@ -67,7 +77,8 @@ type tenant struct {
 func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Keeper {
 	return &Keeper{
 		primary: primary, tuning: tuning, log: log,
-		tenants: map[uint64]*tenant{}, holds: map[uint64]map[uint64]uint64{},
+		tenants: map[uint64]*tenant{}, holds: map[uint64]map[uint64]hold{},
+		retained: retained{map[copyName]retainedCopy{}, map[purpose]usage{}},
 	}
 }
 
@@ -127,15 +138,15 @@ func (k *Keeper) Keep(session uint64, holds []*wire.Hold) error {
 // The caller holds t.reporting.
 func (k *Keeper) replaceHolds(session uint64, t *tenant, holds []*wire.Hold) {
 	if !slices.EqualFunc(t.holds, holds, (*wire.Hold).EqualVT) {
-		oldest := make(map[uint64]uint64, len(holds))
+		oldest := make(map[uint64]hold, len(holds))
 		for _, h := range holds {
-			if version, ok := oldest[h.GetIno()]; !ok || h.GetVersion() < version {
-				oldest[h.GetIno()] = h.GetVersion()
+			if other, ok := oldest[h.GetIno()]; !ok || h.GetVersion() < other.version {
+				oldest[h.GetIno()] = hold{h.GetVersion(), h.GetUid()}
 			}
 		}
 		k.inSteps(holds, func(ino uint64) {
 			if k.holds[ino] == nil {
-				k.holds[ino] = map[uint64]uint64{}
+				k.holds[ino] = map[uint64]hold{}
 			}
 			k.holds[ino][session] = oldest[ino]
 		})
@@ -179,24 +190,11 @@ func (k *Keeper) forget(session uint64, t *tenant) {
 	delete(k.tenants, session)
 }
 
-// Held returns the oldest version of an inode's layout that anyone may be reading.
-func (k *Keeper) Held(ino uint64) (version uint64, held bool) {
+// held reports whether anyone may have an inode open.
+func (k *Keeper) held(ino uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if !k.surveyed || k.silent > 0 {
-		return 0, true
-	}
-	if len(k.holds[ino]) == 0 {
-		return 0, false
-	}
-	return slices.Min(slices.Collect(maps.Values(k.holds[ino]))), true
-}
-
-// SessionAlive reports whether a session may still make changes.
-func (k *Keeper) SessionAlive(session uint64) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return !k.surveyed || k.tenants[session] != nil
+	return !k.surveyed || k.silent > 0 || len(k.holds[ino]) > 0
 }
 
 // Run ends sessions and reclaims files until ctx ends.
@@ -207,6 +205,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	chores.Go(func() { k.every(ctx, k.tuning.Grace/4, "reclaiming deleted files", orphans.reclaim) })
 	chores.Go(func() { k.every(ctx, k.tuning.Grace/4, "emptying the trash", k.expireTrash) })
 	chores.Go(func() { k.every(ctx, adoptionPoll, "counting new projects", k.adopt) })
+	chores.Go(func() { k.every(ctx, k.askedEvery(), "counting retained copies", k.reviewRetained) })
 	chores.Wait()
 }
 

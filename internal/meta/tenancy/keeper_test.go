@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/catalog"
 	"github.com/twinfs/twinfs/internal/config"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -17,8 +18,13 @@ func TestANewPrimaryHoldsEverythingUntilOldSessionsHaveReported(t *testing.T) {
 		k := New(nil, tuning, slog.New(slog.DiscardHandler))
 		expect := func(ino, version uint64, held bool) {
 			t.Helper()
-			if v, h := k.Held(ino); v != version || h != held {
-				t.Fatalf("Held(%d) = %d, %v", ino, v, h)
+			// The copies that layouts from that version on lack are free to go.
+			retains := func(version uint64) bool {
+				purposes, known := k.purposes(catalog.Dead{BlobName: catalog.BlobName{Ino: ino}, Version: version})
+				return !known || len(purposes) > 0
+			}
+			if k.held(ino) != held || retains(version+1) != held || version > 0 && retains(version) {
+				t.Fatalf("inode %d should be held from version %d: %v", ino, version, held)
 			}
 		}
 		expect(7, 0, true)

@@ -55,7 +55,7 @@ func (o *orphanage) reclaim(ctx context.Context) error {
 	var due, miscounted []uint64
 	for _, ino := range orphans {
 		first, known := o.since[ino]
-		_, held := o.Held(ino)
+		held := o.held(ino)
 		if held || !known {
 			first = now
 		}
@@ -74,7 +74,7 @@ func (o *orphanage) reclaim(ctx context.Context) error {
 	return errors.Join(err, finishAll(ctx, o.primary, due, stepsPerTxn, namespace.Reclaim))
 }
 
-// reportedOpen is Held without the benefit of the doubt.
+// reportedOpen is held without the benefit of the doubt.
 func (k *Keeper) reportedOpen(ino uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -176,7 +176,7 @@ func (g *grid) enrol(ctx context.Context) error {
 			return err
 		}
 	}
-	return g.run(ctx, "quota set user mallory --bytes 1GiB")
+	return nil
 }
 
 var root = &wire.Ref{Ino: wire.RootIno}

@@ -55,6 +55,11 @@ func Measure(ctx context.Context, o Options, load Load) (r Result, err error) {
 		return r, err
 	}
 	defer func() { err = errors.Join(err, g.stop()) }()
+	if load.quota > 0 {
+		if err := g.run(ctx, fmt.Sprint("quota set user mallory --bytes ", load.quota)); err != nil {
+			return r, err
+		}
+	}
 	ada, err := newSaver(g.site)
 	if err != nil {
 		return r, err

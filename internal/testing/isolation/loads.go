@@ -29,6 +29,7 @@ type Load struct {
 
 	processes int  // if more than one
 	storeDown bool // one is killed once she has prepared, and before the quiet measurement
+	quota     int  // her bytes, if they are limited
 	act       func(*actor)
 }
 
@@ -41,13 +42,16 @@ var Loads = []Load{
 	{Name: "wide-large", What: "3,300 open files of 257 KiB on Ada's mount", processes: 33, act: wideJob(100, blobio.SmallBlob+1024)},
 	{Name: "wide-many", What: "30,000 open files of 16 KiB on Ada's mount", processes: 60, act: wideJob(500, 16<<10)},
 	{Name: "gateway", What: "a deep DELETE, listings with a long link, junk tokens and digests of a hole", act: abuseGateway},
-	{Name: "uncommitted", What: "uploads that are never committed, past her quota", act: neverCommit},
-	{Name: "held", What: "overwrites of a file whose first generation she holds, past her quota", act: holdGenerations},
+	{Name: "uncommitted", What: "uploads that are never committed, past her quota", quota: hoardQuota, act: neverCommit},
+	{Name: "held", What: "overwrites of a file whose first generation she holds, past her quota", quota: hoardQuota, act: holdGenerations},
 	{Name: "pieces", What: "with a store down, updates in place and opens of a file of many blobs", storeDown: true, act: manyBlobs},
 	{Name: "waiting", What: "with a store down, 5,000 saves at a time that may wait for repair", storeDown: true, act: waitForRepair},
 }
 
-const maxEdits = 1 << 16
+const (
+	maxEdits   = 1 << 16
+	hoardQuota = 256 << 20
+)
 
 // scatter writes single bytes, with a hole after each.
 func (a *actor) scatter(file *wire.Ref, from uint64) error {
@@ -178,7 +182,7 @@ func (a *actor) uploader(size int) func(file *wire.Reply) (*wire.Upload, error) 
 }
 
 // hoard holds a file as it was made, and uploads 100 MiB a second for it. It runs until she has
-// sent twice her quota, and notes how much the stores have grown once they have settled.
+// sent 2 GiB, and notes how much the stores have grown once they have settled.
 func (a *actor) hoard(then func(file *wire.Ref, u *wire.Upload) error) {
 	const size, enough = 4 << 20, 2 << 30
 	a.connect()
@@ -191,8 +195,8 @@ func (a *actor) hoard(then func(file *wire.Ref, u *wire.Upload) error) {
 		<-pace.C
 		check(then(file.Attr.Ref(), must(upload(file))))
 	}
-	wait.Sleep(a.ctx, 3*a.grid.Tuning.Grace)
-	a.note = fmt.Sprintf("of %d MiB that she sent, with a quota of 1024, each site still has %d", enough>>20, a.storedIn(size)>>20/2)
+	wait.Sleep(a.ctx, 5*a.grid.Tuning.Grace)
+	a.note = fmt.Sprintf("of %d MiB that she sent, with a quota of %d, each site still has %d", enough>>20, hoardQuota>>20, a.storedIn(size)>>20/2)
 }
 
 // storedIn adds up the stores' files that each hold one blob of the given size.

@@ -1,0 +1,176 @@
+package tenancy
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace"
+)
+
+// Stores keep two kinds of copy that no file has, and so no quota counts: uploads that are not yet
+// committed, and the old generations of files that are open. Each is retained only on behalf of
+// a user who has the file open, and counts against that user. What is retained stays so, and at the
+// limit it is newer copies that go. A reader thus keeps the generation that it opened, and
+// loses those that came and went after it.
+
+const (
+	// leeway is what a user may have beyond their quota. It covers the bytes that a program
+	// has overwritten in its open files since they were last saved.
+	leeway = 512 << 20
+	// unlimitedShare is the part of all the stores' capacity for a user who has no quota.
+	unlimitedShare = 8
+	// maxRetained bounds the primary's memory for one user's copies of one kind.
+	maxRetained = 1 << 20
+)
+
+// A purpose is whom a copy is retained for, and why. The two kinds are counted apart, so
+// that what a user reads cannot cost them what they have written.
+type purpose struct {
+	uid    uint32
+	upload bool
+}
+
+type copyName struct {
+	store  uint32
+	serial uint64
+}
+
+type retainedCopy struct {
+	purpose
+	size  uint64
+	asked time.Time
+}
+
+type usage struct{ copies, bytes uint64 }
+
+// retained is the copies that have been asked about of late. Deletion asks again and again
+// about each that it has to leave, so one that is no longer asked about has been committed
+// or deleted.
+type retained struct {
+	copies map[copyName]retainedCopy
+	usage  map[purpose]usage
+}
+
+func (r *retained) add(name copyName, c retainedCopy) {
+	r.remove(name)
+	u := r.usage[c.purpose]
+	r.copies[name], r.usage[c.purpose] = c, usage{u.copies + 1, u.bytes + c.size}
+}
+
+func (r *retained) remove(name copyName) {
+	c, ok := r.copies[name]
+	if !ok {
+		return
+	}
+	delete(r.copies, name)
+	if u := r.usage[c.purpose]; u.copies > 1 {
+		r.usage[c.purpose] = usage{u.copies - 1, u.bytes - c.size}
+	} else {
+		delete(r.usage, c.purpose)
+	}
+}
+
+// Retains reports whether a dead copy is to stay for a reader who may have a layout with it,
+// or for a writer who may yet commit it.
+func (k *Keeper) Retains(ctx context.Context, store uint32, d catalog.Dead) bool {
+	purposes, known := k.purposes(d)
+	if !known {
+		return true
+	}
+	k.retaining.Lock()
+	defer k.retaining.Unlock()
+	name := copyName{store, d.Serial}
+	if c, ok := k.retained.copies[name]; ok && slices.Contains(purposes, c.purpose) {
+		k.retained.add(name, retainedCopy{c.purpose, d.Size, time.Now()})
+		return true
+	}
+	k.retained.remove(name)
+	for _, p := range purposes {
+		if k.hasRoom(ctx, p, d) {
+			k.retained.add(name, retainedCopy{p, d.Size, time.Now()})
+			return true
+		}
+	}
+	if len(purposes) > 0 && time.Since(k.complained) > time.Minute {
+		k.complained = time.Now()
+		k.log.Warn("a user has too much outside any file, so the rest is not kept",
+			"uid", purposes[0].uid, "uncommitted_uploads", purposes[0].upload, "inode", d.Ino)
+	}
+	return false
+}
+
+// purposes lists those who want a copy, unless some have yet to say what they hold.
+func (k *Keeper) purposes(d catalog.Dead) (purposes []purpose, known bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !k.surveyed || k.silent > 0 {
+		return nil, false
+	}
+	for session, h := range k.holds[d.Ino] {
+		p := purpose{uid: h.uid, upload: d.Orphan && session == d.ID.Session}
+		if (p.upload || h.version < d.Version) && !slices.Contains(purposes, p) {
+			purposes = append(purposes, p)
+		}
+	}
+	return purposes, true
+}
+
+// hasRoom gives the benefit of the doubt. A reader may hold as much as the file's owner
+// could, since a small quota is no reason not to read a large file.
+func (k *Keeper) hasRoom(ctx context.Context, p purpose, d catalog.Dead) bool {
+	u := k.retained.usage[p]
+	if u.copies >= maxRetained {
+		return false
+	}
+	room := true
+	err := k.primary.View(ctx, func(r kv.Reader) error {
+		if room = u.bytes+d.Size <= k.allowance(r, p.uid); !room && !p.upload {
+			owner, exists := namespace.Owner(r, d.Ino)
+			room = exists && u.bytes+d.Size <= k.allowance(r, owner)
+		}
+		return nil
+	})
+	return room || err != nil
+}
+
+// allowance is in bytes of copies, of which a blob has two.
+func (k *Keeper) allowance(r kv.Reader, uid uint32) uint64 {
+	if quota := namespace.ByteQuota(r, uid); quota > 0 {
+		return 2 * (min(quota, 1<<62) + leeway)
+	}
+	if capacity := k.capacity.Load(); capacity > 0 {
+		return max(capacity/unlimitedShare, 2*leeway)
+	}
+	return math.MaxUint64 // until it is known
+}
+
+// reviewRetained forgets the copies that are no longer asked about, and learns the stores' capacity.
+func (k *Keeper) reviewRetained(ctx context.Context) error {
+	k.retaining.Lock()
+	for name, c := range k.retained.copies {
+		if time.Since(c.asked) > 3*k.askedEvery() {
+			k.retained.remove(name)
+		}
+	}
+	k.retaining.Unlock()
+	return k.primary.View(ctx, func(r kv.Reader) error {
+		stores, err := catalog.Stores(r)
+		var capacity uint64
+		for _, s := range stores {
+			capacity += s.Capacity
+		}
+		if err == nil {
+			k.capacity.Store(capacity)
+		}
+		return err
+	})
+}
+
+// askedEvery is how often deletion comes back to a copy. If it is slower, less is counted.
+func (k *Keeper) askedEvery() time.Duration {
+	return max(min(k.tuning.Grace, 10*time.Second), time.Second)
+}

@@ -1,0 +1,121 @@
+package tenancy
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/catalog"
+	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/wire"
+)
+
+const (
+	ada, mallory = 2001, 2002
+	gib          = 1 << 30
+)
+
+// quotaRig is a keeper in a grid where Mallory may have 4 GiB, and Ada 100.
+type quotaRig struct {
+	*testing.T
+	*Keeper
+	Primary
+	keys     kv.Memory
+	serial   uint64
+	hers     uint64 // a file of Ada's
+	mallorys uint64
+}
+
+func (r *quotaRig) View(_ context.Context, do func(kv.Reader) error) error { return do(&r.keys) }
+
+func newQuotaRig(t *testing.T) *quotaRig {
+	r := &quotaRig{T: t}
+	env := namespace.Env{Env: catalog.Env{Now: 1, Seal: auth.NewSeal(make([]byte, 32))}, Peer: auth.Identity{Role: auth.RoleAdmin, Name: "admin"}}
+	r.keys.Update(func(tx kv.Txn) error {
+		namespace.Format(tx, 1)
+		opened := namespace.Change(tx, env, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+		var id uint64
+		do := func(req *wire.Request) {
+			id++
+			req.Id, req.Session, req.Secret = id, opened.Session, opened.Secret
+			if err := namespace.Change(tx, env, req).Failure.Err(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		enrol := func(uid uint32, quota int64) (file uint64) {
+			file = wire.FirstIno(opened.Session) + uint64(uid)
+			create := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte{byte(uid)}, Ino: file}
+			do(&wire.Request{Op: &wire.Request_Create{Create: create}})
+			do(&wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: &wire.Ref{Ino: file}, Change: &wire.AttrChange{Uid: &uid}}}})
+			do(&wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: &wire.QuotaChange{Kind: wire.Quota_USER, Id: uid, MaxBytes: &quota}}})
+			return file
+		}
+		r.hers, r.mallorys = enrol(ada, 100*gib), enrol(mallory, 4*gib)
+		return nil
+	})
+	r.Keeper = New(r, config.DefaultTuning(), slog.New(slog.DiscardHandler))
+	r.survey(nil, time.Now())
+	return r
+}
+
+// offer makes n more dead copies of a GiB each, and checks how many are retained, and that those are the first.
+func (r *quotaRig) offer(d catalog.Dead, n, want int) (copies []catalog.Dead) {
+	r.Helper()
+	for range n {
+		r.serial++
+		d.Serial, d.Size = r.serial, gib
+		copies = append(copies, d)
+	}
+	for range 2 { // asking again counts nothing twice
+		for i, d := range copies {
+			if got := r.Retains(r.Context(), 1, d); got != (i < want) {
+				r.Fatalf("copy %d is retained: %v; want %d in all", i, got, want)
+			}
+		}
+	}
+	return copies
+}
+
+func upload(ino, session uint64) catalog.Dead {
+	return catalog.Dead{BlobName: catalog.BlobName{Ino: ino, ID: catalog.BlobID{Session: session}}, Orphan: true}
+}
+
+func replaced(ino uint64) catalog.Dead {
+	return catalog.Dead{BlobName: catalog.BlobName{Ino: ino}, Version: 5}
+}
+
+func TestUncommittedUploadsCountAgainstTheirWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newQuotaRig(t)
+		r.Keep(7, []*wire.Hold{{Ino: r.hers, Uid: ada}, {Ino: r.mallorys, Uid: mallory}, {Ino: 99, Uid: mallory}})
+		r.offer(upload(r.mallorys, 8), 1, 0) // another session's
+		r.offer(upload(r.mallorys, 7), 20, 9)
+		r.offer(upload(99, 7), 1, 0)
+		r.offer(upload(r.hers, 7), 20, 20) // on the same mount
+
+		time.Sleep(time.Minute) // in which they were committed
+		r.reviewRetained(t.Context())
+		r.offer(upload(99, 7), 20, 9)
+	})
+}
+
+func TestHeldGenerationsCountAgainstTheirReader(t *testing.T) {
+	r := newQuotaRig(t)
+	r.Keep(7, []*wire.Hold{{Ino: r.mallorys, Uid: mallory}, {Ino: r.hers, Uid: mallory}})
+	kept := r.offer(replaced(r.mallorys), 20, 9)[0]
+	r.offer(replaced(r.hers), 300, 201-9) // as far as the owner's quota goes
+	r.offer(upload(r.mallorys, 7), 9, 9)  // which is counted apart
+
+	r.Keep(8, []*wire.Hold{{Ino: r.hers, Uid: ada}})
+	r.offer(replaced(r.hers), 20, 20) // Mallory has cost Ada nothing
+
+	r.Keep(7, []*wire.Hold{{Ino: r.mallorys, Uid: mallory, Version: 5}})
+	if r.Retains(t.Context(), 1, kept) {
+		t.Error("a generation outlasts its hold")
+	}
+}

@@ -51,6 +51,9 @@ func (d *Dir) Create(ctx context.Context, name string) (*File, error) {
 // OpenFile opens a file as [os.OpenFile] does. It knows the access modes,
 // O_CREATE, O_EXCL, O_TRUNC and O_APPEND. Appends from different clients never
 // overwrite or tear one another.
+//
+// O_TRUNC replaces the file whole: others see its old contents until the first Sync or
+// Close. Only with O_APPEND, as for a log that others add to, is it emptied at once.
 func (d *Dir) OpenFile(ctx context.Context, name string, flag int, perm fs.FileMode) (*File, error) {
 	return d.openFile(ctx, name, flag, perm, d.client.umask)
 }
@@ -81,9 +84,10 @@ func (d *Dir) openFile(ctx context.Context, name string, flag int, perm fs.FileM
 
 func (d *Dir) newFile(ctx context.Context, name string, flag int) *File {
 	access := flag & syscall.O_ACCMODE
-	return &File{ctx: ctx, dir: d, name: name, appends: flag&os.O_APPEND != 0, flags: fileio.Flags{
+	empties, appends := flag&os.O_TRUNC != 0 && access != os.O_RDONLY, flag&os.O_APPEND != 0
+	return &File{ctx: ctx, dir: d, name: name, appends: appends, flags: fileio.Flags{
 		Private: true, Read: access != os.O_WRONLY, Write: access != os.O_RDONLY,
-		Truncate:  flag&os.O_TRUNC != 0 && access != os.O_RDONLY,
+		Truncate: empties && appends, Replace: empties && !appends,
 		Exclusive: flag&os.O_EXCL != 0 && flag&os.O_CREATE != 0,
 	}}
 }
@@ -240,17 +244,17 @@ func (f *File) NextData(offset int64) (start, end int64, err error) {
 	return start, end, err
 }
 
-// Truncate sets the size. Like a write, it is saved at Sync or Close.
+// Truncate sets the size, and saves the file as Sync does.
 func (f *File) Truncate(size int64) error {
 	return f.use("truncate", f.flags.Write, func(h *fileio.Handle) error {
 		if size < 0 {
 			return wire.Invalid
 		}
-		return h.Truncate(f.ctx, size)
+		return saveOutcome(f.ctx, h.Truncate(f.ctx, size))
 	})
 }
 
-// Sync saves the writes so far as a new generation.
+// Sync saves the writes so far as a new generation, and moves on to the newest.
 func (f *File) Sync() error {
 	return f.use("sync", true, func(h *fileio.Handle) error { return saveOutcome(f.ctx, h.Sync(f.ctx)) })
 }

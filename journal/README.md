@@ -65,6 +65,9 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 
 ## The mount
 
+- [only-written-bytes-wait](only-written-bytes-wait.md): MPI jobs lost data to what the mount put off, so it puts off nothing else.
+- [mapped-pages](mapped-pages.md): only the bytes of a page that a program changed are saved, merged at the client.
+- [asking-a-locks-holder](asking-a-locks-holder.md): a lock outlived the `close` that freed it.
 - [direct-io](direct-io.md): reads and writes bypass the page cache.
 - [which-flush-is-the-close](which-flush-is-the-close.md): a shell's `>` must not publish an empty file.
 - [permissions-in-the-mount](permissions-in-the-mount.md): servers check permissions, and the kernel does not.

@@ -32,3 +32,5 @@ Single runs on a busy machine, ms a file, with the directories' calls shared out
 | `cp -r` | 2.06 | 40.5 / 59.0 | 23.8 / 43.0 |
 | `tar x` | 2.24 | 37.6 / 58.5 | 26.0 / 46.7 |
 | `rsync -a` | 5.24 | 81.3 / 146.9 | 60.3 / 108.6 |
+
+**Later.** Changes of attributes no longer wait for the close: see [only-written-bytes-wait](only-written-bytes-wait.md).

@@ -53,3 +53,5 @@ One directory then took 2,400 to 3,200 files a second, from either site, in thre
 
 Delegating a directory that another made would need its whole listing, and a way to hand it back and forth. That
 was not built: a job nearly always makes its own output directory.
+
+**Later.** All of this is gone, for giving other machines wrong answers: see [only-written-bytes-wait](only-written-bytes-wait.md).

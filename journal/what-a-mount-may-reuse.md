@@ -31,3 +31,5 @@ generation, and a reader got parts of two generations. Now a read that starts wh
 moves them, and an open for reading fetches the layout that it will need. `fstat` moves them only before the first read
 or at the end, which is what `tail -f` needs. The page cache is left as it was: there the kernel cuts reads to the last
 size that anyone saw.
+
+**Later.** An answer is now used twice only within one system call, and nothing is fetched ahead by a program's name: see [only-written-bytes-wait](only-written-bytes-wait.md).

@@ -19,3 +19,5 @@ descriptor on it. Any doubt saves. A process that wrote never touches `/proc`.
 
 **What failed.** We first looked at descriptors 0 to 9. In `{ cat a >&2; ...; } > file`
 dash parks the file on descriptor 10 meanwhile, and the test saw an empty file.
+
+**Later.** Every flush now saves, and a truncation is committed at once: see [only-written-bytes-wait](only-written-bytes-wait.md).

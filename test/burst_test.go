@@ -15,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// A burst's files are created early, and saved in the journal or through the
+// A burst's files are saved in the journal or through the
 // stores by turns. A fault in the middle must fail no call and lose no file.
 func TestABurstOfNewFilesSurvivesAFault(t *testing.T) {
 	gridtest.Long(t)

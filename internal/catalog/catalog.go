@@ -81,24 +81,19 @@ type Contents struct {
 	Size       uint64
 	Stored     uint64 // size less holes
 	Generation uint64
-	Replaced   bool // some save has begun by emptying it
 }
 
 // Append encodes c at the end of b.
 func (c *Contents) Append(b []byte) []byte {
-	stamp := c.Generation << 1
-	if c.Replaced {
-		stamp |= 1
-	}
-	return appendUints(b, c.Size, c.Size-c.Stored, stamp)
+	return appendUints(b, c.Size, c.Size-c.Stored, c.Generation)
 }
 
 // DecodeContents is the inverse of Append.
 func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
 	d := decoder{codec.Fields(b)}
 	c.Size = d.Uint()
-	holes, stamp := d.Uint(), d.Uint()
-	c.Stored, c.Generation, c.Replaced = c.Size-holes, stamp>>1, stamp&1 != 0
+	holes := d.Uint()
+	c.Stored, c.Generation = c.Size-holes, d.Uint()
 	if d.Failed() || holes > c.Size {
 		return Contents{}, nil, wire.Errorf(wire.Damaged, "an inode's summary of its contents cannot be decoded")
 	}

@@ -18,7 +18,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	if len(edits) == 0 {
 		return nil
 	}
-	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size, replaced: c.Replaced}
+	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
 	err := s.prepare(session, uploads, edits)
 	switch {
 	case s.err != nil:
@@ -29,7 +29,7 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	case len(s.uses) == 0 && s.size == c.Size && (c.Generation > 0 || env.LeastGeneration == 0):
 		return nil
 	}
-	next := Contents{Size: s.size, Stored: s.root.summary().stored, Generation: max(c.Generation+1, env.LeastGeneration), Replaced: s.replaced}
+	next := Contents{Size: s.size, Stored: s.root.summary().stored, Generation: max(c.Generation+1, env.LeastGeneration)}
 	if err := s.checkSafety(next.Stored); err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ type saving struct {
 	fresh []*Blob        // one for each upload
 	named map[BlobID]int // their indexes, if there are several
 
-	replaced bool
+	fingerprinted int // extents
 }
 
 func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.Edit) error {
@@ -151,6 +151,9 @@ func (s *saving) apply(e *wire.Edit) error {
 		if e.GetBlobOffset() > b.Size || length > b.Size-e.GetBlobOffset() {
 			return wire.Errorf(wire.Invalid, "an edit goes past the end of upload %v", b.ID)
 		}
+		if err := s.checkOver(e.Over, offset, end); err != nil {
+			return err
+		}
 		if length > 0 {
 			s.splice(offset, end, Extent{offset, length, b.ID, e.BlobOffset})
 			s.size = max(s.size, end)
@@ -159,12 +162,7 @@ func (s *saving) apply(e *wire.Edit) error {
 		if offset < s.size {
 			s.splice(offset, s.size)
 		}
-		s.size, s.replaced = offset, s.replaced || offset == 0
-	case wire.Edit_SUPERSEDE:
-		if s.replaced {
-			return s.apply(&wire.Edit{Kind: wire.Edit_TRUNCATE})
-		}
-		s.replaced = true // two machines may each believe that they made the file
+		s.size = offset
 	case wire.Edit_ZERO:
 		if end = min(end, s.size); offset < end {
 			s.splice(offset, end)
@@ -173,6 +171,27 @@ func (s *saving) apply(e *wire.Edit) error {
 		s.size = max(s.size, offset)
 	default:
 		return wire.Errorf(wire.Invalid, "unknown kind of edit %d", e.GetKind())
+	}
+	return nil
+}
+
+// checkOver holds a write to its condition, if it has one.
+func (s *saving) checkOver(want *uint64, lo, hi uint64) error {
+	if want == nil {
+		return nil
+	}
+	var sum wire.Fingerprint
+	s.eachExtent(lo, func(e Extent) bool {
+		if e.Offset >= hi {
+			return false
+		}
+		e = e.within(lo, hi)
+		sum.Add(e.Offset, e.Length, e.Blob.Session, e.Blob.Number, e.BlobOffset)
+		s.fingerprinted++
+		return s.fingerprinted <= wire.MaxFingerprinted
+	})
+	if hi > s.size || s.fingerprinted > wire.MaxFingerprinted || sum != wire.Fingerprint(*want) {
+		return wire.Errorf(wire.Changed, "bytes %d to %d are not those that the write was merged with", lo, hi)
 	}
 	return nil
 }

@@ -26,6 +26,10 @@ type caller struct {
 func (k caller) do(op Op, name string, body func(*Call) error) *Call {
 	k.calls.RLock()
 	defer k.calls.RUnlock()
+	return k.record(op, name, body)
+}
+
+func (k caller) record(op Op, name string, body func(*Call) error) *Call {
 	c := &Call{Client: k.name, Site: k.site, Op: op, Path: name, Audit: k.audit, Start: k.recorder.now()}
 	if err := body(c); err != nil {
 		c.Errno, c.Detail = errnoOf(err), err.Error()
@@ -46,31 +50,66 @@ func slotOf(name string) (file string, offset int64) {
 	return file, int64(n) * slotBytes
 }
 
-// write stores a save's bytes in two halves, with a pause between them.
+const overwriting = os.O_WRONLY | os.O_CREATE | os.O_TRUNC
+
+// write stores a save's bytes.
 func (k caller) write(name string, value uint64, size int, pause func()) error {
 	name, offset := slotOf(name)
 	flag := os.O_WRONLY | os.O_CREATE
 	if offset < 0 {
-		flag, offset = flag|os.O_TRUNC, 0
+		flag, offset = overwriting, 0
 	}
 	f, err := k.open(name, flag)
 	if err != nil {
 		return err
 	}
-	data := contents(value, size)
-	if _, err = f.WriteAt(data[:size/2], offset); err == nil {
+	return k.writeAndClose(f, name, contents(value, size), offset, pause)
+}
+
+// writeAndClose writes two halves, with a pause between them. A child that this process forks
+// just then closes its copy of the descriptor, which on a mount saves the first half. So a
+// file that others write too gets all the bytes in one call.
+func (k caller) writeAndClose(f file, name string, data []byte, offset int64, pause func()) error {
+	half := len(data) / 2
+	if k.isMount() && !isOwnName(name) {
+		half = len(data)
+	}
+	_, err := f.WriteAt(data[:half], offset)
+	if err == nil {
 		pause()
-		_, err = f.WriteAt(data[size/2:], offset+int64(size/2))
+		_, err = f.WriteAt(data[half:], offset+int64(half))
 	}
 	return cmp.Or(f.Close(), err)
 }
 
+// save returns the last call that it made. The Go client replaces a file whole. Through a
+// mount, as on a local disk, emptying it and writing it are two changes, and others' may
+// come between them.
 func (k caller) save(name string, value uint64, size int, pause func()) *Call {
-	file, _ := slotOf(name)
-	defer k.own(file)()
-	return k.do(Save, name, func(c *Call) error {
-		c.Value = value
-		return k.write(name, value, size, pause)
+	whole, offset := slotOf(name)
+	defer k.own(whole)()
+	if strings.HasPrefix(name, "over/") {
+		size += -size & (blockBytes - 1) // so that a reader can tell whose end shows after it
+	}
+	if !k.isMount() || offset >= 0 {
+		return k.do(Save, name, func(c *Call) error {
+			c.Value, c.Size = value, size
+			return k.write(name, value, size, pause)
+		})
+	}
+	k.calls.RLock()
+	defer k.calls.RUnlock()
+	var f file
+	emptied := k.record(Empty, name, func(*Call) (err error) {
+		f, err = k.open(name, overwriting)
+		return err
+	})
+	if !emptied.confirmed() {
+		return emptied
+	}
+	return k.record(Save, name, func(c *Call) error {
+		c.Value, c.Size, c.InPlace = value, size, true
+		return k.writeAndClose(f, name, contents(value, size), 0, pause)
 	})
 }
 
@@ -149,6 +188,8 @@ func (k caller) removeFile(name string) *Call {
 	return k.byName(Remove, name, fs.ErrNotExist, func() error { return k.remove(name, false) })
 }
 
+func isOwnName(name string) bool { return strings.HasPrefix(name, "new/") }
+
 func isDirName(name string) bool { return strings.HasSuffix(name, ".d") }
 
 func (k caller) make(name string) *Call {
@@ -179,8 +220,11 @@ func (k caller) probe(name string) {
 	})
 }
 
-// fetch returns a file's bytes, or none if it is absent. It never reads past
-// the end, which on a mount would move on to a newer generation.
+// growth is the most that a save or an append of another client's adds to a file.
+const growth = 512 << 10
+
+// fetch returns a file's bytes, or none if it is absent. On a mount the file may have
+// changed between the fstat and the read, so that asks for all that it could have.
 func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err error) {
 	f, err := k.open(name, os.O_RDONLY)
 	if isAbsent(err) {
@@ -201,6 +245,9 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	if err != nil {
 		return nil, err
 	}
+	if k.isMount() {
+		size += int64(growth)
+	}
 	data = make([]byte, size)
 	n, err := f.ReadAt(data, 0)
 	if err != nil && err != io.EOF {
@@ -220,8 +267,13 @@ func (k caller) read(name string, meanwhile func()) *Call {
 			if len(bytes.Trim(data, "\x00")) == 0 {
 				data = nil // a hole
 			}
+			c.Value, c.Torn = identify(data)
+		} else {
+			c.Value, c.Records, c.Torn = identifyLayers(data)
+			if c.Torn != "" && isOwnName(name) && isStartOfSave(data) {
+				c.Partial, c.Torn = true, ""
+			}
 		}
-		c.Value, c.Torn = identify(data)
 		return err
 	})
 }

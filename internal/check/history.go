@@ -21,7 +21,7 @@ import (
 	"time"
 )
 
-const historyVersion = 1
+const historyVersion = 2
 
 // Op is a kind of call.
 type Op string
@@ -30,6 +30,7 @@ type Op string
 // only exists or does not. A log holds the numbers of its appends.
 const (
 	Save    Op = "save"     // open, write and close; or, rename a saved file into place
+	Empty   Op = "empty"    // a mount's open with O_TRUNC, after which its Save is InPlace
 	Remove  Op = "remove"   // of a file
 	Read    Op = "read"     // of a file
 	Mark    Op = "mark"     // a save's user.twinfs.sites; it starts when the save did
@@ -55,7 +56,12 @@ type Call struct {
 	End    int64  `json:"end"`
 
 	Value   uint64   `json:"value,omitempty"`   // written or seen
-	Records []uint64 `json:"records,omitempty"` // of a log
+	Records []uint64 `json:"records,omitempty"` // of a log; or the longer saves whose ends a read of a file saw
+	Size    int      `json:"size,omitempty"`    // of a save
+	// Partial marks a read that found only the first part of a save.
+	Partial bool `json:"partial,omitempty"`
+	// InPlace marks a save that is written over whatever the file has by then.
+	InPlace bool     `json:"in_place,omitempty"`
 	Sites   []string `json:"sites,omitempty"`
 	Stale   bool     `json:"stale,omitempty"`
 	// Negative means EEXIST from Make, ENOENT from Unmake and Remove, or a busy lock.
@@ -69,7 +75,7 @@ type Call struct {
 }
 
 func (c *Call) answered() bool  { return c.Errno == "" && c.Torn == "" }
-func (c *Call) current() bool   { return c.answered() && !c.Stale }
+func (c *Call) current() bool   { return c.answered() && !c.Stale && !c.Partial }
 func (c *Call) confirmed() bool { return c.Op.changes() && c.answered() && !c.Negative }
 
 // refused reports whether the caller was told that nothing changed.
@@ -91,6 +97,9 @@ func (c *Call) String() string {
 		text += fmt.Sprintf(": %d records", len(c.Records))
 	default:
 		text += fmt.Sprint(": ", c.Value)
+		if len(c.Records) > 0 {
+			text += fmt.Sprint(" over ", c.Records)
+		}
 	}
 	if c.Stale {
 		text += ", flagged"

@@ -17,7 +17,7 @@ type Promise string
 const (
 	Durable   Promise = "a confirmed change is never lost"
 	Current   Promise = "an answer that is not flagged is current"
-	Whole     Promise = "a read gives one whole generation"
+	Whole     Promise = "a read gives only whole saves"
 	Once      Promise = "a change happens exactly once"
 	Refusal   Promise = "a refused change changes nothing"
 	OneWriter Promise = "at most one site takes writes"

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -31,8 +32,11 @@ func (j *judge) file(calls []*Call) {
 		case c.Op != Read:
 		case c.Value != 0 && (save == nil || j.before(c, save)):
 			j.broke(Whole, "nobody had saved what was read: %v", c)
+		case c.Partial:
+			j.partial(c, save)
 		case c.Value != 0 && save.refused():
 			j.broke(Refusal, "%v, and yet %v", save, c)
+		case !j.explainsTails(c, saves):
 		default:
 			j.fresh(c, changes)
 		}
@@ -42,12 +46,40 @@ func (j *judge) file(calls []*Call) {
 	}
 }
 
+// partial checks a read that found the first part of a save. A mount's writer may have had
+// that saved before its close, but nobody who is owed the whole may be given less.
+func (j *judge) partial(read, save *Call) {
+	if save == nil || !save.InPlace || save.confirmed() && save.End < j.owed(read) {
+		j.broke(Whole, "%v found only part of %v", read, save)
+	}
+}
+
+// owed returns the time before which every confirmed change must be in a read's answer.
+func (j *judge) owed(read *Call) int64 {
+	if read.Stale {
+		return j.horizon(read)
+	}
+	return read.Start - j.skew
+}
+
+// explainsTails checks that each save whose end a read saw had been made, and that the one
+// before it in the file was written in place, at a time when the other could have been there.
+func (j *judge) explainsTails(read *Call, saves map[uint64]*Call) bool {
+	over := saves[read.Value]
+	for _, value := range read.Records {
+		under := saves[value]
+		if under == nil || under.refused() || !over.InPlace || j.orderedBy(over) < under.Start {
+			j.broke(Whole, "%v, which %v cannot have left", read, over)
+			return false
+		}
+		over = under
+	}
+	return true
+}
+
 // fresh checks that what a read saw had not been replaced long before.
 func (j *judge) fresh(read *Call, changes []*Call) {
-	limit, promise := read.Start-j.skew, Current
-	if read.Stale {
-		limit = j.horizon(read)
-	}
+	limit, promise := j.owed(read), Current
 	if read.Stale || read.Audit {
 		promise = Durable
 	}
@@ -69,7 +101,32 @@ func (j *judge) fresh(read *Call, changes []*Call) {
 // held is the state of a file or a name.
 type held struct {
 	value  uint64 // a Call.Value, or 1 for a name that exists
+	tails  string // the longer saves whose ends show after it, each as its value and size
+	size   int    // of the save that has that value
 	newest int64  // when the last to begin, of the changes so far, began
+}
+
+const layerBytes = 16
+
+// under returns the tails of the file once a save of some size has been written over it.
+func (h held) under(size int) string {
+	layers := string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, h.value), uint64(h.size))) + h.tails
+	for layers != "" && binary.BigEndian.Uint64([]byte(layers[8:])) <= uint64(size) {
+		layers = layers[layerBytes:]
+	}
+	return layers
+}
+
+func (h held) showsTails(values []uint64) bool {
+	if len(h.tails) != layerBytes*len(values) {
+		return false
+	}
+	for i, value := range values {
+		if binary.BigEndian.Uint64([]byte(h.tails[i*layerBytes:])) != value {
+			return false
+		}
+	}
+	return true
 }
 
 // register is the model of a file or a name. A call whose outcome is unknown can take
@@ -79,9 +136,9 @@ func (j *judge) register() porcupine.Model {
 		Init: func() any { return held{} },
 		Step: func(state, input, _ any) (bool, any) {
 			h, c := state.(held), input.(*Call)
-			fits, value := h.value == c.Value, c.Value
+			fits, value := h.value == c.Value && h.showsTails(c.Records), c.Value
 			switch c.Op {
-			case Save, Chmod:
+			case Save, Empty, Chmod:
 				fits = true
 			case Make:
 				fits, value = c.Negative == (h.value != 0), 1
@@ -94,7 +151,11 @@ func (j *judge) register() porcupine.Model {
 			case !c.answered() && (!fits || j.orderedBy(c) < h.newest):
 				return true, h
 			}
-			return fits, held{value, max(h.newest, c.Start)}
+			next := held{value: value, size: c.Size, newest: max(h.newest, c.Start)}
+			if c.InPlace {
+				next.tails = h.under(c.Size)
+			}
+			return fits, next
 		},
 	}
 }
@@ -105,6 +166,9 @@ func (j *judge) linearizable(calls []*Call, promise Promise) {
 	removed := false
 	for _, c := range calls {
 		seen[c.Value] = seen[c.Value] || c.Op == Read && c.current()
+		for _, value := range c.Records {
+			seen[value] = true
+		}
 		removed = removed || c.Op == Remove
 	}
 	var operations []porcupine.Operation
@@ -198,10 +262,7 @@ func (j *judge) logRead(read *Call, appends map[uint64]*Call) (ok bool) {
 		}
 		return false
 	}
-	limit, promise := read.Start-j.skew, Current
-	if read.Stale {
-		limit = j.horizon(read)
-	}
+	limit, promise := j.owed(read), Current
 	if read.Stale || read.Audit {
 		promise = Durable
 	}

@@ -25,6 +25,11 @@ func audited(c *Call)  { c.Audit = true }
 func south(c *Call)    { c.Site = "south" }
 func torn(c *Call)     { c.Torn = "wrong from byte 9" }
 
+func partly(c *Call) { c.Partial = true }
+
+func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
+func replacing(size int) func(*Call) { return func(c *Call) { c.Size = size } }
+
 func fails(errno string) func(*Call)      { return func(c *Call) { c.Errno = errno } }
 func holds(values ...uint64) func(*Call)  { return func(c *Call) { c.Records = values } }
 func marked(sites ...string) func(*Call)  { return func(c *Call) { c.Sites = sites } }
@@ -55,6 +60,17 @@ var histories = []struct {
 	{"a lost file", Durable, calls(at(1, 2, Save, 7), at(3, 4, Read, 0, audited))},
 	{"mixed bytes", Whole, calls(at(1, 2, Save, 7), at(3, 4, Read, 7, torn))},
 	{"bytes from nowhere", Whole, calls(at(3, 4, Read, 7, stale))},
+
+	{"an overwrite shows an empty file", sound, calls(at(1, 2, Save, 7), at(3, 4, Empty, 0), at(5, 9, Save, 8, inPlace(16)), at(6, 7, Read, 0))},
+	{"a truncation waits for the close", Current, calls(at(1, 2, Save, 7), at(3, 4, Empty, 0), at(5, 9, Save, 8, inPlace(16)), at(6, 7, Read, 7))},
+	{"a replacement shows an empty file", Current, calls(at(1, 2, Save, 7), at(3, 9, Save, 8), at(6, 7, Read, 0))},
+	{"two overwrites mix", sound, calls(at(1, 2, Empty, 0), at(3, 4, Save, 7, inPlace(32)), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
+	{"an earlier truncation erases a later save", Current, calls(at(1, 2, Empty, 0), at(3, 4, Save, 7, inPlace(32)), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8))},
+	{"a truncation leaves an end", Current, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
+	{"a replacement leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Save, 8, replacing(16)), at(5, 6, Read, 8, holds(7), stale))},
+	{"half of a failed save shows", sound, calls(at(101, 102, Save, 7, inPlace(32), eio), at(103, 104, Read, 7, partly)).in(refusals)},
+	{"half of a confirmed save shows", Whole, calls(at(1, 2, Save, 7, inPlace(32)), at(3, 4, Read, 7, partly))},
+	{"half of a replacement shows", Whole, calls(at(1, 9, Save, 7, replacing(32)), at(3, 4, Read, 7, partly))},
 
 	{"a flagged read misses what came in the fault", sound, calls(at(1, 2, Save, 7), at(103, 104, Save, 8), at(105, 106, Read, 7, stale)).in(refusals)},
 	{"a flagged read misses what both sites had", Durable, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(refusals)},

@@ -106,7 +106,7 @@ func (w *worker) settleIn(value uint64) error {
 	if err := w.mkdir(w.home); err != nil {
 		return err
 	}
-	w.save(w.anchor(), value, headerBytes+100, atOnce)
+	w.save(w.anchor(), value, blockBytes+100, atOnce)
 	return nil
 }
 
@@ -201,7 +201,7 @@ func (w *worker) supersede(failed *Call) {
 func (w *worker) value() uint64 { return 2 + w.random.Uint64N(1<<52) }
 
 // size is as likely to be under 1 KiB as over 16 KiB.
-func (w *worker) size() int { return headerBytes + w.random.IntN(128<<w.random.IntN(12)) }
+func (w *worker) size() int { return blockBytes + w.random.IntN(128<<w.random.IntN(12)) }
 
 func (w *worker) newName() string {
 	w.made++
@@ -334,7 +334,7 @@ func Audit(ctx context.Context, front *Front, h *History, r *Recorder) {
 
 func (k caller) readBack(ctx context.Context, name string, changedBy Op) {
 	switch changedBy {
-	case Save, Remove:
+	case Save, Empty, Remove:
 		k.read(name, atOnce)
 	case Make, Unmake:
 		k.probe(name)

@@ -1,14 +1,12 @@
 package fileio
 
 import (
-	"context"
-
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // Overlay returns a server's attributes as this client must show them: with its
 // unsaved work, and no older than its view. If they are newer than the view, the
-// next read that is out of order brings that up to date. Attributes that the
+// next read brings that up to date. Attributes that the
 // Engine itself has returned may be passed in again.
 func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	v := e.find(a.GetIno())
@@ -27,38 +25,6 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 		a = v.base.attr
 	}
 	return v.show(a)
-}
-
-// Follow is for stat. If a server's attributes are newer than the inode's view,
-// it moves the view now and returns that one's. Left to the next read, the move
-// could go further, and the size given here would cut that generation short.
-//
-// The view stays if its reader is part of the way through, or if the caller is not
-// asking through an open file. That is costly to find out, so it is asked last.
-func (e *Engine) Follow(ctx context.Context, a *wire.Attr, byDescriptor func() bool) *wire.Attr {
-	v := e.find(a.GetIno())
-	if v == nil {
-		return a
-	}
-	v.mu.Lock()
-	h, behind := v.latest, v.saving == nil && a.Generation > v.base.generation()
-	midway := h != nil && !h.closed && 0 < h.next.Load() && h.next.Load() < v.size()
-	v.mu.Unlock()
-	if h == nil || !behind || midway || !byDescriptor() || h.Refresh(ctx) != nil {
-		return a
-	}
-	return h.Attr()
-}
-
-// OpenStale reports whether the inode has a shared view that is flagged stale.
-func (e *Engine) OpenStale(ino uint64) bool {
-	v := e.find(ino)
-	if v == nil {
-		return false
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.stale
 }
 
 // OpenGeneration returns the generation of the inode's shared view, if it has one.
@@ -105,29 +71,5 @@ func (d *draft) show(a *wire.Attr) {
 	}
 	if !d.written.IsZero() {
 		a.Mtime, a.Ctime = d.written.UnixNano(), d.written.UnixNano()
-	}
-	c, now := d.change, d.changed.UnixNano()
-	if c == nil {
-		return
-	}
-	a.Ctime = max(a.Ctime, now)
-	if c.Mode != nil {
-		a.Mode = a.Mode&^0o7777 | *c.Mode&0o7777
-	}
-	assign(&a.Uid, c.Uid)
-	assign(&a.Gid, c.Gid)
-	assign(&a.Atime, c.Atime)
-	assign(&a.Mtime, c.Mtime)
-	if c.AtimeNow {
-		a.Atime = now
-	}
-	if c.MtimeNow {
-		a.Mtime = now
-	}
-}
-
-func assign[T any](to, from *T) {
-	if from != nil {
-		*to = *from
 	}
 }

@@ -114,3 +114,15 @@ func (b *base) locate(found []piece, p page, from, to int64) []piece {
 	}
 	return found
 }
+
+// guard makes each write conditional on its range's being as the generation has it. The
+// whole layout must have been fetched.
+func (b *base) guard(edits []*wire.Edit) {
+	for _, e := range edits {
+		var over wire.Fingerprint
+		for _, p := range b.locator(new(int64))(nil, int64(e.Offset), int64(e.Offset+e.Length)) {
+			over.Add(uint64(p.off), uint64(p.length), p.blob.Id.GetSession(), p.blob.Id.GetNumber(), uint64(p.at))
+		}
+		e.Over = new(uint64(over))
+	}
+}

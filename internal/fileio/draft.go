@@ -1,6 +1,7 @@
 package fileio
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,20 +16,18 @@ type draft struct {
 	writers []*Handle
 	written time.Time // of the last edit
 
-	change    *wire.AttrChange // deferred until the save
-	changedBy *wire.Caller
-	changed   time.Time
-	expect    *wire.Expect // the save's condition
+	expect *wire.Expect // the save's condition
+	// guarded makes the save fail with Changed unless the ranges that it writes are
+	// still as the view's base has them.
+	guarded bool
 
-	wanted     bool          // someone waits for it to be saved
-	supersedes bool          // it begins with the O_TRUNC of one who made the file
-	amended    bool          // a truncation was put under it, perhaps after it was frozen
-	sent       bool          // a primary may have it
-	lost       bool          // it was written under locks that have been lost
-	frozen     chan struct{} // closed when it stops taking edits
-	done       chan struct{} // closed when it has been saved, or has failed
-	made       *wire.Made    // what it saved, if the answer showed something later
-	err        error
+	wanted bool          // someone waits for it to be saved
+	sent   bool          // a primary may have it
+	lost   bool          // it was written under locks that have been lost
+	frozen chan struct{} // closed when it stops taking edits
+	done   chan struct{} // closed when it has been saved, or has failed
+	made   *wire.Made    // what it saved, if the answer showed something later
+	err    error
 }
 
 // draftFor returns the open draft, with the handle noted as one of its writers.
@@ -49,9 +48,6 @@ func (d *draft) top(appending bool) *layer {
 		d.layers = append(d.layers, newLayer())
 	}
 	d.written = time.Now()
-	if d.change != nil {
-		d.change.Mtime, d.change.MtimeNow = nil, false // this edit is later
-	}
 	return d.layers[len(d.layers)-1]
 }
 
@@ -93,4 +89,14 @@ func (v *view) abandon(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.failOpen(err)
+}
+
+// failWriters is for written bytes that are lost, when there is no telling whose they were.
+func (v *view) failWriters(err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.moves++
+	for _, h := range v.writers {
+		h.failed = cmp.Or(h.failed, err)
+	}
 }

@@ -8,8 +8,8 @@
 // of which streams to the stores as one blob while the program writes.
 //
 // To follow a save, read write.go (a write becomes an edit and a log), upload.go (the
-// log becomes a blob) and save.go (the edits are committed). birth.go is for a file
-// whose creation was answered before it was committed. A read starts in read.go.
+// log becomes a blob) and save.go (the edits are committed). A read starts in read.go.
+// pages.go is for what programs store through mappings.
 //
 // Invariants:
 //   - A view's base only moves forward, and never includes a draft that is
@@ -17,12 +17,13 @@
 //   - One write call lands in one draft, and a draft commits whole or not at all.
 //   - A view's drafts commit in order. When one fails, the next is dropped too,
 //     and every handle that wrote to either stays failed.
-//   - A creation that was answered early is committed before any request of this
-//     client's that could tell, and before a flush of its handle succeeds.
+//   - Only written bytes wait for a save. Every other change is committed before
+//     it returns, and saves the file's written bytes first, so nothing is reordered.
 //   - Memory, spool space and the size of a save are bounded; writers wait.
 //
-// Lock order: view.writing or view.ordering, view.mu, log.mu. Engine.mu and the
-// caches' mutexes are taken last. None is held while waiting for a server.
+// Lock order: view.writing or view.ordering, view.mu (a private view's before a
+// shared one's), log.mu. Engine.mu and the caches' mutexes are taken last. None is held
+// while waiting for a server. Pages.mu is, and comes before them all.
 package fileio
 
 import (
@@ -32,6 +33,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/blobio"
 	"github.com/twinfs/twinfs/internal/catalog/storelist"
@@ -73,7 +75,8 @@ type Engine struct {
 	recent *cache // middling blocks, for small reads and interleaved writers' files
 	scraps *cache // small blocks, fetched for sequential readers of randomly written files
 
-	nursery nursery
+	scratch    func() (spool.File, error) // for the twins of mapped pages
+	dirtyPages atomic.Int64               // bytes that all Pages have yet to merge
 
 	ctx     context.Context // of work that outlives the call which began it
 	stop    context.CancelFunc
@@ -98,6 +101,7 @@ func New(o Options) *Engine {
 		shared: map[uint64]*view{},
 		views:  map[*view]int{},
 	}
+	e.scratch = spool.In(o.SpoolDir)
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.blobs = blobio.New(blobio.Options{Dialer: o.Dialer, Stores: e.Stores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
 	o.Router.SetHolds(e.holds)
@@ -151,21 +155,11 @@ func (e *Engine) acquire(ino uint64, private bool) *view {
 	if private || v == nil {
 		v = &view{engine: e, ino: ino, private: private}
 		if !private {
-			e.shared[ino], v.keys = v, []uint64{ino}
+			e.shared[ino] = v
 		}
 	}
 	e.views[v]++
 	return v
-}
-
-// alias shares a view under the number that its file turned out to have. If that
-// file is open here already the two views stay apart, as if on two machines.
-func (e *Engine) alias(v *view, ino uint64) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.shared[ino] == nil {
-		e.shared[ino], v.keys = v, append(v.keys, ino)
-	}
 }
 
 // find returns the inode's shared view, or nil if it is not open.
@@ -192,8 +186,8 @@ func (e *Engine) release(v *view) {
 	last := e.views[v] == 0
 	if last {
 		delete(e.views, v)
-		for _, ino := range v.keys {
-			delete(e.shared, ino)
+		if !v.private {
+			delete(e.shared, v.ino)
 		}
 	}
 	e.mu.Unlock()

@@ -18,24 +18,22 @@ import (
 func TestOnAGrid(t *testing.T) {
 	g := startGrid(t)
 	for name, test := range map[string]func(t *testing.T, g *grid, here, there *Engine){
-		"random edits match a model":                       randomEdits,
-		"disjoint writers on two machines both survive":    disjointWriters,
-		"appended records are neither lost nor torn":       concurrentAppends,
-		"O_TRUNC never shows an empty generation":          pendingTruncation,
-		"a private reader keeps its generation":            pinnedReader,
-		"fstat makes a read catch up":                      tailing,
-		"a grant is renewed in mid-read":                   renewedInMidRead,
-		"a file of many blobs frees its spool as it goes":  manyBlobs,
-		"a fragmented file is saved and read in pages":     fragmented,
-		"holes are found by seeking":                       seeking,
-		"the owner's chmod and utimes ride in the save":    postponedAttrs,
-		"so does a chmod before the first write":           attrsOfAnEmptyFile,
-		"but not one that shuts others out":                narrowingChmod,
-		"a chmod may come while the file is being opened":  chmodInMidOpen,
-		"a put appears whole, even if it loses a race":     puts,
-		"an abandoned put does not undo a later one":       abandonedPut,
-		"locks carry writes from one machine to the other": locking,
-		"a save outlives its session, unless under a lock": sessionLoss,
+		"random edits match a model":                              randomEdits,
+		"disjoint writers on two machines both survive":           disjointWriters,
+		"appended records are neither lost nor torn":              concurrentAppends,
+		"O_TRUNC commits at once, and a replacement whole":        truncations,
+		"a private reader keeps its generation":                   pinnedReader,
+		"fstat makes a read catch up":                             tailing,
+		"a file of many blobs frees its spool as it goes":         manyBlobs,
+		"a fragmented file is saved and read in pages":            fragmented,
+		"holes are found by seeking":                              seeking,
+		"chmod and utimes commit, after what was written":         attrsAfterWrites,
+		"mapped pages keep what others saved between their bytes": mappedPages,
+		"a chmod may come while the file is being opened":         chmodInMidOpen,
+		"a put appears whole, even if it loses a race":            puts,
+		"an abandoned put does not undo a later one":              abandonedPut,
+		"locks carry writes from one machine to the other":        locking,
+		"a save outlives its session, unless under a lock":        sessionLoss,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, g, g.engine(t), g.engine(t)) })
 	}
@@ -60,10 +58,10 @@ func randomEdits(t *testing.T, g *grid, here, there *Engine) {
 			check(t, h.Truncate(ctx, off))
 			want = want.truncate(off)
 		case 1:
-			check(t, h.Zero(ctx, off, int64(len(data))))
+			check(t, h.Allocate(ctx, off, int64(len(data)), true, false))
 			want = want.zero(off, int64(len(data)))
 		case 2:
-			check(t, h.Extend(ctx, off))
+			check(t, h.Allocate(ctx, 0, off, false, true))
 			want = want.extend(off)
 		case 3, 4:
 			check(t, h.Append(ctx, data))
@@ -131,20 +129,20 @@ func concurrentAppends(t *testing.T, g *grid, here, there *Engine) {
 	}
 }
 
-func pendingTruncation(t *testing.T, g *grid, here, there *Engine) {
+func truncations(t *testing.T, g *grid, here, there *Engine) {
 	old := g.create(t, here, []byte("old contents"))
+	whole := reopen(t, there, old, Flags{Write: true, Replace: true, Private: true})
+	check(t, whole.WriteAt(t.Context(), []byte("new"), 0))
+	wantSaved(t, there, old, []byte("old contents"))
+
 	h := reopen(t, here, old, Flags{Write: true, Truncate: true})
 	wantContents(t, old, nil)
-	check(t, old.Flush(t.Context())) // it has no work of its own to save
-	wantSaved(t, there, h, []byte("old contents"))
-	generation := h.Attr().Generation
-	check(t, h.WriteAt(t.Context(), []byte("new"), 0))
+	wantSaved(t, there, h, nil)
+	check(t, h.WriteAt(t.Context(), []byte("a longer one"), 0))
 	check(t, h.Flush(t.Context()))
-	check(t, h.Flush(t.Context()))
+
+	check(t, whole.Flush(t.Context()))
 	wantSaved(t, there, h, []byte("new"))
-	if got := h.Attr().Generation; got != generation+1 {
-		t.Errorf("generation %d followed %d", got, generation)
-	}
 }
 
 func pinnedReader(t *testing.T, g *grid, here, _ *Engine) {
@@ -152,28 +150,10 @@ func pinnedReader(t *testing.T, g *grid, here, _ *Engine) {
 	pinned := reopen(t, here, h, Flags{Read: true, Private: true})
 	check(t, h.WriteAt(t.Context(), []byte("second"), 0))
 	check(t, h.Flush(t.Context()))
-	check(t, pinned.relocate(t.Context(), 0, false))
+	check(t, pinned.relocate(t.Context(), 0))
 	wantContents(t, pinned, []byte("first"))
 	check(t, pinned.Refresh(t.Context()))
 	wantContents(t, pinned, []byte("second"))
-}
-
-func renewedInMidRead(t *testing.T, g *grid, here, there *Engine) {
-	old := noise(1, 200<<10)
-	h := g.create(t, here, old)
-	reader, got := reopen(t, there, h, Flags{Read: true}), make([]byte, len(old))
-	_, err := reader.ReadAt(t.Context(), got[:10], 0)
-	check(t, err)
-	check(t, h.WriteAt(t.Context(), noise(2, len(old)), 0))
-	check(t, h.Flush(t.Context()))
-	expired := reader.access.held().CloneVT()
-	expired.Expires = 1
-	g.Dialer(g.Metas()[0].Name).Cred.Seal().SealGrant(expired)
-	reader.access.grant = expired
-	_, err = reader.ReadAt(t.Context(), got[10:], 10)
-	if check(t, err); !slices.Equal(got, old) {
-		t.Error("the reader got parts of two generations")
-	}
 }
 
 func tailing(t *testing.T, g *grid, here, there *Engine) {
@@ -182,7 +162,7 @@ func tailing(t *testing.T, g *grid, here, there *Engine) {
 	before := h.Attr()
 	check(t, h.Append(t.Context(), []byte("two\n")))
 	check(t, h.Sync(t.Context()))
-	there.Follow(t.Context(), h.Attr(), func() bool { return true })
+	there.Overlay(h.Attr())
 	wantContents(t, tail, []byte("one\ntwo\n"))
 	if size := there.Overlay(before).Size; size != 8 {
 		t.Errorf("a late attribute took the size back to %d", size)
@@ -233,27 +213,47 @@ func seeking(t *testing.T, g *grid, here, _ *Engine) {
 	}
 }
 
-func postponedAttrs(t *testing.T, g *grid, here, there *Engine) {
-	h, err := here.Create(t.Context(), alice, g.newName(), Flags{Write: true, Pid: 7})
-	check(t, err)
-	set := func(pid uint32, change *wire.AttrChange) {
-		_, err := here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: change, Pid: pid})
-		check(t, err)
-	}
-	saved := func() *wire.Attr { return reopen(t, there, h, Flags{Read: true}).Attr() }
+func attrsAfterWrites(t *testing.T, g *grid, here, there *Engine) {
+	h := g.create(t, here, nil)
 	check(t, h.WriteAt(t.Context(), []byte("x"), 0))
-	set(8, &wire.AttrChange{Mode: new(uint32(0o640))})
-	set(7, &wire.AttrChange{Mode: new(uint32(0o660))})
-	set(7, &wire.AttrChange{Mtime: new(int64(42))})
-	if a := saved(); a.Mode&0o777 != 0o640 || a.Size != 0 {
-		t.Errorf("before the close, only the other process's change should be saved: %v", a)
-	}
-	before := h.Attr()
-	check(t, h.Flush(t.Context()))
-	for _, a := range []*wire.Attr{before, saved()} {
-		if a.Mode&0o777 != 0o660 || a.Mtime != 42 || a.Size != 1 {
+	_, err := here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o660)), Mtime: new(int64(42))}})
+	check(t, err)
+	for range 2 {
+		if a := reopen(t, there, h, Flags{Read: true}).Attr(); a.Mode&0o777 != 0o660 || a.Mtime != 42 || a.Size != 1 {
 			t.Errorf("got %v", a)
 		}
+		check(t, h.Flush(t.Context()))
+	}
+}
+
+// Four machines each store every fourth byte of the same pages, and save at the same moment.
+func mappedPages(t *testing.T, g *grid, here, _ *Engine) {
+	const machines = 4
+	ctx, size := t.Context(), 3*int(pageSize)+100
+	old, want := noise(1, size), noise(2, size)
+	first := g.create(t, here, old)
+	var all []*Pages
+	for m := range machines {
+		e := g.engine(t)
+		h, pages, mapped := reopen(t, e, first, readWrite), e.NewPages(func() {}), make([]byte, 4*pageSize)
+		defer pages.Close()
+		_, err := pages.Read(ctx, h, mapped, 0)
+		check(t, err)
+		for i := m; i < size; i += machines {
+			mapped[i] = want[i]
+		}
+		check(t, pages.WriteBack(ctx, h, mapped[:size], 0))
+		all = append(all, pages)
+	}
+	var saves sync.WaitGroup
+	for _, pages := range all {
+		saves.Go(func() { check(t, pages.Save(ctx)) })
+	}
+	saves.Wait()
+	check(t, first.Refresh(ctx))
+	wantContents(t, first, want)
+	if pieces, _, _ := first.view.locate(0, int64(size)); len(pieces) > 2*machines {
+		t.Errorf("the file is in %d pieces", len(pieces))
 	}
 }
 
@@ -264,40 +264,6 @@ func chmodInMidOpen(t *testing.T, g *grid, here, there *Engine) {
 	attr, err := here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o640))}})
 	if check(t, err); attr.Mode&0o777 != 0o640 {
 		t.Errorf("got %v", attr)
-	}
-}
-
-func attrsOfAnEmptyFile(t *testing.T, g *grid, here, there *Engine) {
-	for _, closeFirst := range []bool{false, true} {
-		h, err := here.Create(t.Context(), alice, g.newName(), Flags{Write: true, Exclusive: true, Pid: 7})
-		check(t, err)
-		saved := func() bool { return reopen(t, there, h, Flags{Read: true}).Attr().Mode&0o777 == 0o777 }
-		if closeFirst { // and the release has yet to come
-			check(t, h.Flush(t.Context()))
-		}
-		_, err = here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o777))}, Pid: 7})
-		check(t, err)
-		if saved() != closeFirst {
-			t.Errorf("closed: %v, but the chmod is saved: %v", closeFirst, !closeFirst)
-		}
-		check(t, h.Flush(t.Context()))
-		if !saved() {
-			t.Error("the close did not save the chmod")
-		}
-	}
-}
-
-func narrowingChmod(t *testing.T, g *grid, here, there *Engine) {
-	for _, written := range []string{"", "secret"} {
-		h, err := here.Create(t.Context(), alice, g.newName(), Flags{Write: true, Pid: 7})
-		check(t, err)
-		check(t, h.WriteAt(t.Context(), []byte(written), 0))
-		_, err = here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o600))}, Pid: 7})
-		check(t, err)
-		if a := reopen(t, there, h, Flags{Read: true}).Attr(); a.Mode&0o777 != 0o600 || a.Size != 0 {
-			t.Errorf("after writing %q, the chmod alone should be saved: %v", written, a)
-		}
-		check(t, h.Flush(t.Context()))
 	}
 }
 
@@ -392,7 +358,7 @@ func locking(t *testing.T, g *grid, here, there *Engine) {
 	for _, h := range []*Handle{a, b} {
 		group.Go(func() {
 			for range 10 {
-				check(t, h.Lock(t.Context(), exclusiveLock(), true))
+				check(t, h.Lock(t.Context(), LockRequest{Lock: exclusiveLock(), Wait: true}))
 				check(t, h.WriteAt(t.Context(), []byte{contents(t, h)[0] + 1}, 0))
 				check(t, h.Unlock(t.Context(), 1, false))
 			}
@@ -401,19 +367,19 @@ func locking(t *testing.T, g *grid, here, there *Engine) {
 	group.Wait()
 	wantSaved(t, here, a, []byte{20})
 
-	check(t, a.Lock(t.Context(), exclusiveLock(), false))
-	wantKind(t, b.Lock(t.Context(), exclusiveLock(), false), wire.Locked)
+	check(t, a.Lock(t.Context(), LockRequest{Lock: exclusiveLock()}))
+	wantKind(t, b.Lock(t.Context(), LockRequest{Lock: exclusiveLock()}), wire.Locked)
 	ctx, cancel := context.WithCancel(t.Context())
 	time.AfterFunc(10*time.Millisecond, cancel)
-	wantKind(t, b.Lock(ctx, exclusiveLock(), true), wire.Interrupted)
+	wantKind(t, b.Lock(ctx, LockRequest{Lock: exclusiveLock(), Wait: true}), wire.Interrupted)
 	check(t, a.Close(t.Context()))
-	check(t, b.Lock(t.Context(), exclusiveLock(), false))
+	check(t, b.Lock(t.Context(), LockRequest{Lock: exclusiveLock()}))
 }
 
 func sessionLoss(t *testing.T, g *grid, here, there *Engine) {
 	ctx, big := t.Context(), noise(3, 1<<20)
 	plain, locked := g.create(t, here, nil), g.create(t, here, []byte("before"))
-	check(t, locked.Lock(ctx, exclusiveLock(), false))
+	check(t, locked.Lock(ctx, LockRequest{Lock: exclusiveLock()}))
 	check(t, locked.WriteAt(ctx, []byte("after!"), 0))
 	check(t, plain.WriteAt(ctx, big, 0))
 	put, err := here.Put(ctx, alice, putOf(g.newName(), true))
@@ -433,6 +399,10 @@ func sessionLoss(t *testing.T, g *grid, here, there *Engine) {
 	}
 	wantKind(t, locked.WriteAt(ctx, []byte("more"), 0), wire.Unknown)
 	wantContents(t, locked, []byte("before"))
+	_, err = here.Open(ctx, alice, locked.Attr().Ref(), readWrite)
+	wantKind(t, err, wire.Unknown) // the holder still believes in its lock
+	wantKind(t, locked.Lock(ctx, LockRequest{Lock: exclusiveLock()}), wire.Unknown)
+	check(t, locked.Unlock(ctx, exclusiveLock().Owner, exclusiveLock().Flock))
 	again := reopen(t, here, locked, readWrite)
 	check(t, again.Append(ctx, []byte("!")))
 	check(t, again.Close(ctx))

@@ -14,32 +14,24 @@ import (
 // Flags say how a file is opened.
 type Flags struct {
 	Read, Write, Execute bool
-	Truncate             bool // as a pending edit, which commits with the first save
+	Truncate             bool // committed before the open returns
 	Exclusive            bool // for Create
 	// Private gives the handle a view of its own. That stays at one generation,
 	// under the handle's own writes, until it saves, refreshes or takes a lock.
 	Private bool
-	Stale   bool   // the look-up that found the file possibly was
-	Pid     uint32 // who opened it, if the caller knows; see Engine.SetAttr
+	// Replace, for a private handle, starts it with an empty file. Others see the old
+	// contents until its first save, which takes the place of whatever is there then.
+	Replace bool
+	Stale   bool // the look-up that found the file possibly was
 }
+
+func (f Flags) writes() bool { return f.Write || f.Truncate || f.Replace }
 
 // NewFile describes a regular file to be made.
 type NewFile struct {
 	Dir         *wire.Ref
 	Name        []byte
 	Mode, Umask uint32 // permission bits
-
-	// Vacancy, from a current look-up of the name just now, lets Create answer
-	// without waiting for the link. All requests must then go through Engine.Do.
-	Vacancy   *wire.Vacancy
-	DirParent uint64 // goes with Vacancy: the directory that Dir is in
-}
-
-func (n NewFile) request(f Flags) *wire.Create {
-	return &wire.Create{
-		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
-		Exclusive: f.Exclusive, Read: f.Read, Write: f.Write || f.Truncate, Joinable: !f.Exclusive && !f.Truncate,
-	}
 }
 
 // Handle is one opening of a regular file. It is safe for concurrent use.
@@ -48,30 +40,22 @@ type Handle struct {
 	access  *access
 	flags   Flags
 	created bool
-	birth   *birth // if it created its file early
 	streak  streak
 	written atomic.Int64 // bytes, ever
-	next    atomic.Int64 // where its last read ended
 
 	// Guarded by view.mu.
-	last    *draft // the newest that has work of this handle's
-	failed  error  // why it can never save again
-	flushed bool   // ever
-	closed  bool
+	doubts   uint64 // the view's count when it was opened
+	last     *draft // the newest that has work of this handle's
+	failed   error  // why it can never save again
+	reported bool   // a flush has returned that
+	closed   bool
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
 
 // Open opens a regular file, and brings its shared view up to date.
 func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, f Flags) (*Handle, error) {
-	if err := e.SaveAttrs(ctx, file.GetIno()); err != nil {
-		return nil, err
-	}
-	file, err := e.resolve(ctx, file)
-	if err != nil {
-		return nil, err
-	}
-	write := f.Write || f.Truncate
+	write := f.writes()
 	// Joining the view first keeps it alive, so that a save which ends while the
 	// reply is on its way cannot be missing from both.
 	v := e.acquire(file.GetIno(), f.Private)
@@ -104,13 +88,12 @@ func (e *Engine) OpenAs(ctx context.Context, caller *wire.Caller, opened *wire.R
 
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
-	if n.mayBeEarly(f) && len(e.nursery.named(n.Dir, n.Name)) == 0 {
-		if h, err := e.createEarly(ctx, n, f); h != nil || err != nil {
-			return h, err
-		}
+	create := &wire.Create{
+		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
+		Exclusive: f.Exclusive, Read: f.Read, Write: f.writes(),
 	}
 	asked := time.Now()
-	reply, err := e.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: n.request(f)}})
+	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: create}})
 	if err != nil {
 		return nil, err
 	}
@@ -120,22 +103,24 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 // join makes a handle from the reply that opened the file. The handle takes
 // over the caller's use of the view.
 func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
+	if e := v.engine; opened.Stale && !f.writes() && v.isBeyondReach(opened.Attr) {
+		e.release(v)
+		v = e.acquire(opened.Attr.GetIno(), true)
+	}
 	h := &Handle{view: v, access: newAccess(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
 	h.access.bind(opened)
-	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
-	if err == nil && !v.private && h.access.read && !h.mayWrite() {
-		h.tryWholeLayout(ctx)
-	}
 	v.mu.Lock()
-	v.latest, v.stale = h, v.stale || f.Stale
+	h.doubts = v.doubts
 	v.mu.Unlock()
-	if err == nil && h.mayWrite() {
-		v.mu.Lock()
-		v.forfeitLocks() // before this handle can be blamed for them
-		v.writers = append(v.writers, h)
-		v.mu.Unlock()
+	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
+	if err == nil && f.writes() {
+		err = h.beginWriting()
 	}
-	if err == nil && f.Truncate && !h.created {
+	switch {
+	case err != nil:
+	case f.Replace:
+		err = h.edit(ctx, nil, truncation(0))
+	case f.Truncate && !h.created:
 		err = h.Truncate(ctx, 0)
 	}
 	if err != nil {
@@ -145,23 +130,33 @@ func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply
 	return h, nil
 }
 
+// isBeyondReach reports whether the view has moved past what a site that is cut off
+// can serve. That site learned of the view's generation, but never got its contents.
+func (v *view) isBeyondReach(served *wire.Attr) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.base.generation() > served.GetGeneration() && v.base.sites != wire.BothSites
+}
+
+func (h *Handle) beginWriting() error {
+	v := h.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.checkLocks(); err != nil {
+		return err
+	}
+	v.writers = append(v.writers, h)
+	return nil
+}
+
 func (h *Handle) failure() error {
 	h.view.mu.Lock()
 	defer h.view.mu.Unlock()
 	return h.failed
 }
 
-func (h *Handle) mayWrite() bool { return h.flags.Write || h.flags.Truncate }
-
-// madeWithTruncate is true of a writer that means to supply the whole file, but
-// had nothing to truncate.
-func (h *Handle) madeWithTruncate() bool { return h.created && h.flags.Truncate }
-
 // Created reports whether opening the handle made the file.
 func (h *Handle) Created() bool { return h.created }
-
-// Early reports whether that was answered before it was committed.
-func (h *Handle) Early() bool { return h.birth != nil }
 
 // Attr returns the view's attributes, with its unsaved work.
 func (h *Handle) Attr() *wire.Attr {
@@ -170,12 +165,12 @@ func (h *Handle) Attr() *wire.Attr {
 	return h.view.show(h.view.base.attr)
 }
 
-// Stale reports whether the view may be older than the last close. Once it is,
-// it stays so until all its handles have closed.
+// Stale reports whether anything that the handle has shown may be older than the last
+// close. Once that is so, it stays so.
 func (h *Handle) Stale() bool {
 	h.view.mu.Lock()
 	defer h.view.mu.Unlock()
-	return h.view.stale
+	return h.flags.Stale || h.view.doubts > h.doubts
 }
 
 // Sites returns the sites that hold the view's generation.

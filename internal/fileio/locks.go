@@ -41,6 +41,7 @@ type heldLock struct {
 	handle    *Handle
 	exclusive bool // some of them may be
 	granted   bool // else it has only been asked for
+	lost      bool // its session has ended, and its owner has not let go since
 	// leaving is set once all are to be released. From then on it is not replaced, only
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
@@ -49,37 +50,71 @@ type heldLock struct {
 
 var errLocksLost = wire.Errorf(wire.Unknown, "the file's locks were lost when the session expired")
 
-// forfeitLocks forgets the locks of an ended session. Others may have taken them
-// since, so the handles that could have relied on them can save no more. An
-// fcntl lock covers all of a process's descriptors, so that is every writer.
+// forfeitLocks notes the locks that went with an ended session. Others may have taken
+// them since, so the handles that could have relied on them can save no more. An fcntl
+// lock covers all of a process's descriptors, so that is every writer.
 func (v *view) forfeitLocks() {
 	for owner, held := range v.locks {
-		if !held.session.Ended() {
-			continue
-		}
-		delete(v.locks, owner)
-		if held.granted {
+		switch {
+		case held.lost || !held.session.Ended():
+		case held.granted:
+			held.lost = true
 			v.failOpen(errLocksLost)
 			for _, h := range v.writers {
-				if h.failed == nil {
-					h.failed = errLocksLost
-				}
+				h.failed = cmp.Or(h.failed, errLocksLost)
 			}
 			if v.saving != nil {
 				v.saving.lost = true
 			}
+		default:
+			delete(v.locks, owner)
 		}
 	}
 }
 
-// Lock takes, changes or releases a lock. Taking one brings the view up to date;
-// releasing or weakening one saves the view first.
-func (h *Handle) Lock(ctx context.Context, l *wire.Lock, block bool) error {
+// checkLocks fails for as long as some owner believes in a lock that it has lost. What
+// it does under that belief may come through any descriptor of any process, as in
+// "flock FILE command", so until it lets go this client makes no change to the file.
+func (v *view) checkLocks() error {
+	v.forfeitLocks()
+	for _, held := range v.locks {
+		if held.lost && !held.leaving {
+			return errLocksLost
+		}
+	}
+	return nil
+}
+
+// CheckLocks fails if a lock on the file has been lost, and its holder has not let go.
+func (e *Engine) CheckLocks(ino uint64) error {
+	v := e.find(ino)
+	if v == nil {
+		return nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.checkLocks()
+}
+
+// A LockRequest takes, changes or releases a lock.
+type LockRequest struct {
+	*wire.Lock
+	// Wait says to go on asking while another has a lock that conflicts.
+	Wait bool
+	// OfOpenFile reports whether an fcntl lock belongs to the open file, and not to the
+	// process. It may be nil, and is asked only when that matters.
+	OfOpenFile func() bool
+}
+
+// Lock carries out a request. Taking a lock brings the view up to date, and releasing
+// or weakening one saves the view first.
+func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
+	l := r.Lock
 	if l.Kind == wire.Lock_UNLOCK {
 		// Writes that went with a lost lock must not pass for published.
 		return cmp.Or(h.unlock(ctx, h.view.toUnlock(l), l), h.failure())
 	}
-	if err := h.birth.await(ctx); err != nil {
+	if err := h.dropNamesake(ctx, r); err != nil {
 		return err
 	}
 	held := h.view.heldBy(ownerOf(l))
@@ -93,7 +128,7 @@ func (h *Handle) Lock(ctx context.Context, l *wire.Lock, block bool) error {
 		if errors.Is(err, wire.SessionExpired) && held == nil && pause < lastLockPoll {
 			continue // nothing was lost with it
 		}
-		if !errors.Is(err, wire.Locked) || !block {
+		if !errors.Is(err, wire.Locked) || !r.Wait {
 			return err
 		}
 		if l.Flock && held != nil {
@@ -107,6 +142,29 @@ func (h *Handle) Lock(ctx context.Context, l *wire.Lock, block bool) error {
 			return interrupted(ctx)
 		}
 	}
+}
+
+// dropNamesake releases the locks of an owner that has gone, and whose name the kernel has
+// given to the one who asks now. A lock of an open file is always set through that file,
+// so one that was set through another is a namesake's.
+func (h *Handle) dropNamesake(ctx context.Context, r LockRequest) error {
+	v, owner := h.view, ownerOf(r.Lock)
+	before := v.heldBy(owner)
+	if before == nil {
+		return nil
+	}
+	gone := before.handle != h && (r.Flock || r.OfOpenFile != nil && r.OfOpenFile())
+	v.mu.Lock()
+	gone = gone || before.leaving
+	before.leaving = gone
+	v.mu.Unlock()
+	if !gone {
+		return nil
+	}
+	if err := h.unlock(ctx, before, owner.everything()); err != nil && v.heldBy(owner) == before {
+		return err
+	}
+	return nil
 }
 
 func (v *view) heldBy(owner lockOwner) *heldLock {
@@ -145,12 +203,14 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v.forfeitLocks()
 	held := heldLock{session: session, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
 	before := v.locks[owner]
-	// A flock belongs to one open file, so another's is that of a namesake that has closed.
-	if before != nil && (before.leaving || l.Flock && before.handle != h) {
-		before.leaving = true
+	if before != nil && (before.leaving || before.lost) {
+		leaving := before.leaving
 		v.mu.Unlock()
 		v.ordering.Unlock()
-		if err := h.unlock(ctx, before, owner.everything()); err != nil && v.heldBy(owner) == before {
+		if !leaving {
+			return errLocksLost
+		}
+		if err := h.dropNamesake(ctx, LockRequest{Lock: l}); err != nil {
 			return err
 		}
 		return h.tryLock(ctx, l)
@@ -192,9 +252,6 @@ func (h *Handle) startSetLock(ctx context.Context, session *route.Session, l *wi
 
 // TestLock returns a lock that conflicts with l, or nil.
 func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error) {
-	if err := h.birth.await(ctx); err != nil {
-		return nil, err
-	}
 	test := &wire.TestLock{File: h.access.ref(), Lock: l}
 	reply, err := h.view.engine.router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TestLock{TestLock: test}})
 	return reply.GetLock(), err
@@ -284,9 +341,13 @@ func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
 	v, owner := h.view, ownerOf(l)
 	v.ordering.Lock()
 	v.mu.Lock()
-	now, leaving := v.locks[owner], held.leaving
+	now := v.locks[owner]
+	needless := now == nil || now != held && (late || held.leaving) || now.lost
+	if now == held && held.lost && coversEverything(l) {
+		delete(v.locks, owner)
+	}
 	v.mu.Unlock()
-	if now == nil || now != held && (late || leaving) {
+	if needless {
 		v.ordering.Unlock()
 		return nil
 	}

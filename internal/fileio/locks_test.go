@@ -22,14 +22,14 @@ func TestAnOwnerWhoseNameIsReusedStartsAfresh(t *testing.T) {
 	killed, kill := context.WithCancel(ctx)
 	kill()
 
-	check(t, first.Lock(ctx, span(0), false))
+	check(t, first.Lock(ctx, LockRequest{Lock: span(0)}))
 	check(t, first.WriteAt(ctx, []byte("C"), 0))
 	_ = first.Unlock(killed, 1, false) // it goes on in the background
-	check(t, second.Lock(ctx, span(20), false))
+	check(t, second.Lock(ctx, LockRequest{Lock: span(20)}))
 	check(t, first.Close(ctx))
-	check(t, rival.Lock(ctx, span(0), false))
+	check(t, rival.Lock(ctx, LockRequest{Lock: span(0)}))
 	wantContents(t, rival, []byte("Contents"))
-	wantKind(t, rival.Lock(ctx, span(20), false), wire.Locked)
+	wantKind(t, rival.Lock(ctx, LockRequest{Lock: span(20)}), wire.Locked)
 }
 
 func TestAFlockIsNotInheritedFromAFileWhoseReleaseIsLate(t *testing.T) {
@@ -39,7 +39,7 @@ func TestAFlockIsNotInheritedFromAFileWhoseReleaseIsLate(t *testing.T) {
 	check(t, first.Flush(ctx))
 	second, rival := reopen(t, e, first, flags), reopen(t, g.engine(t), first, flags)
 	flock := func(h *Handle, kind wire.Lock_Kind) error {
-		return h.Lock(ctx, &wire.Lock{Kind: kind, Flock: true, Owner: 1, End: math.MaxInt64}, false)
+		return h.Lock(ctx, LockRequest{Lock: &wire.Lock{Kind: kind, Flock: true, Owner: 1, End: math.MaxInt64}})
 	}
 	check(t, flock(first, wire.Lock_SHARED))
 	check(t, flock(rival, wire.Lock_SHARED))

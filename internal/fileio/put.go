@@ -5,6 +5,7 @@ import (
 	"errors"
 	"syscall"
 
+	"github.com/twinfs/twinfs/internal/route"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -19,6 +20,27 @@ type Put struct {
 	Expect *wire.Expect
 }
 
+// creation is the making of a Put's file, which its one save carries.
+type creation struct {
+	*wire.Create
+	replaces *wire.Ref // the file that had the name at the start, whose room it may count on
+}
+
+// request is exclusive because the uploads were made for this inode and no other.
+func (c *creation) request(ino uint64, body *wire.Save) *wire.Create {
+	return &wire.Create{
+		Dir: c.Dir, Name: c.Name, Ino: ino, Mode: syscall.S_IFREG | c.Mode&0o7777, Umask: c.Umask,
+		Exclusive: true, Write: true, Save: body, Replace: c.Replace, Change: c.Change, Xattrs: c.Xattrs,
+	}
+}
+
+// numberFor gives a file that is yet to be created a number of the session's.
+func (v *view) numberFor(session *route.Session) {
+	if v.creation != nil && !session.Numbered(v.ino) {
+		v.ino = session.NewIno()
+	}
+}
+
 // Put begins a new regular file. Of the creation it uses Dir, Name, Mode, Umask,
 // Replace, Change and Xattrs. Unless Replace says otherwise, the name must be free.
 func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Create) (*Put, error) {
@@ -31,13 +53,12 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 		return nil, err
 	}
 	v := e.acquire(session.NewIno(), true)
-	h := &Handle{view: v, access: newAccess(e.router, caller, false), flags: Flags{Write: true, Truncate: true, Private: true}}
-	n := NewFile{Dir: create.Dir, Name: create.Name, Mode: create.Mode, Umask: create.Umask}
+	h := &Handle{view: v, access: newAccess(e.router, caller, false), flags: Flags{Replace: true, Private: true}}
 	v.mu.Lock()
-	v.birth = &birth{NewFile: n, handle: h, put: create, replaces: old}
+	v.creation = &creation{Create: create, replaces: old}
 	v.mu.Unlock()
 	// Even an empty file is saved with an edit, which is what gives it a generation.
-	if err := h.Truncate(ctx, 0); err != nil {
+	if err := h.edit(ctx, nil, truncation(0)); err != nil {
 		h.Discard()
 		return nil, err
 	}
@@ -122,7 +143,7 @@ func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
 		if err := p.checkRoom(); err != nil {
 			return nil, err
 		}
-		if err := h.Extend(ctx, p.size); err != nil {
+		if err := h.edit(ctx, nil, truncation(p.size)); err != nil {
 			return nil, err
 		}
 	}

@@ -25,8 +25,8 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 	v := h.view
 	v.mu.Lock()
 	d, query := v.open, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: h.access.ref()}
-	if v.birth != nil {
-		query.File = cmp.Or(v.birth.replaces, v.birth.Dir)
+	if v.creation != nil {
+		query.File = cmp.Or(v.creation.replaces, v.creation.Dir)
 	}
 	if d != nil && len(d.layers) > 0 {
 		query.Bytes = uint64(d.layers[len(d.layers)-1].stored())

@@ -17,21 +17,7 @@ const (
 
 // ReadAt fills p from the view at an offset. It returns fewer bytes only at the
 // end of the file, and that is no error. All come from one state of the view.
-//
-// A read that goes on from where the handle's last one ended does not move the view,
-// so a program that reads from start to end gets one generation.
 func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
-	n, err := h.readAt(ctx, p, off, h.next.Load() == off)
-	if err == nil {
-		h.next.Store(off + int64(n))
-	}
-	return n, err
-}
-
-// OutOfOrder says that the next read is not part of a pass through the file.
-func (h *Handle) OutOfOrder() { h.next.Store(-1) }
-
-func (h *Handle) readAt(ctx context.Context, p []byte, off int64, onward bool) (int, error) {
 	if off < 0 {
 		return 0, wire.Errorf(wire.Invalid, "a negative offset")
 	}
@@ -40,7 +26,7 @@ func (h *Handle) readAt(ctx context.Context, p []byte, off int64, onward bool) (
 	}
 	relocations := map[int64]int{}
 	for range maxChases {
-		pieces, end, err := h.locate(ctx, off, int64(len(p)), onward)
+		pieces, end, err := h.locate(ctx, off, int64(len(p)))
 		if err != nil || end <= off {
 			return 0, err
 		}
@@ -59,7 +45,7 @@ func (h *Handle) readAt(ctx context.Context, p []byte, off int64, onward bool) (
 			return 0, lost.error
 		}
 		expired := errors.Is(err, wire.Unauthorized)
-		if err := h.relocate(ctx, lost.off, expired || onward && !h.mayWrite()); err != nil {
+		if err := h.relocate(ctx, lost.off); err != nil {
 			return 0, err
 		}
 		if !expired && h.stillAt(lost.piece) {
@@ -100,11 +86,11 @@ func (v *view) locate(off, length int64) (pieces []piece, end, gap int64) {
 }
 
 // locate is view.locate, with whatever has to be fetched first.
-func (h *Handle) locate(ctx context.Context, off, length int64, onward bool) (pieces []piece, end int64, err error) {
+func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.view
 	v.mu.Lock()
 	// The view's own save, as yet unanswered, is nothing to catch up with.
-	behind := !onward && !v.private && v.newest > v.base.generation() && (v.saving == nil || !v.saving.sent)
+	behind := !v.private && v.newest > v.base.generation() && (v.saving == nil || !v.saving.sent)
 	v.mu.Unlock()
 	if behind {
 		if err := h.Refresh(ctx); err != nil {
@@ -120,7 +106,7 @@ func (h *Handle) locate(ctx context.Context, off, length int64, onward bool) (pi
 			chases++
 		}
 		last = gap
-		if err := h.relocate(ctx, gap, false); err != nil {
+		if err := h.relocate(ctx, gap); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -176,16 +162,12 @@ func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 
 // SeekData returns the first offset from off on that is not in a hole, or -1 if there is none.
 func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
-	onward := h.next.Load() == off
 	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
-		pieces, end, err := h.locate(ctx, off, window, onward)
+		pieces, end, err := h.locate(ctx, off, window)
 		switch {
 		case err != nil || end <= off:
 			return -1, err
 		case len(pieces) > 0:
-			if onward {
-				h.next.Store(pieces[0].off)
-			}
 			return pieces[0].off, nil
 		}
 		off = end
@@ -196,9 +178,9 @@ func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
 // SeekHole returns the first offset from off on that is in a hole or at the end
 // of the file, or -1 if off is not within the file.
 func (h *Handle) SeekHole(ctx context.Context, off int64) (int64, error) {
-	hole, onward := int64(-1), h.next.Load() == off
+	hole := int64(-1)
 	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
-		pieces, end, err := h.locate(ctx, off, window, onward)
+		pieces, end, err := h.locate(ctx, off, window)
 		if err != nil || end <= off {
 			return hole, err
 		}

@@ -15,8 +15,6 @@ import (
 // maxRounds bounds how often one save is amended and sent again.
 const maxRounds = 8
 
-var errOtherFile = wire.Errorf(wire.Invalid, "the contents were uploaded for another inode")
-
 // Flush is close(2). It returns nil once all that this handle has written is
 // safe, whoever's save took it along, and costs nothing if that is so already.
 // If ctx ends, the save goes on. That of a private handle is dropped if the handle
@@ -24,31 +22,63 @@ var errOtherFile = wire.Errorf(wire.Invalid, "the contents were uploaded for ano
 func (h *Handle) Flush(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
-	h.flushed = true
-	if h.last == nil && v.birth != nil && h.birth != nil { // no save will create it
-		v.mu.Unlock()
-		if err := h.birth.await(ctx); err != nil {
-			return err
-		}
-		v.mu.Lock()
-	}
-	d, failed := h.last, h.failed
-	if failed == nil && d != nil {
+	v.forfeitLocks()
+	d, err := h.last, h.failed
+	if err == nil && d != nil {
 		v.want(d)
 	}
 	v.mu.Unlock()
-	if failed != nil {
-		return failed
+	if err == nil {
+		err = d.outcome(ctx)
 	}
-	return d.outcome(ctx)
+	if err != nil {
+		v.mu.Lock()
+		h.reported = h.failed != nil
+		v.mu.Unlock()
+	}
+	return err
 }
 
-// Sync is fsync(2): like Flush, but for the work of every handle of the view.
-func (h *Handle) Sync(ctx context.Context) error {
+// Save is like Flush, but for the work of every handle of the view.
+func (h *Handle) Save(ctx context.Context) error {
 	if err := h.view.sync(ctx); err != nil {
-		return err
+		return cmp.Or(h.Flush(ctx), err)
 	}
 	return h.Flush(ctx)
+}
+
+// Sync is fsync(2). It saves, and brings the view up to date with others' saves, since
+// that is how MPI programs pass data between machines.
+func (h *Handle) Sync(ctx context.Context) error {
+	v := h.view
+	v.mu.Lock()
+	unsaved := v.open != nil
+	v.mu.Unlock()
+	if err := h.Save(ctx); err != nil || unsaved { // a save's answer is the newest generation
+		return err
+	}
+	return h.Refresh(ctx)
+}
+
+// SaveBeforeChange saves what this client has written to a file, ahead of a change to its
+// names or attributes. It fails if written bytes have been lost and their writer has yet
+// to hear of it: a rename would then publish half a file.
+func (e *Engine) SaveBeforeChange(ctx context.Context, ino uint64) error {
+	v := e.find(ino)
+	if v == nil {
+		return nil
+	}
+	if err := v.sync(ctx); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, h := range v.writers {
+		if h.failed != nil && !h.reported {
+			return h.failed
+		}
+	}
+	return nil
 }
 
 func (v *view) sync(ctx context.Context) error {
@@ -92,7 +122,6 @@ func (v *view) saveDrafts() {
 	for s := v.freeze(); s != nil; s = v.freeze() {
 		reply, err := s.commit(v.engine.ctx)
 		v.conclude(s, reply, err)
-		s.yield()
 	}
 }
 
@@ -104,11 +133,8 @@ type save struct {
 	edits  []*wire.Edit
 	logs   []*log // that the edits use
 
-	inline  bool   // the logs' bytes rode in the last request
-	refused bool   // the primary had no room for them
-	creates bool   // the last request was to create the file too
-	ino     uint64 // that the uploads were made for
-	turn    *birth // whose turn it has
+	inline  bool // the logs' bytes rode in the last request
+	refused bool // the primary had no room for them
 }
 
 // freeze takes the open draft for saving, or returns nil if it is not wanted.
@@ -129,8 +155,8 @@ func (v *view) freeze() *save {
 	}
 	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1]}
 	s.edits, s.logs = d.layers.edits()
-	if len(s.edits) > 0 && v.base.generation() == 0 && slices.ContainsFunc(d.writers, (*Handle).madeWithTruncate) {
-		d.supersedes = true
+	if d.guarded {
+		v.base.guard(s.edits)
 	}
 	return s
 }
@@ -141,7 +167,9 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 	defer v.mu.Unlock()
 	v.saving = nil
 	if err != nil {
-		v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
+		if !errors.Is(err, wire.Changed) {
+			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
+		}
 		v.moves++
 		v.failOpen(err)
 	} else {
@@ -149,8 +177,9 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.edits) == 0 {
 			v.moves++
 		}
-		if v.birth != nil {
-			v.born(reply)
+		if v.creation != nil {
+			v.creation = nil
+			s.author.access.bind(reply)
 		}
 		v.adopt(sightingOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
@@ -163,11 +192,8 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 	for round := range maxRounds {
 		var uploads []*upload
 		reply, uploads, err = s.round(ctx)
-		if err != nil {
-			s.yield()
-		}
 		switch {
-		case errors.Is(err, wire.SessionExpired), err == errOtherFile:
+		case errors.Is(err, wire.SessionExpired):
 		case errors.Is(err, wire.NeedsCopy) && s.inline:
 			s.refused = true
 		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
@@ -177,12 +203,6 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 			}
 			if errors.Is(err, wire.NeedsCopy) {
 				s.topUp(uploads)
-			}
-		case errors.Is(err, wire.Gone) && s.creates && s.author.birth != nil: // the birth will say what has
-			return nil, cmp.Or(s.author.birth.await(ctx), err)
-		case errors.Is(err, wire.Exists) && s.author.birth != nil:
-			if err := s.author.birth.await(ctx); err != nil {
-				return nil, err
 			}
 		default:
 			return reply, err
@@ -204,10 +224,6 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if b := s.author.birth; b != nil && !isClosed(b.done) {
-		b.turn <- struct{}{}
-		s.turn = b
-	}
 	req, err := s.request(session, uploads)
 	if err != nil {
 		return nil, nil, err
@@ -221,14 +237,6 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	return reply, uploads, err
 }
 
-// yield lets the birth go on by itself, if the save has its turn.
-func (s *save) yield() {
-	if s.turn != nil {
-		<-s.turn.turn
-		s.turn = nil
-	}
-}
-
 // bring makes the logs ready to be committed under the given session. Unless they
 // can ride in the request, it waits until they are on the stores.
 func (s *save) bring(ctx context.Context, session *route.Session) ([]*upload, error) {
@@ -237,9 +245,9 @@ func (s *save) bring(ctx context.Context, session *route.Session) ([]*upload, er
 	v.numberFor(session)
 	t := v.target(s.author)
 	v.mu.Unlock()
-	s.ino = t.ino
 
-	if s.inline = false; len(s.logs) == 1 && !s.refused {
+	s.inline = false
+	if len(s.logs) == 1 && !s.refused {
 		if small := s.logs[0].offer(session, e.router.InlineLimit()); small != nil {
 			s.inline = true
 			return []*upload{{result: small}}, nil
@@ -268,31 +276,21 @@ func (s *save) request(session *route.Session, uploads []*upload) (*wire.Request
 	defer v.mu.Unlock()
 	v.forfeitLocks()
 	switch {
-	case d.lost:
+	case d.lost, v.private && v.engine.CheckLocks(v.ino) != nil:
 		return nil, errLocksLost
 	case v.private && s.author.closed: // its caller gave up, and may have saved something newer since
 		return nil, errDiscarded
-	case v.birth != nil && v.birth.early != nil && v.birth.err != nil:
-		return nil, v.birth.err
-	case v.ino != s.ino:
-		return nil, errOtherFile
-	case d.amended:
-		s.edits, _ = d.layers.edits()
 	}
 	d.sent = true
 	// Any other view can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
-	body := &wire.Save{Edits: s.edits, Change: d.change, Brief: !pinned}
-	if d.supersedes && !d.truncates() {
-		body.Edits = slices.Concat([]*wire.Edit{{Kind: wire.Edit_SUPERSEDE}}, s.edits)
-	}
+	body := &wire.Save{Edits: s.edits, Brief: !pinned}
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}
-	req := &wire.Request{Session: session.ID(), Caller: cmp.Or(d.changedBy, s.author.access.caller), Expect: d.expect}
-	if s.creates = v.birth != nil; s.creates {
-		req.Caller = s.author.access.caller
-		req.Op = &wire.Request_Create{Create: v.birth.request(v.ino, body)}
+	req := &wire.Request{Session: session.ID(), Caller: s.author.access.caller, Expect: d.expect}
+	if v.creation != nil {
+		req.Op = &wire.Request_Create{Create: v.creation.request(v.ino, body)}
 	} else {
 		body.File, body.Grant = s.author.access.ref(), s.author.access.held()
 		req.Op = &wire.Request_Save{Save: body}

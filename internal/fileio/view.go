@@ -14,23 +14,21 @@ import (
 type view struct {
 	engine  *Engine
 	private bool
-	keys    []uint64 // under which the Engine shares it; guarded by Engine.mu
 
 	writing  sync.Mutex // held through each edit, so that a save cannot split one
 	ordering sync.Mutex // keeps lock requests in the order of their bookkeeping
 
 	mu        sync.Mutex
-	ino       uint64 // changes only while birth is set
-	birth     *birth // how the first save is to create the file, if it must
+	ino       uint64    // changes only while creation is set
+	creation  *creation // of a Put, until its save has made the file
 	base      base
 	newest    uint64 // a later generation than the base's that has been seen to exist
 	moves     uint64
-	stale     bool
+	doubts    uint64 // how many possibly stale answers it has been given
 	saving    *draft
 	open      *draft
 	saverRuns bool // a goroutine is saving drafts
 	writers   []*Handle
-	latest    *Handle // the last to be opened; it may have closed
 	locks     map[lockOwner]*heldLock
 }
 
@@ -79,7 +77,9 @@ func (v *view) catchUp(ctx context.Context, s sighting) error {
 		v.mu.Lock()
 	}
 	defer v.mu.Unlock()
-	v.stale = v.stale || s.stale
+	if s.stale {
+		v.doubts++
+	}
 	before := v.base.attr
 	v.adopt(s)
 	if before != nil && before.Generation != v.base.generation() {
@@ -133,11 +133,8 @@ func (v *view) adoptAttr(a *wire.Attr) {
 func (h *Handle) Refresh(ctx context.Context) error {
 	v := h.view
 	v.mu.Lock()
-	newest, unborn := v.newest, v.birth != nil
+	newest := v.newest
 	v.mu.Unlock()
-	if unborn {
-		return nil
-	}
 	s, err := h.access.look(ctx, 0)
 	if err != nil {
 		return err
@@ -184,49 +181,24 @@ func (h *Handle) moveTo(ctx context.Context, s sighting) error {
 	return errChangingTooFast
 }
 
-// maxEagerPages bounds what an open fetches of a layout, beyond its first page.
-const maxEagerPages = 16
-
-// tryWholeLayout lets a shared view's reader finish its generation, should that be
-// replaced meanwhile. It gives up on a file that is changing even now, and leaves
-// any error for the reads to meet.
-func (h *Handle) tryWholeLayout(ctx context.Context) {
-	v := h.view
-	for range maxEagerPages {
-		v.mu.Lock()
-		gap, found := v.base.firstGap()
-		generation := v.base.generation()
-		v.mu.Unlock()
-		if !found {
-			return
-		}
-		s, err := h.access.look(ctx, gap)
-		if err != nil || s.attr.GetGeneration() != generation || v.catchUp(ctx, s) != nil {
-			return
-		}
-	}
-}
-
 // relocate asks again where the bytes from an offset on are. A private view keeps
-// its generation. So does a shared one that is told to stay, if it has the layout.
-func (h *Handle) relocate(ctx context.Context, from int64, stay bool) error {
+// its generation, and a shared one moves to the newest.
+func (h *Handle) relocate(ctx context.Context, from int64) error {
 	s, err := h.access.look(ctx, from)
 	if err != nil {
 		return err
 	}
 	v := h.view
-	v.mu.Lock()
-	_, known := v.base.pageAt(from)
-	if !v.private && (!stay || !known || s.attr.GetGeneration() <= v.base.generation()) {
-		v.mu.Unlock()
+	if !v.private {
 		return v.catchUp(ctx, s)
 	}
+	v.mu.Lock()
 	defer v.mu.Unlock()
 	if s.attr.GetGeneration() == v.base.generation() {
 		v.adopt(s)
 		return nil
 	}
-	if !known {
+	if _, known := v.base.pageAt(from); !known {
 		return wire.Errorf(wire.Gone, "generation %d has been replaced", v.base.generation())
 	}
 	v.base.learnCopies(s.layout)

@@ -39,31 +39,46 @@ func (h *Handle) Append(ctx context.Context, p []byte) error {
 	})
 }
 
-// Truncate sets the size.
+// Truncate sets the size, and saves. Left for a later save, it would erase what other
+// machines had saved meanwhile.
 func (h *Handle) Truncate(ctx context.Context, size int64) error {
-	if size == keepAll {
-		return h.Extend(ctx, size)
-	}
 	if err := checkRange(size, 0); err != nil {
 		return err
 	}
-	return h.edit(ctx, nil, func(d *draft, _ []piece) { d.top(false).truncate(size) })
+	return h.editAndSave(ctx, truncation(size))
 }
 
-// Zero makes a hole, and keeps the size.
-func (h *Handle) Zero(ctx context.Context, off, length int64) error {
-	if err := checkRange(off, length); err != nil || length == 0 {
+// Allocate is fallocate(2), and saves. It makes a range a hole if zero is set, and makes
+// the file long enough to have the range if extend is.
+func (h *Handle) Allocate(ctx context.Context, off, length int64, zero, extend bool) error {
+	if err := checkRange(off, length); err != nil || length == 0 || !zero && !extend {
 		return err
 	}
-	return h.edit(ctx, nil, func(d *draft, _ []piece) { d.top(false).put(piece{off: off, length: length}) })
+	return h.editAndSave(ctx, func(d *draft, _ []piece) {
+		if zero {
+			d.top(false).put(piece{off: off, length: length})
+		}
+		if extend {
+			d.top(false).extend(off + length)
+		}
+	})
 }
 
-// Extend makes the file at least size bytes long.
-func (h *Handle) Extend(ctx context.Context, size int64) error {
-	if err := checkRange(size, 0); err != nil {
+func truncation(size int64) func(*draft, []piece) {
+	return func(d *draft, _ []piece) {
+		if size == keepAll {
+			d.top(false).extend(size)
+		} else {
+			d.top(false).truncate(size)
+		}
+	}
+}
+
+func (h *Handle) editAndSave(ctx context.Context, record func(*draft, []piece)) error {
+	if err := h.edit(ctx, nil, record); err != nil {
 		return err
 	}
-	return h.edit(ctx, nil, func(d *draft, _ []piece) { d.top(false).extend(size) })
+	return h.Flush(ctx)
 }
 
 func checkRange(off, length int64) error {
@@ -78,7 +93,7 @@ func checkRange(off, length int64) error {
 
 // edit logs data, and then lets record add the edit to the open draft.
 func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []piece)) error {
-	if !h.mayWrite() {
+	if !h.flags.writes() {
 		return wire.Errorf(wire.AccessDenied, "the file is not open for writing")
 	}
 	if err := h.view.engine.router.Writable(); err != nil {
@@ -149,8 +164,8 @@ func (h *Handle) refusal() error {
 }
 
 func (v *view) target(h *Handle) target {
-	if v.birth != nil {
-		return target{ino: v.ino, user: v.birth.handle.access.caller.GetUid()}
+	if v.creation != nil {
+		return target{ino: v.ino, user: h.access.caller.GetUid()}
 	}
 	return target{ino: v.ino, access: h.access}
 }

@@ -60,6 +60,12 @@ func (s *server) carryOut(c call) (*wire.Reply, error) {
 		return &wire.Reply{}, s.promote(c.from, op.Promote)
 	case *wire.Request_Switchover:
 		return &wire.Reply{}, s.switchover(c.from.peer, op.Switchover)
+	case *wire.Request_AskHolder:
+		s.lockHolders.ask(c.from.ctx, op.AskHolder.GetSession())
+		return &wire.Reply{}, nil
+	case *wire.Request_AnswerHolder:
+		s.lockHolders.answered(c.from, op.AnswerHolder.GetQuestion())
+		return &wire.Reply{}, nil
 	case *wire.Request_Confine:
 		return &wire.Reply{}, s.confine(op.Confine)
 	}

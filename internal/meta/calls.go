@@ -47,6 +47,9 @@ func (c call) person() limits.Person { return c.from.who.For(c.Caller.GetUid()) 
 func (c call) answer(reply *wire.Reply) {
 	reply.Id = c.Id
 	c.countAndAudit(reply.Failure)
+	if reply.Failure == nil && (c.GetSetLock() != nil || c.GetKeepAlive() != nil) {
+		c.from.holders.heard(c.Session, c.from)
+	}
 	c.from.queue(reply, c.cost)
 }
 
@@ -78,6 +81,10 @@ type caller struct {
 
 	pathLeases *pathlease.Holder
 	recall     atomic.Uint64 // to be sent
+
+	holders      *lockHolders
+	lockSession  uint64        // guarded by their lock
+	lockQuestion atomic.Uint64 // to be sent
 
 	wake    wait.Bell
 	mu      sync.Mutex
@@ -144,6 +151,8 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	s.audience.join(c)
 	defer s.audience.leave(c)
 	c.holdPathLeases()
+	c.holders = &s.lockHolders
+	context.AfterFunc(ctx, func() { s.lockHolders.leave(c) })
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
 	s.tasks.Go(func() { hangUp(s.receive(c, stream)) })
@@ -302,7 +311,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.replies, c.cost, c.pinged = nil, 0, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Recall: c.recall.Swap(0), Stamp: int64(s.holder.Now())}
+		batch := &wire.Replies{Recall: c.recall.Swap(0), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
 		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
@@ -328,7 +337,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, replies []*wire.Reply) error {
-	for batch.Standing != nil || batch.Recall != 0 || len(replies) > 0 {
+	for batch.Standing != nil || batch.Recall != 0 || batch.LockQuestion != 0 || len(replies) > 0 {
 		n := 0
 		for size := 0; n < len(replies) && size < replyBatchBytes; n++ {
 			size += replies[n].SizeVT()

@@ -81,8 +81,9 @@ type server struct {
 	storeDisks     storeDisks
 	damagedLedgers atomic.Pointer[[]string]
 
-	editions storelist.Editions
-	audience *audience
+	editions    storelist.Editions
+	audience    *audience
+	lockHolders lockHolders
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary

@@ -65,18 +65,12 @@ func (s *server) pathLeasesReturned(c *caller, recall uint64) {
 	}
 }
 
-// addPathLease adds one to the reply, if the client wants it and has found a directory,
-// or a vacancy in a directory of its own. The read began under the standing, with
-// the given record committed.
+// addPathLease adds one to the reply, if the client wants it and has found a directory.
+// The read began under the standing, with the given record committed.
 func (s *server) addPathLease(c call, reply *wire.Reply, under *standing, committed uint64) {
 	op := c.GetLookup()
 	from, to := op.GetDir().GetIno(), reply.Attr.GetIno()
-	switch {
-	case !op.GetLease() || len(op.Names) != 1:
-		return
-	case reply.Vacancy.GetDelegated():
-		to = namespace.Delegation(from)
-	case reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR:
+	if !op.GetLease() || len(op.Names) != 1 || reply.Attr.GetMode()&syscall.S_IFMT != syscall.S_IFDIR {
 		return
 	}
 	reply.LeaseNanos = int64(s.pathLeases.Grant(s.holder.Now(), under.Until, c.from.pathLeases, committed, from, to))

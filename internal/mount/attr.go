@@ -20,8 +20,9 @@ const (
 )
 
 // fillAttr describes an inode to the kernel, this mount's unsaved work included.
-func (fs *fileSystem) fillAttr(out *fuse.Attr, a *wire.Attr) {
+func (fs *fileSystem) fillAttr(out *fuse.Attr, n *node, a *wire.Attr) {
 	a = fs.engine.Overlay(a)
+	n.size.Store(a.Size)
 	*out = fuse.Attr{
 		Ino:     a.Ino,
 		Size:    a.Size,
@@ -53,40 +54,33 @@ func joinTime(seconds uint64, nanos uint32) int64 {
 }
 
 func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if attr := fs.recent.take(in.Pid, fs.inoOf(in.NodeId), &fs.changes); attr != nil {
-		fs.fillAttr(&out.Attr, attr)
-		return fuse.OK
-	}
-	if attr := fs.engine.Unborn(in.NodeId); attr != nil {
-		fs.fillAttr(&out.Attr, attr)
-		return fuse.OK
-	}
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	reply, err := c.getAttr(n, false)
+	var err error
+	reply := fs.lookups.take(in.Pid, n.ino).reply
+	if reply == nil {
+		reply, err = c.getAttr(n, false)
+	}
+	if err == nil {
+		err = c.followStat(n, reply.Attr)
+	}
 	switch {
 	case errors.Is(err, wire.Gone):
 		// A working directory or an open FIFO outlives its inode on the servers.
-		fs.fillAttr(&out.Attr, n.attr.Load())
+		fs.fillAttr(&out.Attr, n, n.attr.Load())
 		out.Nlink = 0
 	case err != nil:
 		return fs.status(err)
 	default:
-		fs.fillAttr(&out.Attr, fs.engine.Follow(c, reply.Attr, c.byDescriptor))
+		fs.fillAttr(&out.Attr, n, reply.Attr)
 	}
 	return fuse.OK
 }
 
-// byDescriptor reports whether the call may be on an open file. FUSE does not say
-// so of fstat.
-func (c *call) byDescriptor() bool {
-	return !c.fs.seeSyscall || !c.systemCall().statsPath()
-}
-
 // getAttr needs no permission beyond the node's ticket, and so no groups.
 func (c *call) getAttr(n *node, sites bool) (*wire.Reply, error) {
-	reply, err := c.fs.engine.Do(c, &wire.Request{
+	reply, err := c.fs.router.Do(c, &wire.Request{
 		Caller: c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil),
 		Op:     &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref(), Sites: sites}},
 	})
@@ -102,27 +96,35 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if err != nil {
 		return fs.status(err)
 	}
-	update := fileio.AttrUpdate{Change: change, Pid: in.Pid}
+	update := fileio.AttrUpdate{Change: change}
 	if size, ok := in.GetSize(); ok {
 		update.Size = &size
 	}
 	if id, ok := in.GetFh(); ok {
 		if f := fs.files.get(id); f != nil {
 			update.Handle = f.Handle
-			f.noteWriter(in.LockOwner)
 		}
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endChange()
+	defer c.end()
 	n := fs.nodes.get(in.NodeId)
 	if update.Handle == nil {
 		if status := c.retraceToChange(n); !status.Ok() {
 			return status
 		}
 	}
+	// While it truncates, the kernel writes no page back, and would keep this call waiting.
+	if update.Size != nil {
+		err = n.pages.Load().Save(c)
+	} else {
+		err = c.saveBeforeChange(n)
+	}
+	if err != nil {
+		return fs.status(err)
+	}
 	attr, err := fs.engine.SetAttr(c, c.caller(), n.ref(), update)
 	if err == nil {
-		fs.fillAttr(&out.Attr, attr)
+		fs.fillAttr(&out.Attr, n, attr)
 	}
 	return fs.status(err)
 }
@@ -170,10 +172,7 @@ func (fs *fileSystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Sta
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	err := fs.engine.SaveAttrs(c, n.ino)
-	if err == nil {
-		_, err = c.ask(n, &wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.ref(), Mask: in.Mask}}})
-	}
+	_, err := c.ask(n, &wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.ref(), Mask: in.Mask}}})
 	return fs.status(err)
 }
 

@@ -75,8 +75,10 @@ func (c *call) stepAside() { c.fs.kernel.StepAside(c.unique) }
 
 // systemCall returns the call that the caller is in, which may take a moment to show.
 func (c *call) systemCall() systemCall {
-	c.stepAside()
-	return thread(c.from.Pid).systemCall()
+	if !c.fs.seeSyscall {
+		return unknownCall
+	}
+	return c.fs.syscalls.of(c.thread(), c.stepAside)
 }
 
 // Done implements context.Context.
@@ -104,18 +106,6 @@ func (c *call) context() context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return cmp.Or(c.waiting, context.Background())
-}
-
-// endChange ends a call that may have changed its own node.
-func (c *call) endChange() {
-	c.fs.changes.note(c.ino)
-	c.end()
-}
-
-// endRenaming ends a call that may have changed some inode's names.
-func (c *call) endRenaming() {
-	c.fs.changes.noteAny()
-	c.end()
 }
 
 // watchSignals polls, because the kernel reports only a request's first signal.
@@ -179,7 +169,7 @@ func groupsMatter(a *wire.Attr, uid uint32) bool {
 // ask sends a request whose permission depends on one node.
 func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error) {
 	err = c.asCaller(n, func(caller *wire.Caller) error {
-		reply, err = c.fs.engine.Do(c, &wire.Request{Caller: caller, Op: request.Op})
+		reply, err = c.fs.router.Do(c, &wire.Request{Caller: caller, Op: request.Op})
 		return err
 	})
 	return reply, err
@@ -189,5 +179,5 @@ func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error
 // permission bits: a second directory's, an owner, or a set-group-ID bit.
 func (c *call) askWithGroups(request *wire.Request) (*wire.Reply, error) {
 	request.Caller = c.caller()
-	return c.fs.engine.Do(c, request)
+	return c.fs.router.Do(c, request)
 }

@@ -1,103 +1,56 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/wire"
 )
 
-const (
-	// anyProcess stands for a writer that the kernel does not name.
-	anyProcess = 0
-	// maxWriters bounds the writers that an open file tells apart.
-	maxWriters = 16
-	// procPatience bounds a question to /proc about a process that is closing a
-	// file. If it is closing it for an exec, the answer may wait for the close.
-	procPatience = 100 * time.Millisecond
-)
-
-// closeState is what decides whether a flush saves.
-//
-// A flush is the only close that can report an error, but the kernel sends one
-// for every copy of a descriptor. Saving at each would publish files that nobody
-// has finished: empty ones above all, in place of good contents. So a flush is
-// passed over if it is sure that the closing process wrote nothing and that
-// another flush is to come. In any doubt it saves.
-type closeState struct {
-	truncated bool     // the open emptied a file that existed, or that yet may
-	writers   []uint64 // the kernel's lock owners: one for each process
-	saved     bool     // an earlier flush has saved, and may have been the opener's last
-}
-
-func (f *openFile) noteWriter(owner uint64) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch writers := f.closing.writers; {
-	case slices.Contains(writers, owner):
-	case len(writers) == maxWriters:
-		writers[0] = anyProcess
-	default:
-		f.closing.writers = append(writers, owner)
-	}
-}
-
-// savesAt reports whether a flush by the given process is to save the file.
-func (f *openFile) savesAt(c *call, owner uint64) bool {
-	closer := thread(c.from.Pid)
-	f.mu.Lock()
-	state := f.closing
-	wrote := slices.Contains(state.writers, owner) || slices.Contains(state.writers, anyProcess)
-	f.mu.Unlock()
-
-	if !wrote && !state.saved && closer.isApartFrom(f.opener) {
-		return false // a child that exits or execs
-	}
-	// With one writable open, any descriptor that can write is a copy of this one.
-	if state.truncated && len(state.writers) == 0 && !state.saved && f.node.writers.Load() == 1 {
-		if c.stepAside(); inTime(procPatience, func() bool { return closer.redirectsTo(c.fs.dir, f.node.ino) }) {
-			return false // a shell's "> file": open, dup2, close
-		}
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.closing.saved = true
-	return true
-}
-
-// Flush is close(2).
+// Flush is close(2). The kernel sends one for every copy of a descriptor, and does not
+// say which is the last. So each saves, as in NFS.
 func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
 	var err error
-	switch {
-	case !f.writable:
-	case f.node.mappedDirty.Load():
-		// The kernel writes mapped pages back through any open file that it likes.
-		err = f.sync(c)
-	case f.savesAt(c, in.LockOwner):
-		defer timeSave(time.Now())
-		err = f.Flush(c)
-		fs.changes.note(f.node.ino)
+	if f.writable {
+		began := time.Now()
+		err = f.node.pages.Load().Save(c)
+		err = cmp.Or(f.Flush(c), err)
+		timeSave(began)
 	}
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
-	return fs.status(errors.Join(err, f.Unlock(c, in.LockOwner, false)))
+	if f.node.lockers.Load() > 0 {
+		err = cmp.Or(err, f.node.pages.Load().Save(c))
+		err = errors.Join(err, f.Unlock(c, in.LockOwner, false))
+	}
+	return fs.status(err)
 }
 
-// Fsync is also msync.
+// Fsync is also msync. It saves all that this mount has written to the file, and shows
+// the caller what others have saved.
 func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	return fs.status(fs.files.get(in.Fh).sync(c))
+	defer timeSave(time.Now())
+	f := fs.files.get(in.Fh)
+	err := f.node.pages.Load().Save(c)
+	if err = cmp.Or(f.Sync(c), err); err == nil {
+		c.dropOldPages(f)
+	}
+	return fs.status(err)
 }
 
-// sync saves all that this mount has written to the file.
-func (f *openFile) sync(c *call) error {
-	defer timeSave(time.Now())
-	defer c.fs.changes.note(f.node.ino)
-	return f.Sync(c)
+// Releasing is told of each Release in the kernel's order, before any later request is read.
+func (fs *fileSystem) Releasing(handle uint64) {
+	if f := fs.files.get(handle); f != nil {
+		f.releasing.Store(true)
+	}
 }
 
 // Release follows the last close and the last munmap. Nobody waits for it, so it
@@ -106,17 +59,81 @@ func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.remove(in.Fh)
-	if f.writable && f.node.writers.Add(-1) == 0 {
-		f.node.mappedDirty.Store(false)
-	}
-	if f.locked.Load() {
-		f.node.unlocking.Add(1)
-		defer f.node.unlocking.Add(-1)
-	}
-	if err := f.Close(c); err != nil {
+	err := f.node.pages.Load().Save(c)
+	if err = cmp.Or(f.Close(c), err); err != nil {
 		fs.log.Warn("a closed file was not saved", "inode", f.node.ino, "error", err)
 	}
-	if f.writable {
-		fs.changes.note(f.node.ino)
+	fs.forgetOpen(f)
+}
+
+// saveBeforeChange saves all that this mount has written to a file, before its names or
+// attributes change.
+func (c *call) saveBeforeChange(n *node) error {
+	if err := c.fs.engine.CheckLocks(n.ino); err != nil {
+		return err
 	}
+	if err := c.savePages(n); err != nil {
+		return err
+	}
+	return c.fs.engine.SaveBeforeChange(c, n.ino)
+}
+
+// saveBeforeRename saves the file that has a name, or the open files below the directory
+// that has it, and notes where it is going. Many programs publish a file by renaming it
+// before they close it.
+func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]func()) error {
+	if c.fs.writable.empty() && c.fs.locked.empty() {
+		return nil
+	}
+	found, err := c.lookupBeforeChange(dir, name)
+	if found == nil {
+		return err
+	}
+	if err := c.fs.engine.CheckLocks(found.Ino); err != nil {
+		return err
+	}
+	seen := map[*node]bool{}
+	for _, f := range c.fs.writable.list() {
+		n := f.node
+		concerned := n.ino == found.Ino || found.Mode&unix.S_IFMT == unix.S_IFDIR && c.fs.mayBeBelow(n, found.Ino)
+		if concerned && !seen[n] {
+			seen[n] = true
+			if n.ino == found.Ino {
+				*moves = append(*moves, func() { n.parent.Store(toDir) })
+			}
+			if err := c.saveBeforeChange(n); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkLocksAt refuses to take a name from a file whose lock has been lost.
+func (c *call) checkLocksAt(dir *node, name string) error {
+	for _, f := range c.fs.locked.list() {
+		if c.fs.engine.CheckLocks(f.node.ino) == nil {
+			continue
+		}
+		found, err := c.lookupBeforeChange(dir, name)
+		if found == nil {
+			return err
+		}
+		return c.fs.engine.CheckLocks(found.Ino)
+	}
+	return nil
+}
+
+// lookupBeforeChange finds the inode that a change names, which the kernel does not say.
+// It returns neither attributes nor an error if the change will fail by itself.
+func (c *call) lookupBeforeChange(dir *node, name string) (*wire.Attr, error) {
+	lookup := &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}
+	reply, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: &wire.Request_Lookup{Lookup: lookup}})
+	switch {
+	case errors.Is(err, wire.NotFound), errors.Is(err, wire.AccessDenied):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return reply.Attr, nil
 }

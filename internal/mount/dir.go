@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -34,14 +35,13 @@ func (s *dirStream) note(stale bool) {
 func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
-	n, changes := fs.nodes.get(in.NodeId), fs.changes.now()
+	n := fs.nodes.get(in.NodeId)
 	stale, status := c.retraceToRead(n)
 	if !status.Ok() {
 		return status
 	}
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
 	if err == nil {
-		fs.recent.put(in.Pid, reply.Attr, changes)
 		stream := &dirStream{node: n, grant: reply.Grant}
 		stream.note(stale || reply.Stale)
 		out.Fh = fs.streams.add(stream)
@@ -55,13 +55,8 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	}
 }
 
-// FsyncDir commits the names of new files that are still open. Any other change to
-// a directory is safe when it returns.
-func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	return fs.status(fs.engine.SyncDir(c, fs.nodes.get(in.NodeId).ref()))
-}
+// FsyncDir has nothing to do: a change to a directory is safe when it returns.
+func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
@@ -69,13 +64,12 @@ func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse
 	stream := fs.streams.get(in.Fh)
 	stream.mu.Lock()
 	defer stream.mu.Unlock()
-	defer fs.scans.listed(in.Pid, c.ino, in.Offset == 0)
 
 	if in.Offset == 0 {
 		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: c.ino})
 	}
 	if in.Offset < dots {
-		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: stream.node.parent.Load()})
+		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: cmp.Or(stream.node.parent.Load(), stream.node).ino})
 		stream.cursor.rewind()
 	}
 	err := stream.cursor.list(max(in.Offset, dots)-dots,

@@ -2,8 +2,6 @@ package mount
 
 import (
 	"errors"
-	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,21 +13,7 @@ import (
 // openForExec is the flag with which the kernel opens a program to run it.
 const openForExec = 0x20
 
-// openFile is one open of a regular file, which dup and fork may share out.
-type openFile struct {
-	*fileio.Handle
-	node     *node
-	writable bool
-	opener   thread
-
-	atEnd  atomic.Bool // the last read found nothing
-	locked atomic.Bool // a lock was taken through it
-
-	mu      sync.Mutex
-	closing closeState
-}
-
-func openFlags(flags, pid uint32) fileio.Flags {
+func openFlags(flags uint32) fileio.Flags {
 	access, truncate := flags&unix.O_ACCMODE, flags&unix.O_TRUNC != 0
 	execute := flags&openForExec != 0
 	return fileio.Flags{
@@ -38,14 +22,16 @@ func openFlags(flags, pid uint32) fileio.Flags {
 		Execute:   execute,
 		Truncate:  truncate,
 		Exclusive: flags&unix.O_EXCL != 0,
-		Pid:       pid,
 	}
 }
 
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilCtrlC) // a truncation happens only at the close
+	n, flags, patience := fs.nodes.get(in.NodeId), openFlags(in.Flags), untilCtrlC
+	if flags.Truncate {
+		patience = untilKilled
+	}
+	c := fs.begin(cancel, &in.InHeader, patience)
 	defer c.end()
-	n, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
 	var status fuse.Status
 	if flags.Write {
 		status = c.retraceToChange(n)
@@ -55,34 +41,37 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if !status.Ok() {
 		return status
 	}
+	if err := n.pages.Load().Save(c); err != nil && flags.Truncate {
+		return fs.status(err)
+	}
 	var handle *fileio.Handle
+	found := fs.lookups.take(in.Pid, n.ino)
 	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
-		if flags.Read && !flags.Write {
-			if early, ok := fs.foresight.take(in.Pid, n.ino, &fs.changes); ok && early.caller.EqualVT(caller) {
-				handle, err = fs.engine.OpenAs(c, caller, early.reply, early.asked, flags)
-				return err
-			}
+		if flags.Read && !flags.Write && found.reply.GetGrant() != nil && found.caller.EqualVT(caller) {
+			handle, err = fs.engine.OpenAs(c, caller, found.reply, found.asked, flags)
+		} else {
+			handle, err = fs.engine.Open(c, caller, n.ref(), flags)
 		}
-		handle, err = fs.engine.Open(c, caller, n.ref(), flags)
 		return err
 	})
 	if err != nil {
 		return fs.status(err)
 	}
-	fs.recent.put(in.Pid, handle.Attr(), changes)
-	fs.fillOpen(out, n, handle, in.Flags, flags)
+	if flags.Truncate {
+		n.size.Store(0)
+	}
+	fs.fillOpen(out, n, handle, in.Flags)
 	return fuse.OK
 }
 
 func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endChange()
-	dir, flags, changes := fs.nodes.get(in.NodeId), openFlags(in.Flags, in.Pid), fs.changes.now()
+	defer c.end()
+	dir, flags := fs.nodes.get(in.NodeId), openFlags(in.Flags)
 	if status := c.retraceToCreate(dir, name); !status.Ok() {
 		return status
 	}
 	file := fileio.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}
-	file.Vacancy, file.DirParent = c.takeVacancy(dir, name), dir.parent.Load()
 	var handle *fileio.Handle
 	create := func(caller *wire.Caller) (err error) {
 		handle, err = fs.engine.Create(c, caller, file, flags)
@@ -103,87 +92,107 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	attr := handle.Attr()
-	fs.recent.put(in.Pid, attr, changes)
-	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, name, attr), handle, in.Flags, flags)
+	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, name, handle.Attr(), false), handle, in.Flags)
 	return fuse.OK
 }
 
-// fillOpen hands the kernel an open file.
-//
-// It never sets FOPEN_KEEP_CACHE, so the kernel drops the inode's pages and
-// mappings when the reply arrives, which is after the view has moved. A page
-// being read is locked, and the kernel waits for it and drops it too.
-func (fs *fileSystem) fillOpen(out *fuse.OpenOut, n *node, handle *fileio.Handle, kernelFlags uint32, flags fileio.Flags) {
-	n.pagesAsOf.Store(handle.Moves())
-	if flags.Write {
-		n.writers.Add(1)
-	}
-	out.Fh = fs.files.add(&openFile{
-		Handle: handle, node: n, writable: flags.Write, opener: thread(flags.Pid),
-		closing: closeState{truncated: flags.Truncate && (!handle.Created() || handle.Early())},
-	})
-	// Through the page cache, an append would be cut at page boundaries and kept at
-	// an offset that is only the kernel's guess.
-	if fs.direct || kernelFlags&unix.O_APPEND != 0 {
-		out.OpenFlags = fuse.FOPEN_DIRECT_IO
-	}
-}
-
 func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
-	f, patience := fs.files.get(in.Fh), untilCtrlC
-	forPages := in.ReadFlags&fuse.READ_LOCKOWNER == 0
-	if forPages {
-		f.node.paged.Store(true)
-		f.OutOfOrder()         // the kernel has the newest size that it has seen, and wants pages to match
-		patience = untilKilled // any error would be SIGBUS to a mapping
+	f := fs.files.get(in.Fh)
+	read, patience := f.read, untilCtrlC
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		read, patience = f.readPages, untilKilled // any error would be SIGBUS to a mapping
 	}
 	c := fs.begin(cancel, &in.InHeader, patience)
 	defer c.end()
-	n, err := f.ReadAt(c, buf[:in.Size], int64(in.Offset))
-	// A program that reads to the end gets one generation. One that then reads on
-	// is following the file, and gets what others have saved since.
-	if atEnd := n == 0 && err == nil && !forPages; f.atEnd.Swap(atEnd) && atEnd {
-		if err = f.Refresh(c); err == nil {
-			n, err = f.ReadAt(c, buf[:in.Size], int64(in.Offset))
-		}
-	}
+	n, err := read(c, in, buf[:in.Size])
 	if err != nil {
 		return nil, fs.status(beyondReach(err, f.Stale()))
 	}
 	return fuse.ReadResultData(buf[:n]), fuse.OK
 }
 
+// read is read(2), past the page cache.
+func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
+	if err := f.node.pages.Load().Save(c); err != nil {
+		return 0, err
+	}
+	// O_DIRECT asks for what the servers have. And one who reads on after finding the end
+	// is following the file.
+	if in.Flags&unix.O_DIRECT != 0 || f.atEnd.Load() && in.Offset >= f.Attr().Size {
+		if err := f.Refresh(c); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.ReadAt(c, buf, int64(in.Offset))
+	f.atEnd.Store(n == 0 && err == nil)
+	return n, err
+}
+
+// readPages fills the kernel's page cache.
+func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
+	f.node.paged.Store(true)
+	if pages := f.node.pages.Load(); pages != nil {
+		return pages.Read(c, f.Handle, buf, int64(in.Offset))
+	}
+	return f.ReadAt(c, buf, int64(in.Offset))
+}
+
 func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
-	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
 	var err error
-	if in.Flags&unix.O_APPEND != 0 && !mapped {
-		err = f.Append(c, data)
+	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		err = pages.WriteBack(c, f.Handle, data, int64(in.Offset))
 	} else {
-		err = f.WriteAt(c, data, int64(in.Offset))
-	}
-	switch {
-	case mapped:
-		f.node.mappedDirty.Store(true)
-	case in.WriteFlags&fuse.WRITE_LOCKOWNER != 0:
-		f.noteWriter(in.LockOwner)
-	default:
-		f.node.paged.Store(true)
-		f.noteWriter(anyProcess)
-	}
-	// The kernel leaves O_SYNC to us on a direct write. It is a save, too, that
-	// clears a file's set-ID bits.
-	if err == nil && (in.Flags&unix.O_DSYNC != 0 ||
-		in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 && f.node.attr.Load().Mode&(unix.S_ISUID|unix.S_ISGID) != 0) {
-		err = f.sync(c)
+		err = f.write(c, in, data)
 	}
 	if err != nil {
 		return 0, fs.status(err)
 	}
 	return uint32(len(data)), fuse.OK
+}
+
+// write is write(2).
+func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
+	pages := f.node.pages.Load()
+	err := pages.Save(c)
+	switch {
+	case err != nil:
+	case c.appends(in.Flags):
+		err = f.Append(c, data)
+	default:
+		err = f.WriteAt(c, data, int64(in.Offset))
+	}
+	if err != nil {
+		return err
+	}
+	f.node.grewTo(in.Offset + uint64(len(data)))
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 { // it came through the page cache
+		f.node.paged.Store(true)
+		if pages != nil {
+			pages.Wrote(data, int64(in.Offset))
+		}
+	}
+	// The kernel leaves O_SYNC to us on a direct write. It is a save, too, that
+	// clears a file's set-ID bits.
+	clearsSetID := in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 && f.node.attr.Load().Mode&(unix.S_ISUID|unix.S_ISGID) != 0
+	if in.Flags&(unix.O_DSYNC|unix.O_DIRECT) != 0 || clearsSetID {
+		return f.Save(c)
+	}
+	return nil
+}
+
+// appends reports whether a write is to land at the end of the file. pwritev2 can say
+// otherwise than the open file does, and FUSE does not pass that on.
+func (c *call) appends(fileFlags uint32) bool {
+	switch flags := c.systemCall().writeFlags(); {
+	case flags&unix.RWF_APPEND != 0:
+		return true
+	case flags&unix.RWF_NOAPPEND != 0:
+		return false
+	}
+	return fileFlags&unix.O_APPEND != 0
 }
 
 // Fallocate extends, punches and zeroes. It cannot set space aside, because every
@@ -196,13 +205,13 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
-	f.noteWriter(anyProcess)
-	var err error
-	if in.Mode&zeroing != 0 {
-		err = f.Zero(c, int64(in.Offset), int64(in.Length))
+	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
+	err := c.savePages(f.node) // the kernel would zero parts of pages, unknown to their twins
+	if err == nil {
+		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
 	}
-	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		err = f.Extend(c, int64(in.Offset+in.Length))
+	if err == nil && extend {
+		f.node.grewTo(in.Offset + in.Length)
 	}
 	return fs.status(err)
 }
@@ -215,6 +224,9 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	f := fs.files.get(in.Fh)
+	if err := c.savePages(f.node); err != nil {
+		return fs.status(err)
+	}
 	seek := f.SeekData
 	if in.Whence == unix.SEEK_HOLE {
 		seek = f.SeekHole

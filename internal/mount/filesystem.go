@@ -27,7 +27,6 @@ type fileSystem struct {
 	log    *slog.Logger
 
 	// Set before the first request.
-	dir        string // the mount point
 	kernel     *device.Device
 	direct     bool // reads and writes bypass the page cache
 	seeSyscall bool // it is safe to ask which system call a caller is in
@@ -36,12 +35,12 @@ type fileSystem struct {
 	places    placeTable
 	files     handleTable[openFile]
 	streams   handleTable[dirStream]
-	recent    recentAnswers
-	foresight foresight
+	writable  fileSet
+	locked    fileSet // through which a lock has been asked for
+	lookups   lastLookups
+	syscalls  syscallFiles
 	rematches rematches
 	following trails // to the name after a symbolic link
-	scans     scanTable
-	changes   changeClock
 
 	calls    atomic.Int64 // in progress
 	stopping atomic.Bool  // they are to give up
@@ -58,7 +57,7 @@ func newFileSystem(o Options) *fileSystem {
 		direct:        !o.PageCache,
 		nodes:         nodeTable{grown: wait.NewBell()},
 	}
-	fs.nodes.remember(wire.RootIno, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, wire.RootIno)
+	fs.nodes.remember(wire.RootIno, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, nil)
 	return fs
 }
 

@@ -1,13 +1,14 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func lockOf(in *fuse.LkIn) *wire.Lock {
 func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
-	held, err := fs.files.get(in.Fh).TestLock(c, lockOf(in))
+	held, err := fs.files.get(in.Fh).conflict(c, lockOf(in))
 	out.Lk = fuse.FileLock{Typ: unix.F_UNLCK}
 	if held != nil {
 		out.Lk = fuse.FileLock{Typ: unix.F_RDLCK, Start: held.Start, End: held.End, Pid: held.Pid}
@@ -41,7 +42,7 @@ func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 
 func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endChange()
+	defer c.end()
 	return fs.status(fs.files.get(in.Fh).tryLock(c, lockOf(in)))
 }
 
@@ -49,7 +50,7 @@ func (fs *fileSystem) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 // kernel starts it again if the signal's handler asks for that.
 func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endChange()
+	defer c.end()
 	f := fs.files.get(in.Fh)
 	// The first try is not interrupted, since a lock that is free involves no wait.
 	if err := f.lock(c, c, lockOf(in), false); !errors.Is(err, wire.Locked) {
@@ -79,39 +80,80 @@ func (fs *fileSystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 	return fs.status(err)
 }
 
-// tryLock takes a lock without waiting for a live holder. The kernel tells of a
-// closed file's flock only after close has returned, so a refusal stands only
-// once such locks on this mount have been let go.
+// maxLockRaces bounds how often a lock is asked for again, because others keep taking it
+// and letting it go.
+const maxLockRaces = 8
+
+// tryLock takes a lock unless it has a live holder.
 func (f *openFile) tryLock(c *call, lock *wire.Lock) error {
-	for {
-		unlocking := f.node.unlocking.Load() > 0
-		err := f.lock(c, c, lock, false)
-		if !errors.Is(err, wire.Locked) || !unlocking && f.node.unlocking.Load() == 0 {
-			return err
+	for races := 0; ; races++ {
+		refusal := f.lock(c, c, lock, false)
+		if !errors.Is(refusal, wire.Locked) || races == maxLockRaces {
+			return refusal
 		}
-		c.stepAside()
-		time.Sleep(time.Millisecond)
+		if held, err := f.conflict(c, lock); held != nil || err != nil {
+			return cmp.Or(err, refusal)
+		}
+	}
+}
+
+// conflict returns a lock that stands in the way of another, or nil. The kernel tells a mount
+// of a file's last close only after close has returned, so a lock may outlive the close that
+// freed it. It counts only once its holder has been asked.
+func (f *openFile) conflict(c *call, lock *wire.Lock) (*wire.Lock, error) {
+	asked := map[uint64]bool{}
+	for {
+		held, err := f.TestLock(c, lock)
+		if held == nil || err != nil || asked[held.Session] {
+			return held, err
+		}
+		asked[held.Session] = true
+		if session, _ := c.fs.router.Session(c); session != nil && session.ID() == held.Session {
+			c.stepAside()
+			c.fs.releaseClosed(c)
+		} else if err := c.fs.router.AskHolder(c, held.Session); errors.Is(err, wire.ReadOnly) {
+			return held, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// releaseClosed returns once the locks of the files that have been closed are gone.
+func (fs *fileSystem) releaseClosed(ctx context.Context) {
+	locked := fs.locked.list()
+	// Any node will do that the kernel has not forgotten, as it may have once it was released.
+	for _, f := range locked {
+		if fs.kernel.Drain(ctx, f.node.id) {
+			break
+		}
+	}
+	for _, f := range locked {
+		if f.releasing.Load() {
+			select {
+			case <-f.released:
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 
 // lock sets a lock. Taking one brings the view up to date, and the kernel's pages
-// must follow it. Releasing one saves, which takes in what is still in those pages.
+// must follow it. Releasing or weakening one saves, which takes in what is still in those pages.
 func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool) error {
-	f.locked.Store(true)
-	if lock.Kind == wire.Lock_UNLOCK && f.node.paged.Load() && f.node.writers.Load() > 0 {
-		// The kernel writes a dirty page back before it drops it. Left for later, the
-		// page would be written over the next holder's save.
-		c.stepAside()
-		c.fs.kernel.DropPages(f.node.ino)
+	held := f.node.lockers.Load() > 0
+	if !f.locked.Swap(true) {
+		f.node.lockers.Add(1)
+		c.fs.locked.add(f)
 	}
-	if err := f.Lock(ctx, lock, wait); err != nil {
-		return err
+	var unsaved error
+	if held && lock.Kind != wire.Lock_EXCLUSIVE {
+		unsaved = c.savePages(f.node)
 	}
-	// The kernel holds no page while it waits for a lock, so this cannot deadlock.
-	if moves := f.Moves(); f.node.pagesAsOf.Load() != moves && f.node.paged.Load() {
-		c.stepAside()
-		c.fs.kernel.DropPages(f.node.ino)
-		f.node.pagesAsOf.Store(moves)
+	request := fileio.LockRequest{Lock: lock, Wait: wait, OfOpenFile: func() bool { return c.systemCall().locksOpenFile() }}
+	if err := f.Lock(ctx, request); err != nil || lock.Kind == wire.Lock_UNLOCK {
+		return cmp.Or(err, unsaved)
 	}
+	c.dropOldPages(f)
 	return nil
 }

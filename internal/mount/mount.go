@@ -9,16 +9,16 @@
 //   - Reads and writes bypass the page cache where the kernel can still map such
 //     files. Pages that do exist are dropped by every open.
 //   - A node id is the inode's number, which is never used twice. The exception is
-//     a directory that another machine has moved: see placeTable.
+//     an inode that the kernel must be shown as a new one: see placeTable.
 //   - No change is made, and no file is opened unflagged, on the strength of a
 //     possibly stale look-up: see trail.
+//   - Only written bytes wait for a close. Everything else is committed before it returns.
 //   - A change is given up only when its caller is dying, so no program sees
 //     EINTR for something that may have happened.
 //
-// No lock is held while waiting for a server, apart from those of one directory
-// stream and of one thread's scan, which only their own caller can want. No two
-// locks are nested but these, or the place table's, and a shard of the node
-// table, in that order.
+// No lock is held while waiting for a server, apart from that of one directory
+// stream, which only its own caller can want. No two locks are nested but that, or
+// the place table's, and those of the nodes, in that order.
 package mount
 
 import (
@@ -91,8 +91,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}
-	fs.dir = dir
 	fs.adapt(kernel)
+	o.Router.OnLockQuestion(fs.releaseClosed)
+	defer o.Router.OnLockQuestion(nil)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
@@ -100,6 +101,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		pruner.Go(fs.prune)
 		kernel.Serve()
 		pruner.Wait()
+		fs.syscalls.close()
 	}()
 	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
 	if o.Mounted != nil {

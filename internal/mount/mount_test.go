@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,7 +17,7 @@ import (
 func TestForgetFreesANodeWithItsLastReference(t *testing.T) {
 	var table nodeTable
 	for range 3 {
-		table.remember(7, &wire.Attr{Ino: 7}, wire.RootIno)
+		table.remember(7, &wire.Attr{Ino: 7}, nil)
 	}
 	if table.forget(7, 2); table.get(7) == nil {
 		t.Fatal("a node went while the kernel still knew it")
@@ -30,7 +29,7 @@ func TestForgetFreesANodeWithItsLastReference(t *testing.T) {
 
 func TestOnlyNodesThatHaveLongGoneUnusedAreIdle(t *testing.T) {
 	var table nodeTable
-	find := func(ino uint64) { table.remember(ino, &wire.Attr{Ino: ino}, wire.RootIno) }
+	find := func(ino uint64) { table.remember(ino, &wire.Attr{Ino: ino}, nil) }
 	idle := func() (ids []uint64) {
 		for i := range table.shards {
 			ids = append(ids, table.idle(&table.shards[i])...)
@@ -50,35 +49,19 @@ func TestOnlyNodesThatHaveLongGoneUnusedAreIdle(t *testing.T) {
 	}
 }
 
-func TestAnAnswerIsReusedOnceByItsThreadWithinAMoment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var recent recentAnswers
-		var clock changeClock
-		for _, c := range []struct {
-			name    string
-			thread  uint32
-			ino     uint64
-			between func()
-			reused  bool
-		}{
-			{"at once", 5, 7, func() {}, true},
-			{"by a thread in the same slot", 5 + uint32(len(recent)), 7, func() {}, false},
-			{"for another inode", 5, 8, func() {}, false},
-			{"after a change to it", 5, 7, func() { clock.note(7) }, false},
-			{"after a change to another", 5, 7, func() { clock.note(8) }, true},
-			{"after a rename", 5, 7, clock.noteAny, false},
-			{"later", 5, 7, func() { time.Sleep(2 * moment) }, false},
-		} {
-			recent.put(5, &wire.Attr{Ino: 7}, clock.now())
-			c.between()
-			if reused := recent.take(c.thread, c.ino, &clock) != nil; reused != c.reused {
-				t.Errorf("%s: reused is %v", c.name, reused)
-			}
-			if recent.take(c.thread, c.ino, &clock) != nil {
-				t.Errorf("%s: reused twice", c.name)
-			}
+func TestALookupServesOnlyTheCallThatMadeIt(t *testing.T) {
+	var lookups lastLookups
+	found := keptLookup{reply: &wire.Reply{Attr: &wire.Attr{Ino: 5}}, came: time.Now().Add(time.Hour)}
+	stat := systemCall{number: unix.SYS_NEWFSTATAT}
+	lookups.keep(7, stat, found)
+	if lookups.take(8, 5).reply != nil || lookups.take(7, 5).reply == nil || lookups.take(7, 5).reply != nil {
+		t.Error("the answer is not for its own thread, once")
+	}
+	for _, in := range []systemCall{unknownCall, {number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_PATH}}} {
+		if lookups.keep(7, in, found); lookups.take(7, 5).reply != nil {
+			t.Errorf("the look-up of call %d was kept for a later one", in.number)
 		}
-	})
+	}
 }
 
 func TestOnlyASignalThatWillKillIsFatal(t *testing.T) {
@@ -114,12 +97,12 @@ func TestGroupsAreThoseOfTheProcess(t *testing.T) {
 
 func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 	for _, text := range []string{"", "running", "-1 0x7ffd 0x7fdc", "x y z w"} {
-		if call := parseSystemCall(text); call.onlyLooks() || call.needs() != 0 {
+		if call := parseSystemCall([]byte(text)); call.statsPath() || call.needs() != 0 {
 			t.Errorf("%q was read as %+v", text, call)
 		}
 	}
-	open := systemCall{number: unix.SYS_OPENAT, args: [4]uint64{2: unix.O_WRONLY}}
-	if open.onlyLooks() || open.needs() != unix.W_OK {
+	open := systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_WRONLY}}
+	if open.opensToRead() || open.needs() != unix.W_OK {
 		t.Error("an open for writing was misread")
 	}
 }

@@ -14,58 +14,45 @@ import (
 func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
-	dir, changes := fs.nodes.get(in.NodeId), fs.changes.now()
-
-	stale, toLink := false, c.linkBehind(dir, name)
-	attr, scanned, err := fs.scans.of(in.Pid).lookup(c, dir, name)
-	if err == nil && !scanned {
-		attr, stale, err = c.lookup(dir, name)
-	}
+	dir := fs.nodes.get(in.NodeId)
+	toLink := c.linkBehind(dir, name)
+	attr, stale, err := c.lookup(dir, name)
 	if err == nil {
 		err = c.guardSpecialFile(attr)
 	}
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	// A directory's times may lag in a look-up, so stat must ask again.
-	if scanned || attr.Mode&unix.S_IFMT != unix.S_IFDIR {
-		fs.recent.put(in.Pid, attr, changes)
-	}
-	if n := fs.fillEntry(out, dir, name, attr); !scanned { // a scan leads to no open or change
-		n.trails.set(c.thread(), c.step(dir, name, attr, stale, toLink))
-	}
+	fs.fillEntry(out, dir, name, attr, stale).trails.set(c.thread(), c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
 }
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
-	if err := c.fs.engine.SyncName(c, dir.ino, name); err != nil {
-		return nil, false, err
-	}
-	var reply *wire.Reply
+	var answer keptLookup
+	open := c.fs.lookups.begin(c.from.Pid)
 	err = c.asCaller(dir, func(caller *wire.Caller) (err error) {
-		early := earlyOpen{caller: caller, asked: time.Now(), changes: c.fs.changes.now()}
-		op := &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}, Open: c.fs.foresight.expectsOpen(c.from.Pid)}
-		if reply, err = c.fs.router.Step(c, caller, op); op.Open && reply.GetGrant() != nil {
-			early.reply, early.came = reply, time.Now()
-			c.fs.foresight.put(c.from.Pid, early)
-		}
+		answer.caller, answer.asked = caller, time.Now()
+		answer.reply, err = c.fs.router.Step(c, caller, &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}, Open: open})
 		return err
 	})
 	if errors.Is(err, wire.NotFound) && c.fs.rematches.has(c.from.Pid) {
 		if taken := c.reserve(dir, name); taken != nil {
 			return taken, false, nil
 		}
-		reply = nil // so that the creation is committed before it is answered
 	}
-	c.noteVacancy(dir, name, reply)
-	return reply.GetAttr(), reply.GetStale(), err
+	found = answer.reply.GetAttr()
+	if err == nil && found.Mode&unix.S_IFMT == unix.S_IFREG {
+		answer.came = time.Now()
+		c.fs.lookups.keep(c.from.Pid, c.systemCall(), answer)
+	}
+	return found, answer.reply.GetStale(), err
 }
 
 // guardSpecialFile checks the permission to open a FIFO or a socket. The kernel
 // opens those by itself and checks nothing, so the look-up is the only chance.
 func (c *call) guardSpecialFile(a *wire.Attr) error {
 	kind := a.Mode & unix.S_IFMT
-	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK || !c.fs.seeSyscall {
+	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK {
 		return nil
 	}
 	mask := c.systemCall().needs()
@@ -77,10 +64,10 @@ func (c *call) guardSpecialFile(a *wire.Attr) error {
 }
 
 // fillEntry hands the kernel one reference to an inode.
-func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, name string, a *wire.Attr) *node {
-	n := fs.remember(dir, name, a)
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, name string, a *wire.Attr, stale bool) *node {
+	n := fs.remember(dir, name, a, stale)
 	out.NodeId = n.id
-	fs.fillAttr(&out.Attr, a)
+	fs.fillAttr(&out.Attr, n, a)
 	return n
 }
 
@@ -99,7 +86,7 @@ func (fs *fileSystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target,
 // make creates an inode without opening it.
 func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name string, create *wire.Create, out *fuse.EntryOut) fuse.Status {
 	c := fs.begin(cancel, in, untilKilled)
-	defer c.endChange()
+	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
 	if status := c.retraceToChange(dir); !status.Ok() {
 		return status
@@ -107,23 +94,26 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
 	if err == nil {
-		fs.fillEntry(out, dir, name, reply.Attr)
+		fs.fillEntry(out, dir, name, reply.Attr, false)
 	}
 	return fs.dirStatus(err)
 }
 
 func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endRenaming()
+	defer c.end()
 	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
 	if status := c.retraceToChange(file, dir); !status.Ok() {
 		return status
+	}
+	if err := c.saveBeforeChange(file); err != nil {
+		return fs.status(err)
 	}
 	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
 		File: file.ref(), Dir: dir.ref(), Name: []byte(name),
 	}}})
 	if err == nil {
-		fs.fillEntry(out, dir, name, reply.Attr)
+		fs.fillEntry(out, dir, name, reply.Attr, false)
 	}
 	return fs.dirStatus(err)
 }
@@ -138,10 +128,13 @@ func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 
 func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *wire.Remove) fuse.Status {
 	c := fs.begin(cancel, in, untilKilled)
-	defer c.endRenaming()
+	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
 	if status := c.retraceToChange(dir); !status.Ok() {
 		return status
+	}
+	if err := c.checkLocksAt(dir, string(remove.Name)); err != nil {
+		return fs.dirStatus(err)
 	}
 	remove.Dir = dir.ref()
 	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
@@ -153,20 +146,34 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 		return fuse.EINVAL
 	}
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.endRenaming()
+	defer c.end()
 	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
 	if status := c.retraceToChange(fromDir, toDir); !status.Ok() {
 		return status
 	}
-	moved := fs.places.renaming(place{in.NodeId, from}, place{in.Newdir, to}, in.Flags&unix.RENAME_EXCHANGE != 0)
-	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
+	exchange := in.Flags&unix.RENAME_EXCHANGE != 0
+	moves := []func(){fs.places.renaming(fromDir, toDir, from, to, exchange)}
+	err := c.saveBeforeRename(fromDir, from, toDir, &moves)
+	switch {
+	case err != nil:
+	case exchange:
+		err = c.saveBeforeRename(toDir, to, fromDir, &moves)
+	default:
+		err = c.checkLocksAt(toDir, to)
+	}
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
 		FromDir: fromDir.ref(), FromName: []byte(from),
 		ToDir: toDir.ref(), ToName: []byte(to),
 		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
-		Exchange:  in.Flags&unix.RENAME_EXCHANGE != 0,
+		Exchange:  exchange,
 	}}})
 	if err == nil {
-		moved()
+		for _, note := range moves {
+			note()
+		}
 	}
 	return fs.dirStatus(err)
 }

@@ -4,31 +4,35 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/fileio"
 	"github.com/twinfs/twinfs/internal/wait"
 	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // node is an inode that the kernel knows.
 type node struct {
-	id, ino uint64 // they differ only for a directory with a spare id
+	id, ino uint64 // they differ only for a spare id
 	place   place  // of a directory; guarded by the placeTable's lock
 	// attr is the inode as last seen. It supplies the ticket and informs guesses,
 	// and answers a caller only once the inode is gone.
 	attr   atomic.Pointer[wire.Attr]
-	parent atomic.Uint64 // the directory in which it was last found
-
-	vacancy atomic.Pointer[vacancy] // of a directory: the name last found to be free
-	trails  trails
+	parent atomic.Pointer[node] // the directory in which it was last found; nil for the root
+	trails trails
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise
 
-	writers     atomic.Int32  // opens for writing
-	paged       atomic.Bool   // the kernel may have pages of it
-	pagesAsOf   atomic.Uint64 // the view's Moves when they were last dropped
-	mappedDirty atomic.Bool   // mapped pages of it have been written back
-	unlocking   atomic.Int32  // closed files whose locks are being let go
-	staleOpens  atomic.Int32  // of a directory: opens that have had a possibly stale answer
+	open       fileSet
+	lockers    atomic.Int32 // of those, how many have asked for a lock
+	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
+
+	paged     atomic.Bool   // the kernel may have pages of it
+	pagesAsOf atomic.Uint64 // the view's Moves when they were last dropped
+	size      atomic.Uint64 // as the kernel has it
+
+	mapping sync.Mutex                   // held to change the next two
+	mappers int                          // opens through which it could be mapped for writing
+	pages   atomic.Pointer[fileio.Pages] // nil if there are none
 }
 
 func (n *node) ref() *wire.Ref { return n.attr.Load().Ref() }
@@ -57,7 +61,7 @@ func (t *nodeTable) get(id uint64) *node {
 }
 
 // remember counts one more reference by the kernel.
-func (t *nodeTable) remember(id uint64, a *wire.Attr, parent uint64) *node {
+func (t *nodeTable) remember(id uint64, a *wire.Attr, parent *node) *node {
 	s := t.shard(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 // grid's figures stand if the project cannot be found out.
 func (c *call) showProject(n *node, out *fuse.StatfsOut) {
 	query := &wire.QuotaQuery{Question: wire.QuotaQuery_PROJECT_OF, File: n.ref()}
-	reply, _ := c.fs.engine.Do(c, &wire.Request{
+	reply, _ := c.fs.router.Do(c, &wire.Request{
 		Caller: c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil), Op: &wire.Request_QuotaQuery{QuotaQuery: query},
 	})
 	for _, q := range reply.GetQuotas().GetQuotas() {

@@ -23,8 +23,7 @@ const (
 const capabilityXattr = "security.capability"
 
 func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	// For a user attribute the answer may be a refusal, which only a server knows.
-	if fs.hasNoXattrs(in) && !strings.HasPrefix(name, "user.") || name == capabilityXattr {
+	if name == capabilityXattr {
 		return 0, fuse.ENODATA
 	}
 	c := fs.begin(cancel, in, untilCtrlC)
@@ -40,12 +39,6 @@ func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	return fit(dest, value)
 }
 
-// hasNoXattrs reports whether the look-up that led to a request showed none.
-func (fs *fileSystem) hasNoXattrs(in *fuse.InHeader) bool {
-	attr := fs.recent.take(in.Pid, fs.inoOf(in.NodeId), &fs.changes)
-	return attr != nil && !attr.HasXattrs
-}
-
 func fit(dest, value []byte) (uint32, fuse.Status) {
 	if len(value) > len(dest) {
 		return uint32(len(value)), fuse.ERANGE
@@ -54,9 +47,6 @@ func fit(dest, value []byte) (uint32, fuse.Status) {
 }
 
 func (c *call) getXattr(n *node, name string) ([]byte, error) {
-	if err := c.saveModeFor(n, name); err != nil {
-		return nil, err
-	}
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: n.ref(), Name: []byte(name)}}})
 	if err != nil {
 		return nil, err
@@ -64,22 +54,13 @@ func (c *call) getXattr(n *node, name string) ([]byte, error) {
 	return c.fs.ids.XattrToLocal(name, reply.Data), nil
 }
 
-// saveModeFor commits a chmod that awaits the close, if name is an ACL: each
-// changes the other, so they must keep their order.
-func (c *call) saveModeFor(n *node, name string) error {
-	if !strings.HasPrefix(name, "system.posix_acl_") {
-		return nil
-	}
-	return c.fs.engine.SaveAttrs(c, n.ino)
-}
-
 func (c *call) getState(n *node, name string) ([]byte, error) {
-	// By descriptor, the generation is the one that the descriptor reads.
-	if generation, open := c.fs.engine.OpenGeneration(n.ino); open && name == generationXattr &&
-		c.fs.seeSyscall && c.systemCall().number == unix.SYS_FGETXATTR {
+	// By descriptor, the answers are about what the descriptor reads.
+	in := c.systemCall()
+	if generation, open := c.fs.engine.OpenGeneration(n.ino); open && name == generationXattr && in.number == unix.SYS_FGETXATTR {
 		return strconv.AppendUint(nil, generation, 10), nil
 	}
-	flagged := c.fs.engine.OpenStale(n.ino) || n.staleOpens.Load() > 0
+	flagged := n.flagged() && !(in.getsXattrOfPath() && n.attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR)
 	if flagged && name == staleXattr { // even if the file has since turned out not to exist
 		return []byte("1"), nil
 	}
@@ -108,9 +89,6 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 }
 
 func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	if fs.hasNoXattrs(in) {
-		return 0, fuse.OK
-	}
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
@@ -150,14 +128,13 @@ func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name s
 		return fuse.EPERM
 	}
 	c := fs.begin(cancel, in, untilKilled)
-	defer c.endChange()
+	defer c.end()
 	n := fs.nodes.get(in.NodeId)
 	if status := c.retraceToChange(n); !status.Ok() {
 		return status
 	}
 	set.File, set.Name = n.ref(), []byte(name)
-	// The right to set an attribute follows the mode, which may await the close.
-	err := fs.engine.SaveAttrs(c, n.ino)
+	err := c.saveBeforeChange(n)
 	if err == nil {
 		_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}})
 	}

@@ -44,7 +44,7 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 		dir = parent
 		c.checkEntry(parent, adopted, name, value)
 	})
-	for _, table := range []byte{activityTable, sharedTable, aliasTable, xattrTable, orphanTable} {
+	for _, table := range []byte{activityTable, aliasTable, xattrTable, orphanTable} {
 		c.eachKey(table, func(ino uint64, _, _ []byte) {
 			c.require(ino, c.has(inodeKey(ino)), "its inode is gone, but has left a key in table %c", table)
 		})

@@ -3,7 +3,6 @@ package namespace
 import (
 	"bytes"
 
-	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/kv"
 	"github.com/twinfs/twinfs/internal/wire"
 )
@@ -42,7 +41,6 @@ func (c *call) create(op *wire.Create) (result, error) {
 	if err := c.attach(n, p.dir, p.name); err != nil {
 		return result{}, err
 	}
-	n.joinable = op.Joinable
 	// Whoever makes a file may open it for anything, whatever its mode.
 	res := result{n, showAttr | showCreated, rightsOf(op.Read, op.Write)}
 	if kind == typeFile {
@@ -115,7 +113,7 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	case typeFile, typeFIFO, typeSocket:
 	case typeDir:
 		n.mode = n.mode&^(setuid|setgid) | dir.mode&setgid
-		n.defaults, n.delegable = dir.defaults, c.naming
+		n.defaults = dir.defaults
 	case typeSymlink:
 		if err := checkTarget(op.Target); err != nil {
 			return nil, err
@@ -146,25 +144,6 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 		n.mode &^= op.Umask & 0o777
 	}
 	return n, c.checkUnused(n.ino)
-}
-
-// vacancy says what newInode would give a regular file in dir, or is nil unless
-// the caller may surely make one.
-func (c *call) vacancy(dir *inode) *wire.Vacancy {
-	charge := c.chargeIn(dir)
-	if !c.surelyPermits(dir, mayWrite|mayExec) || charge.Exhausted(c.r) {
-		return nil
-	}
-	if c.env.Peer.Scopes != nil && c.reachOfInode(dir.ino).at&auth.Create == 0 {
-		return nil
-	}
-	v := &wire.Vacancy{Uid: charge.UID, Gid: charge.GID, HasAcl: dir.defaults.Extended()}
-	// Under a limit on files, each open must ask, so that it is the call that fails.
-	v.Delegated = dir.links > 0 && c.hasOneAuthor(dir) && !charge.Counted(c.r)
-	if dir.defaults != nil {
-		v.DefaultMode = new(dir.defaults.Mode())
-	}
-	return v
 }
 
 func checkTarget(target []byte) error {

@@ -94,15 +94,12 @@ func (c *call) lookup(op *wire.Lookup) error {
 	if err != nil {
 		return err
 	}
-	for i, name := range op.Names {
+	for _, name := range op.Names {
 		dir := n
 		if n, err = c.search(dir, name); err != nil {
 			return err
 		}
 		if n == nil {
-			if i == len(op.Names)-1 {
-				c.reply.Vacancy = c.vacancy(dir)
-			}
 			return wire.NotFound
 		}
 		if c.reply.Resolved++; n.kind() == typeSymlink {
@@ -181,9 +178,7 @@ func (c *call) entryAttr(value []byte, searchable, whole bool) (*wire.Attr, erro
 
 // attach gives n a free name. The caller stores n.
 func (c *call) attach(n, dir *inode, name []byte) error {
-	c.noteAuthor(dir)
 	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
-	n.joinable = false
 	if n.links++; n.links == 1 {
 		n.parent, n.name = dir.ino, name
 	} else {

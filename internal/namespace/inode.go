@@ -50,7 +50,6 @@ type inode struct {
 
 	access     acl.List // nil unless it says more than the mode
 	hasXattrs  bool
-	joinable   bool // see wire.Attr
 	reclaiming bool // its contents are partly dropped, so it counts as gone
 
 	contents catalog.Contents // of a regular file
@@ -58,8 +57,6 @@ type inode struct {
 	rdev     uint32           // of a device
 	defaults acl.List         // of a directory
 	revision uint64           // of a directory: see activity
-	// delegable marks a directory whose maker knows every name in it, until it is shared.
-	delegable bool
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -73,8 +70,6 @@ const (
 	hasProject
 	isTrashed
 	isInUse
-	isDelegable
-	isJoinable
 	endOfFlags
 )
 
@@ -92,8 +87,7 @@ func flag(bit uint64, set bool) uint64 {
 func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
-		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) |
-		flag(isDelegable, n.delegable) | flag(isJoinable, n.joinable)
+		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -133,8 +127,6 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	n := &inode{
 		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
 		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
-		delegable: flags&isDelegable != 0,
-		joinable:  flags&isJoinable != 0,
 	}
 	n.mtime = n.ctime + r.Int()
 	n.atime = n.ctime + r.Int()
@@ -253,7 +245,6 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil,
-		Joinable:  n.joinable && !n.contents.Replaced,
 	}
 	switch n.kind() {
 	case typeSymlink:

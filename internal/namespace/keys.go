@@ -9,7 +9,6 @@ const (
 	inodeTable    = 'i' // ino: an inode
 	entryTable    = 'd' // directory, name: the inode's number and type
 	activityTable = 't' // directory: what changes with every entry
-	sharedTable   = 'm' // directory: someone other than its maker has given a name in it
 	aliasTable    = 'n' // ino, directory, name: a name other than the one in the inode
 	xattrTable    = 'x' // ino: its extended attributes, apart from ACLs
 	orphanTable   = 'z' // ino: an inode with no name; a value says that it is in use
@@ -37,8 +36,6 @@ const keyHead = 9
 func idOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
 
 func inodeKey(ino uint64) []byte { return key(inodeTable, ino, nil) }
-
-func sharedKey(dir uint64) []byte { return key(sharedTable, dir, nil) }
 
 func entryKey(dir uint64, name []byte) []byte { return key(entryTable, dir, name) }
 

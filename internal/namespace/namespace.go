@@ -101,14 +101,11 @@ type call struct {
 	secret  uint64 // likewise
 	reply   *wire.Reply
 	brief   bool // layouts are to be mere summaries
-	naming  bool // the request itself says which name it gives
 	guessed bool // some decision turned on groups that the caller left out
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 	c := &call{r: r, env: env, holder: env.Peer.Holder(), session: req.GetSession(), secret: req.GetSecret(), reply: new(wire.Reply)}
-	_, name := req.Names()
-	c.naming = name != nil
 	switch env.Peer.Role {
 	case auth.RoleAdmin, auth.RoleCentre, auth.RoleUser:
 	default:
@@ -127,13 +124,8 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 		return c.reply
 	}
 	reply := &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err)}
-	switch wire.KindOf(err) {
-	case wire.NeedsRepair:
+	if wire.KindOf(err) == wire.NeedsRepair {
 		reply.Attr = c.reply.Attr
-	case wire.NotFound:
-		if reply.Vacancy = c.reply.Vacancy; reply.Vacancy != nil {
-			reply.Vacancy.Caller = req.Caller
-		}
 	}
 	return reply
 }

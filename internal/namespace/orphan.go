@@ -83,9 +83,6 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	}
 	if n.isDir() {
 		tx.Delete(key(activityTable, ino, nil))
-		if _, shared := tx.Get(sharedKey(ino)); shared {
-			tx.Delete(sharedKey(ino))
-		}
 	}
 	if n.hasXattrs {
 		tx.Delete(key(xattrTable, ino, nil))

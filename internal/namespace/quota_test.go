@@ -77,9 +77,6 @@ func TestLimitsRefuseOnlyGrowth(t *testing.T) {
 	m.ok(&wire.Save{File: m.ref("a"), Edits: []*wire.Edit{{Kind: wire.Edit_EXTEND, Offset: 1 << 40}}})
 	m.create("dir", typeDir|0o755)
 	m.refused(wire.OverQuota, m.createOf("more", typeDir|0o755))
-	if reply, _ := m.do(lookupOf("more")); reply.Vacancy != nil {
-		t.Error("a creation that is bound to fail may be answered early")
-	}
 	c.root.refused(wire.OverQuota, &wire.SetAttr{File: c.root.ref("secret"), Change: &wire.AttrChange{Uid: new(uint32(malloryUID))}})
 
 	c.root.ok(&wire.QuotaChange{Id: malloryUID, MaxBytes: new(int64(1)), MaxFiles: new(int64(1))})

@@ -118,8 +118,6 @@ func TestALookupOffersOnlyWhatTheScopesAllow(t *testing.T) {
 		opening := lookupOf(dir + "/f")
 		opening.Open = true
 		equal(t, "an open in "+dir, c.ok(opening).Layout != nil, reads)
-		missing, _ := c.do(lookupOf(dir + "/missing"))
-		equal(t, "a vacancy in "+dir, missing.Vacancy != nil, !reads)
 	}
 }
 

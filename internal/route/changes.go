@@ -34,7 +34,6 @@ func (r *Router) startChange(ctx context.Context, c *Call) {
 		c.complete(nil, err)
 		return
 	}
-	r.authored.note(c.req)
 	if r.window.Acquire(ctx, c.caller(), c.cost) != nil {
 		c.complete(nil, gaveUp(ctx))
 		return

@@ -277,6 +277,10 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 		out.recalled = batch.Recall
 		out.ready.Ring()
 	}
+	if batch.LockQuestion != 0 {
+		r.question = lockQuestion{l.name, batch.LockQuestion}
+		r.questioned.Ring()
+	}
 	was := l.role()
 	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0
 	l.heard, l.asked, l.suspect, l.err = now, time.Time{}, false, nil

@@ -98,7 +98,7 @@ type Router struct {
 	stop        context.CancelFunc
 	workers     sync.WaitGroup
 	steps       steps
-	authored    authored
+	questioned  wait.Bell // rings for a new question
 
 	mu       sync.Mutex
 	closed   bool
@@ -115,6 +115,9 @@ type Router struct {
 	opening  *Call             // the OpenSession in flight
 	secrets  map[uint64]uint64 // of the sessions that may still be alive
 	holds    func() []*wire.Hold
+
+	question      lockQuestion // the newest
+	releaseClosed func(context.Context)
 }
 
 // New returns a Router, which connects in the background.
@@ -145,6 +148,7 @@ func start(o Options, lines []*line) *Router {
 		wake:        wait.NewBell(),
 		runningLow:  wait.NewBell(),
 		secrets:     map[uint64]uint64{},
+		questioned:  wait.NewBell(),
 		stop:        stop,
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
@@ -162,6 +166,7 @@ func start(o Options, lines []*line) *Router {
 	}
 	r.workers.Go(func() { r.watch(ctx) })
 	r.workers.Go(func() { r.refill(ctx) })
+	r.workers.Go(func() { r.answerLockQuestions(ctx) })
 	r.workers.Go(func() { r.keepAlive(ctx, o.idleRenewal) })
 	return r
 }
@@ -274,14 +279,6 @@ func (r *Router) Writable() error {
 		return nil
 	}
 	return r.whyReadOnly(time.Now())
-}
-
-// Ready reports whether a primary that takes new files has just been heard from.
-func (r *Router) Ready() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	l := r.writablePrimary()
-	return l != nil && !l.standing.Full && time.Since(l.heard) <= recently
 }
 
 // Current reports whether some server gives current answers just now.

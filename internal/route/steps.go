@@ -21,9 +21,8 @@ type step struct {
 }
 
 type leased struct {
-	attr    *wire.Attr
-	vacancy *wire.Vacancy // under the empty name: for all that this client has not given
-	end     time.Time
+	attr *wire.Attr
+	end  time.Time
 }
 
 // steps holds the steps to directories that a server has leased to this client.
@@ -42,29 +41,21 @@ func (s *steps) drop() {
 }
 
 // Step is a Lookup of one name, answered without a server if it leads to a
-// directory under a lease, or is free in a delegated one. The directory's times and link count may then lag.
+// directory under a lease. The directory's times and link count may then lag.
 func (r *Router) Step(ctx context.Context, caller *wire.Caller, op *wire.Lookup) (*wire.Reply, error) {
 	key := step{op.Dir.GetIno(), string(op.Names[0]), caller.GetUid(), caller.GetGid(), caller.GetGroupsLeftOut()}
 	op.Lease = len(caller.GetGroups()) == 0 // they are not in the key
-	anyName := key
-	anyName.name = ""
 	s := &r.steps
 	s.mu.RLock()
-	known, rest, recalls := s.known[key], s.known[anyName], s.recalls
+	known, recalls := s.known[key], s.recalls
 	s.mu.RUnlock()
 	asked := leaseclock.Now()
 	if op.Lease && asked.Before(known.end) {
 		return &wire.Reply{Attr: known.attr, Resolved: 1}, nil
 	}
-	if op.Lease && asked.Before(rest.end) && r.authored.lacks(key.dir, op.Names[0]) {
-		return &wire.Reply{Vacancy: rest.vacancy}, wire.NotFound
-	}
 
 	reply, err := r.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Lookup{Lookup: op}})
 	if term := time.Duration(reply.GetLeaseNanos()); term > 0 {
-		if err != nil {
-			key = anyName
-		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.known == nil || len(s.known) >= maxSteps {
@@ -72,7 +63,7 @@ func (r *Router) Step(ctx context.Context, caller *wire.Caller, op *wire.Lookup)
 		}
 		if s.recalls == recalls {
 			// It runs from when it was asked for, less an allowance for the clocks' rates.
-			s.known[key] = leased{reply.Attr, reply.Vacancy, asked.Add(term - term/16)}
+			s.known[key] = leased{reply.Attr, asked.Add(term - term/16)}
 		}
 	}
 	return reply, err

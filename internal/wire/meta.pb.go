@@ -124,7 +124,7 @@ func (x Create_Replace) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Create_Replace.Descriptor instead.
 func (Create_Replace) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 0}
+	return file_meta_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Edit_Kind int32
@@ -135,9 +135,6 @@ const (
 	Edit_TRUNCATE Edit_Kind = 2 // the size becomes offset
 	Edit_ZERO     Edit_Kind = 3 // a hole of length at offset; the size is kept
 	Edit_EXTEND   Edit_Kind = 4 // the size becomes at least offset
-	// The O_TRUNC of whoever made the file. It empties the file only if another
-	// writer has since replaced it whole; ranges that others filled in are kept.
-	Edit_SUPERSEDE Edit_Kind = 5
 )
 
 // Enum value maps for Edit_Kind.
@@ -148,15 +145,13 @@ var (
 		2: "TRUNCATE",
 		3: "ZERO",
 		4: "EXTEND",
-		5: "SUPERSEDE",
 	}
 	Edit_Kind_value = map[string]int32{
-		"WRITE":     0,
-		"APPEND":    1,
-		"TRUNCATE":  2,
-		"ZERO":      3,
-		"EXTEND":    4,
-		"SUPERSEDE": 5,
+		"WRITE":    0,
+		"APPEND":   1,
+		"TRUNCATE": 2,
+		"ZERO":     3,
+		"EXTEND":   4,
 	}
 )
 
@@ -184,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type Lock_Kind int32
@@ -233,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Requests is a batch. An empty one is a ping, answered with a Standing.
@@ -312,9 +307,10 @@ func (x *Requests) GetEcho() int64 {
 type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // sent first, on every change, and for a ping
-	Recall        uint64                 `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`    // if not zero, drop every lease on a path, then send this back
-	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`      // the server's own steady clock, for Requests.echo
+	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`                               // sent first, on every change, and for a ping
+	Recall        uint64                 `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`                                  // if not zero, drop every lease on a path, then send this back
+	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
+	LockQuestion  uint64                 `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +369,13 @@ func (x *Replies) GetRecall() uint64 {
 func (x *Replies) GetStamp() int64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Replies) GetLockQuestion() uint64 {
+	if x != nil {
+		return x.LockQuestion
 	}
 	return 0
 }
@@ -549,8 +552,10 @@ type Request struct {
 	//	*Request_Upkeep
 	//	*Request_Switchover
 	//	*Request_Confine
+	//	*Request_AskHolder
 	//	*Request_GetStatus
 	//	*Request_Promote
+	//	*Request_AnswerHolder
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -937,6 +942,15 @@ func (x *Request) GetConfine() *Confine {
 	return nil
 }
 
+func (x *Request) GetAskHolder() *AskHolder {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AskHolder); ok {
+			return x.AskHolder
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetStatus() *GetStatus {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetStatus); ok {
@@ -950,6 +964,15 @@ func (x *Request) GetPromote() *Promote {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Promote); ok {
 			return x.Promote
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAnswerHolder() *AnswerHolder {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AnswerHolder); ok {
+			return x.AnswerHolder
 		}
 	}
 	return nil
@@ -1090,6 +1113,10 @@ type Request_Confine struct {
 	Confine *Confine `protobuf:"bytes,75,opt,name=confine,proto3,oneof"`
 }
 
+type Request_AskHolder struct {
+	AskHolder *AskHolder `protobuf:"bytes,77,opt,name=ask_holder,json=askHolder,proto3,oneof"`
+}
+
 type Request_GetStatus struct {
 	// For the very server that is asked, whatever its role.
 	GetStatus *GetStatus `protobuf:"bytes,80,opt,name=get_status,json=getStatus,proto3,oneof"`
@@ -1097,6 +1124,10 @@ type Request_GetStatus struct {
 
 type Request_Promote struct {
 	Promote *Promote `protobuf:"bytes,81,opt,name=promote,proto3,oneof"`
+}
+
+type Request_AnswerHolder struct {
+	AnswerHolder *AnswerHolder `protobuf:"bytes,87,opt,name=answer_holder,json=answerHolder,proto3,oneof"`
 }
 
 func (*Request_Lookup) isRequest_Op() {}
@@ -1163,9 +1194,13 @@ func (*Request_Switchover) isRequest_Op() {}
 
 func (*Request_Confine) isRequest_Op() {}
 
+func (*Request_AskHolder) isRequest_Op() {}
+
 func (*Request_GetStatus) isRequest_Op() {}
 
 func (*Request_Promote) isRequest_Op() {}
+
+func (*Request_AnswerHolder) isRequest_Op() {}
 
 // Expect makes a change fail with Changed unless, as it is made, a name has this
 // generation of this file.
@@ -1265,7 +1300,6 @@ type Reply struct {
 	Trash         *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
-	Vacancy       *Vacancy               `protobuf:"bytes,19,opt,name=vacancy,proto3" json:"vacancy,omitempty"`
 	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1476,13 +1510,6 @@ func (x *Reply) GetLeaseNanos() int64 {
 	return 0
 }
 
-func (x *Reply) GetVacancy() *Vacancy {
-	if x != nil {
-		return x.Vacancy
-	}
-	return nil
-}
-
 func (x *Reply) GetMade() *Made {
 	if x != nil {
 		return x.Made
@@ -1620,94 +1647,6 @@ func (x *Lookup) GetOpen() bool {
 	return false
 }
 
-// Vacancy comes with the NotFound for a Lookup's last name, if the caller may
-// create a file there. It says what that file would get. It reserves nothing.
-type Vacancy struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Uid         uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid         uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
-	DefaultMode *uint32                `protobuf:"varint,3,opt,name=default_mode,json=defaultMode,proto3,oneof" json:"default_mode,omitempty"` // of the directory's default ACL, in place of the umask
-	HasAcl      bool                   `protobuf:"varint,4,opt,name=has_acl,json=hasAcl,proto3" json:"has_acl,omitempty"`
-	Caller      *Caller                `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"` // for whom this holds
-	// Only the request's session has given names in the directory. While a lease lasts,
-	// the vacancy holds for every name that the session has not given.
-	Delegated     bool `protobuf:"varint,6,opt,name=delegated,proto3" json:"delegated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Vacancy) Reset() {
-	*x = Vacancy{}
-	mi := &file_meta_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Vacancy) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Vacancy) ProtoMessage() {}
-
-func (x *Vacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Vacancy.ProtoReflect.Descriptor instead.
-func (*Vacancy) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Vacancy) GetUid() uint32 {
-	if x != nil {
-		return x.Uid
-	}
-	return 0
-}
-
-func (x *Vacancy) GetGid() uint32 {
-	if x != nil {
-		return x.Gid
-	}
-	return 0
-}
-
-func (x *Vacancy) GetDefaultMode() uint32 {
-	if x != nil && x.DefaultMode != nil {
-		return *x.DefaultMode
-	}
-	return 0
-}
-
-func (x *Vacancy) GetHasAcl() bool {
-	if x != nil {
-		return x.HasAcl
-	}
-	return false
-}
-
-func (x *Vacancy) GetCaller() *Caller {
-	if x != nil {
-		return x.Caller
-	}
-	return nil
-}
-
-func (x *Vacancy) GetDelegated() bool {
-	if x != nil {
-		return x.Delegated
-	}
-	return false
-}
-
 // GetAttr's reply: attr. With sites, also a layout that has only its sites.
 type GetAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1719,7 +1658,7 @@ type GetAttr struct {
 
 func (x *GetAttr) Reset() {
 	*x = GetAttr{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1670,7 @@ func (x *GetAttr) String() string {
 func (*GetAttr) ProtoMessage() {}
 
 func (x *GetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1683,7 @@ func (x *GetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAttr.ProtoReflect.Descriptor instead.
 func (*GetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAttr) GetFile() *Ref {
@@ -1775,7 +1714,7 @@ type Access struct {
 
 func (x *Access) Reset() {
 	*x = Access{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1726,7 @@ func (x *Access) String() string {
 func (*Access) ProtoMessage() {}
 
 func (x *Access) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1739,7 @@ func (x *Access) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Access.ProtoReflect.Descriptor instead.
 func (*Access) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Access) GetFile() *Ref {
@@ -1838,7 +1777,7 @@ type ReadDir struct {
 
 func (x *ReadDir) Reset() {
 	*x = ReadDir{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1789,7 @@ func (x *ReadDir) String() string {
 func (*ReadDir) ProtoMessage() {}
 
 func (x *ReadDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1802,7 @@ func (x *ReadDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadDir.ProtoReflect.Descriptor instead.
 func (*ReadDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadDir) GetDir() *Ref {
@@ -1911,7 +1850,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +1862,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +1875,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entry) GetName() []byte {
@@ -1963,7 +1902,7 @@ type ReadLink struct {
 
 func (x *ReadLink) Reset() {
 	*x = ReadLink{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +1914,7 @@ func (x *ReadLink) String() string {
 func (*ReadLink) ProtoMessage() {}
 
 func (x *ReadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +1927,7 @@ func (x *ReadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLink.ProtoReflect.Descriptor instead.
 func (*ReadLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadLink) GetFile() *Ref {
@@ -2015,7 +1954,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +1966,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +1979,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Open) GetFile() *Ref {
@@ -2097,7 +2036,7 @@ type GetXattr struct {
 
 func (x *GetXattr) Reset() {
 	*x = GetXattr{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2048,7 @@ func (x *GetXattr) String() string {
 func (*GetXattr) ProtoMessage() {}
 
 func (x *GetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2061,7 @@ func (x *GetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetXattr.ProtoReflect.Descriptor instead.
 func (*GetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetXattr) GetFile() *Ref {
@@ -2149,7 +2088,7 @@ type ListXattr struct {
 
 func (x *ListXattr) Reset() {
 	*x = ListXattr{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2100,7 @@ func (x *ListXattr) String() string {
 func (*ListXattr) ProtoMessage() {}
 
 func (x *ListXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2113,7 @@ func (x *ListXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListXattr.ProtoReflect.Descriptor instead.
 func (*ListXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListXattr) GetFile() *Ref {
@@ -2194,7 +2133,7 @@ type ListStores struct {
 
 func (x *ListStores) Reset() {
 	*x = ListStores{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2145,7 @@ func (x *ListStores) String() string {
 func (*ListStores) ProtoMessage() {}
 
 func (x *ListStores) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2158,7 @@ func (x *ListStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStores.ProtoReflect.Descriptor instead.
 func (*ListStores) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListStores) GetHave() uint64 {
@@ -2240,7 +2179,7 @@ type OpenSession struct {
 
 func (x *OpenSession) Reset() {
 	*x = OpenSession{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2191,7 @@ func (x *OpenSession) String() string {
 func (*OpenSession) ProtoMessage() {}
 
 func (x *OpenSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2204,7 @@ func (x *OpenSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenSession.ProtoReflect.Descriptor instead.
 func (*OpenSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 // TakeInodes gives the session a further range of inode numbers. Reply: inode_range.
@@ -2277,7 +2216,7 @@ type TakeInodes struct {
 
 func (x *TakeInodes) Reset() {
 	*x = TakeInodes{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2228,7 @@ func (x *TakeInodes) String() string {
 func (*TakeInodes) ProtoMessage() {}
 
 func (x *TakeInodes) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2241,7 @@ func (x *TakeInodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInodes.ProtoReflect.Descriptor instead.
 func (*TakeInodes) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 // CloseSession releases the session's locks. No change of it happens afterwards.
@@ -2314,7 +2253,7 @@ type CloseSession struct {
 
 func (x *CloseSession) Reset() {
 	*x = CloseSession{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2265,7 @@ func (x *CloseSession) String() string {
 func (*CloseSession) ProtoMessage() {}
 
 func (x *CloseSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2278,7 @@ func (x *CloseSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSession.ProtoReflect.Descriptor instead.
 func (*CloseSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 // KeepAlive keeps a session from expiring. Reply: a fresh session grant.
@@ -2353,7 +2292,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2304,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2317,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeepAlive) GetHolds() []*Hold {
@@ -2401,7 +2340,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2352,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2365,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hold) GetIno() uint64 {
@@ -2478,15 +2417,14 @@ type Create struct {
 	Replace Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
 	// For a new inode, in this order, after the save. Nobody sees it without them.
 	Change        *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
-	Xattrs        []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"`      // only their name, value and remove are used
-	Joinable      bool        `protobuf:"varint,20,opt,name=joinable,proto3" json:"joinable,omitempty"` // the program asked for neither O_EXCL nor O_TRUNC
+	Xattrs        []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // only their name, value and remove are used
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2436,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2449,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Create) GetDir() *Ref {
@@ -2612,13 +2550,6 @@ func (x *Create) GetXattrs() []*SetXattr {
 	return nil
 }
 
-func (x *Create) GetJoinable() bool {
-	if x != nil {
-		return x.Joinable
-	}
-	return false
-}
-
 // Reserve keeps a free name for a regular file, for a few seconds or until this
 // session creates one there. Reply: attr if the name is taken, or else nothing.
 type Reserve struct {
@@ -2631,7 +2562,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2574,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2587,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -2685,7 +2616,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2628,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2641,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2747,7 +2678,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2690,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2703,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2810,7 +2741,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2753,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2766,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2896,7 +2827,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2839,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +2852,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2984,7 +2915,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +2927,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +2940,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -3040,7 +2971,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +2983,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +2996,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -3126,7 +3057,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3069,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3082,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -3211,7 +3142,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3154,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3167,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3275,19 +3206,22 @@ func (x *Upload) GetInline() []byte {
 }
 
 type Edit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Edit_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.Edit_Kind" json:"kind,omitempty"`
-	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	Upload        uint32                 `protobuf:"varint,4,opt,name=upload,proto3" json:"upload,omitempty"` // index into the save's uploads
-	BlobOffset    uint64                 `protobuf:"varint,5,opt,name=blob_offset,json=blobOffset,proto3" json:"blob_offset,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Kind       Edit_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.Edit_Kind" json:"kind,omitempty"`
+	Offset     uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length     uint64                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Upload     uint32                 `protobuf:"varint,4,opt,name=upload,proto3" json:"upload,omitempty"` // index into the save's uploads
+	BlobOffset uint64                 `protobuf:"varint,5,opt,name=blob_offset,json=blobOffset,proto3" json:"blob_offset,omitempty"`
+	// For a WRITE: the save fails with Changed unless the range lies within the file, and
+	// has this Fingerprint.
+	Over          *uint64 `protobuf:"fixed64,6,opt,name=over,proto3,oneof" json:"over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3233,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3246,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3350,6 +3284,13 @@ func (x *Edit) GetBlobOffset() uint64 {
 	return 0
 }
 
+func (x *Edit) GetOver() uint64 {
+	if x != nil && x.Over != nil {
+		return *x.Over
+	}
+	return 0
+}
+
 // Lock is an fcntl lock on bytes start to end inclusive, or an flock lock. The
 // two families do not conflict with each other.
 type Lock struct {
@@ -3367,7 +3308,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3320,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3333,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3455,7 +3396,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3408,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3421,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3510,7 +3451,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3463,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3476,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3559,6 +3500,98 @@ func (x *SetLock) GetGrant() *Grant {
 	return nil
 }
 
+// AskHolder is for a client that has been refused a lock. The primary sends the session a
+// lock_question, and replies once that has been answered, or after two seconds.
+type AskHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskHolder) Reset() {
+	*x = AskHolder{}
+	mi := &file_meta_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskHolder) ProtoMessage() {}
+
+func (x *AskHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
+func (*AskHolder) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *AskHolder) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+// AnswerHolder says that the client has released the locks of every file that was closed
+// before this lock_question came, on the same stream.
+type AnswerHolder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Question      uint64                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerHolder) Reset() {
+	*x = AnswerHolder{}
+	mi := &file_meta_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerHolder) ProtoMessage() {}
+
+func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
+func (*AnswerHolder) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *AnswerHolder) GetQuestion() uint64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
 // Switchover hands the write lease to an in-sync server at a site.
 type Switchover struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3569,7 +3602,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3614,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3627,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3615,7 +3648,7 @@ type Confine struct {
 
 func (x *Confine) Reset() {
 	*x = Confine{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3660,7 @@ func (x *Confine) String() string {
 func (*Confine) ProtoMessage() {}
 
 func (x *Confine) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3673,7 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confine.ProtoReflect.Descriptor instead.
 func (*Confine) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Confine) GetOnlySite() uint32 {
@@ -3659,7 +3692,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3704,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3717,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3698,7 +3731,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3743,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3756,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3744,12 +3777,13 @@ const file_meta_proto_rawDesc = "" +
 	"\brecalled\x18\x02 \x01(\x04R\brecalled\x12\x17\n" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
-	"\x04echo\x18\v \x01(\x03R\x04echo\"\x94\x01\n" +
+	"\x04echo\x18\v \x01(\x03R\x04echo\"\xb9\x01\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
 	"\x06recall\x18\x03 \x01(\x04R\x06recall\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\"\x8f\x03\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12#\n" +
+	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\"\x8f\x03\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3768,7 +3802,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xdb\x0f\n" +
+	"\aPRIMARY\x10\x03\"\xd2\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -3821,8 +3855,11 @@ const file_meta_proto_rawDesc = "" +
 	"switchover\x12.\n" +
 	"\aconfine\x18K \x01(\v2\x12.twinfs.v1.ConfineH\x00R\aconfine\x125\n" +
 	"\n" +
+	"ask_holder\x18M \x01(\v2\x14.twinfs.v1.AskHolderH\x00R\taskHolder\x125\n" +
+	"\n" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
-	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromoteB\x04\n" +
+	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
+	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolderB\x04\n" +
 	"\x02op\"p\n" +
 	"\x06Expect\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
@@ -3830,7 +3867,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xb2\a\n" +
+	"generation\"\x8a\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3859,9 +3896,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05trash\x18\x1a \x01(\v2\x14.twinfs.v1.TrashPageR\x05trash\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
 	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
-	"leaseNanos\x12,\n" +
-	"\avacancy\x18\x13 \x01(\v2\x12.twinfs.v1.VacancyR\avacancy\x12#\n" +
-	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\":\n" +
+	"leaseNanos\x12#\n" +
+	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04madeJ\x04\b\x13\x10\x14\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -3872,15 +3908,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
 	"\x05lease\x18\n" +
 	" \x01(\bR\x05lease\x12\x12\n" +
-	"\x04open\x18\v \x01(\bR\x04open\"\xc8\x01\n" +
-	"\aVacancy\x12\x10\n" +
-	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
-	"\x03gid\x18\x02 \x01(\rR\x03gid\x12&\n" +
-	"\fdefault_mode\x18\x03 \x01(\rH\x00R\vdefaultMode\x88\x01\x01\x12\x17\n" +
-	"\ahas_acl\x18\x04 \x01(\bR\x06hasAcl\x12)\n" +
-	"\x06caller\x18\x05 \x01(\v2\x11.twinfs.v1.CallerR\x06caller\x12\x1c\n" +
-	"\tdelegated\x18\x06 \x01(\bR\tdelegatedB\x0f\n" +
-	"\r_default_mode\"C\n" +
+	"\x04open\x18\v \x01(\bR\x04open\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +
 	"\x05sites\x18\x02 \x01(\bR\x05sites\"t\n" +
@@ -3924,7 +3952,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
-	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xf1\x03\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xdb\x03\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -3940,13 +3968,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x123\n" +
 	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
-	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12\x1a\n" +
-	"\bjoinable\x18\x14 \x01(\bR\bjoinable\"/\n" +
+	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\"/\n" +
 	"\aReplace\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
 	"\n" +
-	"\x06UNLINK\x10\x02\"?\n" +
+	"\x06UNLINK\x10\x02J\x04\b\x14\x10\x15\"?\n" +
 	"\aReserve\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"`\n" +
@@ -4003,14 +4030,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12.\n" +
 	"\breceipts\x18\x04 \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"\xeb\x01\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\"\x84\x02\n" +
 	"\x04Edit\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Edit.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06upload\x18\x04 \x01(\rR\x06upload\x12\x1f\n" +
 	"\vblob_offset\x18\x05 \x01(\x04R\n" +
-	"blobOffset\"P\n" +
+	"blobOffset\x12\x17\n" +
+	"\x04over\x18\x06 \x01(\x06H\x00R\x04over\x88\x01\x01\"G\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05WRITE\x10\x00\x12\n" +
 	"\n" +
@@ -4018,8 +4046,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bTRUNCATE\x10\x02\x12\b\n" +
 	"\x04ZERO\x10\x03\x12\n" +
 	"\n" +
-	"\x06EXTEND\x10\x04\x12\r\n" +
-	"\tSUPERSEDE\x10\x05\"\xdf\x01\n" +
+	"\x06EXTEND\x10\x04\"\x04\b\x05\x10\x05B\a\n" +
+	"\x05_over\"\xdf\x01\n" +
 	"\x04Lock\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Lock.KindR\x04kind\x12\x14\n" +
 	"\x05flock\x18\x02 \x01(\bR\x05flock\x12\x14\n" +
@@ -4040,7 +4068,11 @@ const file_meta_proto_rawDesc = "" +
 	"\aSetLock\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12#\n" +
 	"\x04lock\x18\x02 \x01(\v2\x0f.twinfs.v1.LockR\x04lock\x12&\n" +
-	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\" \n" +
+	"\x05grant\x18\x03 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\"%\n" +
+	"\tAskHolder\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"*\n" +
+	"\fAnswerHolder\x12\x1a\n" +
+	"\bquestion\x18\x01 \x01(\x04R\bquestion\" \n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\"&\n" +
@@ -4065,7 +4097,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Create_Replace)(0),   // 1: twinfs.v1.Create.Replace
@@ -4079,161 +4111,162 @@ var file_meta_proto_goTypes = []any{
 	(*Reply)(nil),         // 9: twinfs.v1.Reply
 	(*Made)(nil),          // 10: twinfs.v1.Made
 	(*Lookup)(nil),        // 11: twinfs.v1.Lookup
-	(*Vacancy)(nil),       // 12: twinfs.v1.Vacancy
-	(*GetAttr)(nil),       // 13: twinfs.v1.GetAttr
-	(*Access)(nil),        // 14: twinfs.v1.Access
-	(*ReadDir)(nil),       // 15: twinfs.v1.ReadDir
-	(*Entry)(nil),         // 16: twinfs.v1.Entry
-	(*ReadLink)(nil),      // 17: twinfs.v1.ReadLink
-	(*Open)(nil),          // 18: twinfs.v1.Open
-	(*GetXattr)(nil),      // 19: twinfs.v1.GetXattr
-	(*ListXattr)(nil),     // 20: twinfs.v1.ListXattr
-	(*ListStores)(nil),    // 21: twinfs.v1.ListStores
-	(*OpenSession)(nil),   // 22: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),    // 23: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),  // 24: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 25: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 26: twinfs.v1.Hold
-	(*Create)(nil),        // 27: twinfs.v1.Create
-	(*Reserve)(nil),       // 28: twinfs.v1.Reserve
-	(*Link)(nil),          // 29: twinfs.v1.Link
-	(*Remove)(nil),        // 30: twinfs.v1.Remove
-	(*Rename)(nil),        // 31: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 32: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 33: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 34: twinfs.v1.SetXattr
-	(*Save)(nil),          // 35: twinfs.v1.Save
-	(*Upload)(nil),        // 36: twinfs.v1.Upload
-	(*Edit)(nil),          // 37: twinfs.v1.Edit
-	(*Lock)(nil),          // 38: twinfs.v1.Lock
-	(*TestLock)(nil),      // 39: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 40: twinfs.v1.SetLock
-	(*Switchover)(nil),    // 41: twinfs.v1.Switchover
-	(*Confine)(nil),       // 42: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 43: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 44: twinfs.v1.Promote
-	(*Position)(nil),      // 45: twinfs.v1.Position
-	(*Caller)(nil),        // 46: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 47: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 48: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 49: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 50: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 51: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 52: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 53: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 54: twinfs.v1.Ref
-	(*Failure)(nil),       // 55: twinfs.v1.Failure
-	(*Attr)(nil),          // 56: twinfs.v1.Attr
-	(*Layout)(nil),        // 57: twinfs.v1.Layout
-	(*Grant)(nil),         // 58: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 59: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 60: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 61: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 62: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 63: twinfs.v1.TrashPage
-	(*Status)(nil),        // 64: twinfs.v1.Status
-	(*BlobID)(nil),        // 65: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 66: twinfs.v1.Receipt
+	(*GetAttr)(nil),       // 12: twinfs.v1.GetAttr
+	(*Access)(nil),        // 13: twinfs.v1.Access
+	(*ReadDir)(nil),       // 14: twinfs.v1.ReadDir
+	(*Entry)(nil),         // 15: twinfs.v1.Entry
+	(*ReadLink)(nil),      // 16: twinfs.v1.ReadLink
+	(*Open)(nil),          // 17: twinfs.v1.Open
+	(*GetXattr)(nil),      // 18: twinfs.v1.GetXattr
+	(*ListXattr)(nil),     // 19: twinfs.v1.ListXattr
+	(*ListStores)(nil),    // 20: twinfs.v1.ListStores
+	(*OpenSession)(nil),   // 21: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),    // 22: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),  // 23: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),     // 24: twinfs.v1.KeepAlive
+	(*Hold)(nil),          // 25: twinfs.v1.Hold
+	(*Create)(nil),        // 26: twinfs.v1.Create
+	(*Reserve)(nil),       // 27: twinfs.v1.Reserve
+	(*Link)(nil),          // 28: twinfs.v1.Link
+	(*Remove)(nil),        // 29: twinfs.v1.Remove
+	(*Rename)(nil),        // 30: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 31: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 32: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 33: twinfs.v1.SetXattr
+	(*Save)(nil),          // 34: twinfs.v1.Save
+	(*Upload)(nil),        // 35: twinfs.v1.Upload
+	(*Edit)(nil),          // 36: twinfs.v1.Edit
+	(*Lock)(nil),          // 37: twinfs.v1.Lock
+	(*TestLock)(nil),      // 38: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 39: twinfs.v1.SetLock
+	(*AskHolder)(nil),     // 40: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),  // 41: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),    // 42: twinfs.v1.Switchover
+	(*Confine)(nil),       // 43: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 44: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 45: twinfs.v1.Promote
+	(*Position)(nil),      // 46: twinfs.v1.Position
+	(*Caller)(nil),        // 47: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 48: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 49: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 50: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 51: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 52: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 53: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 54: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 55: twinfs.v1.Ref
+	(*Failure)(nil),       // 56: twinfs.v1.Failure
+	(*Attr)(nil),          // 57: twinfs.v1.Attr
+	(*Layout)(nil),        // 58: twinfs.v1.Layout
+	(*Grant)(nil),         // 59: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 60: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 61: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 62: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 63: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 64: twinfs.v1.TrashPage
+	(*Status)(nil),        // 65: twinfs.v1.Status
+	(*BlobID)(nil),        // 66: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 67: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	7,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	9,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	45, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	46, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	46, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	47, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	11, // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	13, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	14, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	15, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	17, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	18, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	19, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	20, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	39, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	21, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	47, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	48, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	49, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	22, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	24, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	23, // 22: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	27, // 23: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29, // 24: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	30, // 25: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	31, // 26: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	33, // 27: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	34, // 28: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	35, // 29: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	40, // 30: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	50, // 31: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	51, // 32: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	52, // 33: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	28, // 34: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	25, // 35: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	53, // 36: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	41, // 37: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	42, // 38: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	43, // 39: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	44, // 40: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	54, // 41: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	55, // 42: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	56, // 43: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	57, // 44: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	58, // 45: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	16, // 46: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	38, // 47: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	59, // 48: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	60, // 49: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	61, // 50: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	62, // 51: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	63, // 52: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	64, // 53: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	12, // 54: twinfs.v1.Reply.vacancy:type_name -> twinfs.v1.Vacancy
-	10, // 55: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	54, // 56: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	46, // 57: twinfs.v1.Vacancy.caller:type_name -> twinfs.v1.Caller
-	54, // 58: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	54, // 59: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	32, // 60: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	54, // 61: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	58, // 62: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	56, // 63: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	54, // 64: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	54, // 65: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	58, // 66: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	54, // 67: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	54, // 68: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	26, // 69: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	54, // 70: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	35, // 71: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	12, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	13, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	14, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	16, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	17, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	18, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	19, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	38, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	20, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	48, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	49, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	50, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	21, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22, // 22: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26, // 23: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	28, // 24: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	29, // 25: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	30, // 26: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	32, // 27: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	33, // 28: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	34, // 29: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	39, // 30: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	51, // 31: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	52, // 32: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	53, // 33: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	27, // 34: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	24, // 35: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	54, // 36: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	42, // 37: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	43, // 38: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	40, // 39: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	44, // 40: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	45, // 41: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	41, // 42: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	55, // 43: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	56, // 44: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	57, // 45: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	58, // 46: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	59, // 47: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15, // 48: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	37, // 49: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	60, // 50: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	61, // 51: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	62, // 52: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	63, // 53: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	64, // 54: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	65, // 55: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	10, // 56: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	55, // 57: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	55, // 58: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	55, // 59: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	31, // 60: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	55, // 61: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	59, // 62: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	57, // 63: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	55, // 64: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	55, // 65: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	59, // 66: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	55, // 67: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	55, // 68: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25, // 69: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	55, // 70: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	34, // 71: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	1,  // 72: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32, // 73: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	34, // 74: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	54, // 75: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	54, // 76: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	54, // 77: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	54, // 78: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	54, // 79: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	54, // 80: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	54, // 81: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32, // 82: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	54, // 83: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	54, // 84: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	58, // 85: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	36, // 86: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	37, // 87: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32, // 88: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	65, // 89: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	66, // 90: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	31, // 73: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	33, // 74: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	55, // 75: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	55, // 76: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	55, // 77: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	55, // 78: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	55, // 79: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	55, // 80: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	55, // 81: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	31, // 82: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	55, // 83: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	55, // 84: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	59, // 85: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	35, // 86: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	36, // 87: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	31, // 88: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	66, // 89: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	67, // 90: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
 	2,  // 91: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
 	3,  // 92: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	54, // 93: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	38, // 94: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	54, // 95: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	38, // 96: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	58, // 97: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	55, // 93: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	37, // 94: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	55, // 95: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	37, // 96: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	59, // 97: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
 	4,  // 98: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
 	5,  // 99: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
 	99, // [99:100] is the sub-list for method output_type
@@ -4286,18 +4319,20 @@ func file_meta_proto_init() {
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
 		(*Request_Confine)(nil),
+		(*Request_AskHolder)(nil),
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),
+		(*Request_AnswerHolder)(nil),
 	}
-	file_meta_proto_msgTypes[8].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -313,25 +313,22 @@ func (x *Caller) GetGroupsLeftOut() bool {
 
 // Attr is what stat shows. Times are nanoseconds since 1970.
 type Attr struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Ino        uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Ticket     uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Mode       uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"` // type and permission bits, as in st_mode
-	Uid        uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid        uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
-	Nlink      uint32                 `protobuf:"varint,6,opt,name=nlink,proto3" json:"nlink,omitempty"`
-	Rdev       uint32                 `protobuf:"varint,7,opt,name=rdev,proto3" json:"rdev,omitempty"`
-	Size       uint64                 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
-	Stored     uint64                 `protobuf:"varint,9,opt,name=stored,proto3" json:"stored,omitempty"` // size less holes
-	Atime      int64                  `protobuf:"varint,10,opt,name=atime,proto3" json:"atime,omitempty"`
-	Mtime      int64                  `protobuf:"varint,11,opt,name=mtime,proto3" json:"mtime,omitempty"`
-	Ctime      int64                  `protobuf:"varint,12,opt,name=ctime,proto3" json:"ctime,omitempty"`
-	Generation uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
-	HasXattrs  bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
-	Unsaved    bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
-	// It was made under this name by a joinable Create, and nobody has yet given it
-	// whole contents. An O_TRUNC that raced with that creation may count as the earlier.
-	Joinable      bool `protobuf:"varint,16,opt,name=joinable,proto3" json:"joinable,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Ticket        uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"` // type and permission bits, as in st_mode
+	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
+	Nlink         uint32                 `protobuf:"varint,6,opt,name=nlink,proto3" json:"nlink,omitempty"`
+	Rdev          uint32                 `protobuf:"varint,7,opt,name=rdev,proto3" json:"rdev,omitempty"`
+	Size          uint64                 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
+	Stored        uint64                 `protobuf:"varint,9,opt,name=stored,proto3" json:"stored,omitempty"` // size less holes
+	Atime         int64                  `protobuf:"varint,10,opt,name=atime,proto3" json:"atime,omitempty"`
+	Mtime         int64                  `protobuf:"varint,11,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	Ctime         int64                  `protobuf:"varint,12,opt,name=ctime,proto3" json:"ctime,omitempty"`
+	Generation    uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
+	HasXattrs     bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
+	Unsaved       bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,13 +464,6 @@ func (x *Attr) GetHasXattrs() bool {
 func (x *Attr) GetUnsaved() bool {
 	if x != nil {
 		return x.Unsaved
-	}
-	return false
-}
-
-func (x *Attr) GetJoinable() bool {
-	if x != nil {
-		return x.Joinable
 	}
 	return false
 }
@@ -1304,7 +1294,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xf5\x02\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xdf\x02\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
@@ -1324,8 +1314,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x18\n" +
-	"\aunsaved\x18\x0f \x01(\bR\aunsaved\x12\x1a\n" +
-	"\bjoinable\x18\x10 \x01(\bR\bjoinable\":\n" +
+	"\aunsaved\x18\x0f \x01(\bR\aunsavedJ\x04\b\x10\x10\x11\":\n" +
 	"\x06BlobID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"4\n" +

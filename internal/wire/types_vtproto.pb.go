@@ -100,7 +100,6 @@ func (m *Attr) CloneVT() *Attr {
 	r.Generation = m.Generation
 	r.HasXattrs = m.HasXattrs
 	r.Unsaved = m.Unsaved
-	r.Joinable = m.Joinable
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -499,9 +498,6 @@ func (this *Attr) EqualVT(that *Attr) bool {
 		return false
 	}
 	if this.Unsaved != that.Unsaved {
-		return false
-	}
-	if this.Joinable != that.Joinable {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1073,18 +1069,6 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Joinable {
-		i--
-		if m.Joinable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.Unsaved {
 		i--
@@ -1972,9 +1956,6 @@ func (m *Attr) SizeVT() (n int) {
 	}
 	if m.Unsaved {
 		n += 2
-	}
-	if m.Joinable {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2934,26 +2915,6 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unsaved = bool(v != 0)
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Joinable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Joinable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

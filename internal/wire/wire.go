@@ -119,25 +119,12 @@ func (r *Request) Class() Class {
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
 		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change
-	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_Confine:
+	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_Confine, *Request_AskHolder:
 		return ForPrimary
-	case *Request_GetStatus, *Request_Promote:
+	case *Request_GetStatus, *Request_AnswerHolder, *Request_Promote:
 		return ForServer
 	}
 	return Malformed
-}
-
-// Names returns the name that a request would give, and its directory, or nil.
-func (r *Request) Names() (dir *Ref, name []byte) {
-	switch op := r.GetOp().(type) {
-	case *Request_Create:
-		return op.Create.GetDir(), op.Create.GetName()
-	case *Request_Link:
-		return op.Link.GetDir(), op.Link.GetName()
-	case *Request_Rename:
-		return op.Rename.GetToDir(), op.Rename.GetToName()
-	}
-	return nil, nil
 }
 
 // Narrow takes a site out of a reply's mark if it was dropped while the reply waited

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -27,6 +28,9 @@ var cacheTests = []twinTest{
 	{"size and pages follow a close", sizeAndPagesFollowClose},
 	{"reads in flight bring no old pages back", readsInFlightBringNothingBack},
 	{"a mapping follows the next open", mappingFollowsNextOpen},
+	{"fsync, fstat and a lock each bring a reader up to date", readerCatchesUp},
+	{"O_DIRECT goes to the servers", directReadsAreCurrent},
+	{"a reader keeps a file that is replaced by a rename", publishedFileStaysWhole},
 	{"a listing hides nothing from an open", listingHidesNothingFromOpen},
 	{"a reader at the end follows a synced file", readerFollowsSyncedFile},
 	{"state attributes are shown but not listed", stateAttributes},
@@ -151,28 +155,55 @@ func scanSeesClose(t *testing.T, dir twins) {
 	}
 }
 
-// Without the page cache only: there the kernel cuts reads to the last size that it saw.
-func statsDoNotMoveAReader(t *testing.T, dir twins) {
+// Each of these must show a reader what the other mount saved after the reader's open,
+// through read and through a mapping, whether the size has changed or not.
+func readerCatchesUp(t *testing.T, dir twins) {
+	for name, act := range map[string]func(*os.File) error{
+		"fsync": (*os.File).Sync,
+		"fstat": func(f *os.File) error { _, err := f.Stat(); return err },
+		"lock":  func(f *os.File) error { return errors.Join(flock(f, unix.LOCK_SH), flock(f, unix.LOCK_UN)) },
+	} {
+		file := dir.join(name)
+		save(t, file.there, "0000")
+		reader, writer := open(t, file.here, os.O_RDONLY), open(t, file.there, os.O_WRONLY|os.O_SYNC)
+		mapped := mapFile(t, reader, 4, unix.PROT_READ)
+		for _, text := range []string{"1111", "2222", "33333333", "44444444"} {
+			_, err := writer.WriteAt([]byte(text), 0)
+			must(t, err)
+			must(t, act(reader))
+			shown, got := string(mapped), make([]byte, 16)
+			if n, _ := reader.ReadAt(got, 0); string(got[:n]) != text || shown != text[:4] {
+				t.Fatalf("after %s, %q was read as %q and mapped as %q", name, text, got[:n], shown)
+			}
+		}
+	}
+}
+
+func directReadsAreCurrent(t *testing.T, dir twins) {
 	file := dir.join("file")
+	save(t, file.there, "old")
+	reader, writer := open(t, file.here, os.O_RDONLY|unix.O_DIRECT), open(t, file.there, os.O_WRONLY|unix.O_DIRECT)
+	write(t, writer, "new")
+	if got, err := io.ReadAll(reader); string(got) != "new" {
+		t.Fatalf("read %q, %v", got, err)
+	}
+}
+
+func publishedFileStaysWhole(t *testing.T, dir twins) {
+	file, next := dir.join("file"), dir.join("next")
 	save(t, file.there, "the first generation")
 	reader := open(t, file.here, os.O_RDONLY)
 	var got []byte
-	for round := 0; ; round++ {
+	for round := range 5 {
 		newest := fmt.Sprint("another, which is longer ", strings.Repeat("!", round))
-		save(t, file.there, newest)
-		info, err := os.Stat(file.here)
-		if must(t, err); info.Size() != int64(len(newest)) {
-			t.Fatalf("stat gave an old size, %d", info.Size())
-		}
-		if round == 2 {
-			_, err = reader.Stat()
-			must(t, err)
-		}
+		save(t, next.there, newest)
+		must(t, os.Rename(next.there, file.there))
+		wantContents(t, file.here, newest)
+		_, err := reader.Stat()
+		must(t, err)
 		var part [5]byte
-		n, err := reader.Read(part[:])
-		if got = append(got, part[:n]...); err != nil || len(got) > 20 {
-			break
-		}
+		n, _ := reader.Read(part[:])
+		got = append(got, part[:n]...)
 	}
 	if string(got) != "the first generation" {
 		t.Errorf("read %q", got)

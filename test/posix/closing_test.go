@@ -2,6 +2,7 @@ package posix
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -15,62 +16,93 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// A file is published when its writer has finished: no later, and no sooner.
+// Only written bytes wait for a close, and nothing that comes later overtakes them.
 var closingTests = []twinTest{
-	{"O_TRUNC shows no empty file", truncatingOpenShowsNoEmptyFile},
-	{"a shell's redirection shows no empty file", redirectionShowsNoEmptyFile},
-	{"another mount's descriptor is not taken for a redirection", otherMountIsNoRedirection},
-	{"a child's exit publishes only its own writes", childPublishesOnlyItsOwnWrites},
+	{"a truncation is a change of its own", truncationIsSeenAtOnce},
+	{"a shell's redirection empties the file at once", redirectionEmptiesAtOnce},
+	{"every close of a shared descriptor saves", everyCloseSaves},
+	{"a rename or a link brings what was written", newNameBringsWrites},
+	{"a chmod of an open file does not undo a later one", chmodIsNotPostponed},
 	{"O_SYNC saves each write", syncedWritesAreSaved},
 	{"a mapping is saved by msync and by its end", mappingIsSaved},
 	{"times set before the close are kept", timesSetBeforeCloseAreKept},
 	{"signals do not break changes", signalsDoNotBreakChanges},
 }
 
-func truncatingOpenShowsNoEmptyFile(t *testing.T, dir twins) {
-	file := dir.join("file")
-	save(t, file.here, "old")
-	f := open(t, file.here, os.O_WRONLY|os.O_TRUNC)
-	wantContents(t, file.there, "old")
-	must(t, f.Close())
-	wantContents(t, file.there, "")
+func truncationIsSeenAtOnce(t *testing.T, dir twins) {
+	for name, empty := range map[string]func(path string) *os.File{
+		"O_TRUNC": func(path string) *os.File { return open(t, path, os.O_WRONLY|os.O_TRUNC) },
+		"ftruncate": func(path string) *os.File {
+			f := open(t, path, os.O_WRONLY)
+			must(t, f.Truncate(0))
+			return f
+		},
+	} {
+		file := dir.join(name)
+		save(t, file.here, "the last run")
+		first := empty(file.here)
+		wantContents(t, file.there, "")
+		second := open(t, file.there, os.O_WRONLY)
+		_, err := second.WriteAt([]byte("BBBB"), 4)
+		must(t, errors.Join(err, second.Close()))
+		write(t, first, "AAAA")
+		must(t, first.Close())
+		wantContents(t, file.there, "AAAABBBB")
+	}
 }
 
-func redirectionShowsNoEmptyFile(t *testing.T, dir twins) {
+func newNameBringsWrites(t *testing.T, top twins) {
+	// Each gives the file "new/file" the name "good/file".
+	for name, publish := range map[string]func(from, to string) error{
+		"rename":                    func(from, to string) error { return os.Rename(from+"/file", to+"/file") },
+		"link":                      func(from, to string) error { return os.Link(from+"/file", to+"/file") },
+		"rename of the directory":   func(from, to string) error { return unix.Rename(from, to) },
+		"exchange of the directory": func(from, to string) error { return unix.Renameat2(0, to, 0, from, unix.RENAME_EXCHANGE) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := top.fresh(t)
+			from, to := dir.join("new"), dir.join("good")
+			must(t, errors.Join(os.Mkdir(from.here, 0o755), os.Mkdir(to.here, 0o755)))
+			f := open(t, from.join("file").here, os.O_RDWR|os.O_CREATE)
+			write(t, f, "written, ......")
+			copy(mapFile(t, f, 15, unix.PROT_READ|unix.PROT_WRITE)[9:], "stored")
+			must(t, publish(from.here, to.here))
+			wantContents(t, to.join("file").there, "written, stored")
+		})
+	}
+}
+
+func chmodIsNotPostponed(t *testing.T, dir twins) {
+	file := dir.join("file")
+	f := open(t, file.here, os.O_WRONLY|os.O_CREATE)
+	write(t, f, "secret")
+	must(t, f.Chmod(0o666))
+	must(t, os.Chmod(file.there, 0o600))
+	must(t, f.Close())
+	if info, err := os.Stat(file.here); err != nil || info.Mode() != 0o600 {
+		t.Fatalf("got %v, %v", info, err)
+	}
+}
+
+func redirectionEmptiesAtOnce(t *testing.T, dir twins) {
 	got := shell(t, `
 		echo old >"$1"
-		{ cat "$2" >&2; echo new; } >"$1"
+		{ wc -c <"$2" >&2; echo new; } >"$1"
 		cat "$2"
 		: >"$1"
 		wc -c <"$2"`, dir.join("file").both()...)
-	if got != "old\nnew\n0" {
+	if got != "0\nnew\n0" {
 		t.Fatalf("the other mount saw %q", got)
 	}
 }
 
-// A file has one inode number on every mount. The child only keeps the file from
-// being released, which would save it too, though later than its close.
-func otherMountIsNoRedirection(t *testing.T, dir twins) {
-	got := shell(t, `
-		echo old >"$1"
-		exec 3>>"$2" 4>"$1"
-		sleep 60 >/dev/null 2>&1 &
-		exec 4>&-
-		wc -c <"$2"
-		kill $!
-		wait`, dir.join("file").both()...)
-	if got != "0" {
-		t.Fatalf("after a close, the other mount saw %s bytes of an emptied file", got)
-	}
-}
-
-func childPublishesOnlyItsOwnWrites(t *testing.T, dir twins) {
+func everyCloseSaves(t *testing.T, dir twins) {
 	file := dir.join("file")
 	save(t, file.here, "old")
 	f := open(t, file.here, os.O_WRONLY|os.O_TRUNC)
 	write(t, f, "half")
 	shell(t, "true") // it has a copy of f until it execs
-	wantContents(t, file.there, "old")
+	wantContents(t, file.there, "half")
 
 	child := script("printf ' and half'")
 	child.Stdout = f

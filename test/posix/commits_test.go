@@ -22,10 +22,9 @@ func toolsCommitOnlyWhatTheyMust(t *testing.T, g *gridtest.Grid, mounts twins) {
 		mustCommit    []string
 	}{
 		{"cp", `cp "$1"/[123] .`, []string{"O_EXCL", "close"}},
-		{"cp", `cp --preserve=timestamps "$1"/[123] .`, []string{"O_EXCL", "close"}},
-		{"tar", `tar xf "$1/tar"`, []string{"O_EXCL", "close"}},
-		// It sets the time and the mode of a file that it has closed.
-		{"rsync", `rsync -a "$1"/[123] .`, []string{"O_EXCL", "close", "utimes", "chmod", "rename"}},
+		{"cp", `cp --preserve=timestamps "$1"/[123] .`, []string{"O_EXCL", "the bytes", "utimes"}},
+		{"tar", `tar xf "$1/tar"`, []string{"O_EXCL", "the bytes", "utimes", "chown", "chmod"}},
+		{"rsync", `rsync -a "$1"/[123] .`, []string{"O_EXCL", "chmod", "close", "utimes", "chmod", "rename"}},
 	} {
 		t.Run(tool.name, func(t *testing.T) {
 			gridtest.Need(t, tool.name)

@@ -16,16 +16,14 @@ import (
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-// A plain create is answered before it is committed. These check that no program
-// can tell.
 var creatingTests = []twinTest{
 	{"the creating mount sees the file at once", creatorSeesFileAtOnce},
 	{"the other mount sees a file that is held open", heldFileAppears},
 	{"closing an empty file commits it", emptyFileIsCommitted},
-	{"fstat foresees the owner, group and mode", fstatForeseesAttributes},
+	{"fstat shows the owner, group and mode", fstatShowsAttributes},
 	{"two creators' appends both survive", racingAppendsSurvive},
 	{"two creators' locks exclude each other", racingLocksExclude},
-	{"the later of two creators truncates", racingRewritesTruncate},
+	{"neither of two creators truncates the other's writes", racingRewritesOverlay},
 	{"a removed directory fails the open", removedDirectoryFailsOpen},
 	{"an open outlasts links that keep taking its name", openOutlastsLinks},
 }
@@ -128,7 +126,7 @@ func emptyFileIsCommitted(t *testing.T, dir twins) {
 	wantContents(t, dir.join("held").there, "")
 }
 
-func fstatForeseesAttributes(t *testing.T, top twins) {
+func fstatShowsAttributes(t *testing.T, top twins) {
 	// A default ACL of user::rw-, user:1001:rw-, group::r--, mask::rw-, other::---.
 	const defaults = "\x02\x00\x00\x00" + "\x01\x00\x06\x00\xff\xff\xff\xff" + "\x02\x00\x06\x00\xe9\x03\x00\x00" +
 		"\x04\x00\x04\x00\xff\xff\xff\xff" + "\x10\x00\x06\x00\xff\xff\xff\xff" + "\x20\x00\x00\x00\xff\xff\xff\xff"
@@ -204,13 +202,13 @@ func racingLocksExclude(t *testing.T, dir twins) {
 	})
 }
 
-func racingRewritesTruncate(t *testing.T, dir twins) {
+func racingRewritesOverlay(t *testing.T, dir twins) {
 	race(t, dir, creating, func(file twins, opened [2]*os.File) {
 		write(t, opened[0], "the longer one")
 		must(t, opened[0].Close())
 		write(t, opened[1], "short")
 		must(t, opened[1].Close())
-		wantEither(t, file, "short", "short")
+		wantEither(t, file, "shortonger one", "shortonger one")
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 
 var lockTests = []twinTest{
 	{"flock excludes the other mount", flockExcludesOtherMount},
+	{"a lock is free once close has returned", closeFreesLock},
 	{"fcntl locks ranges, until any close", fcntlLocksRanges},
 	{"a counter under a lock loses nothing", counterUnderLockLosesNothing},
 	{"a lock brings a mapping up to date", lockRefreshesMapping},
@@ -136,4 +137,28 @@ func signalEndsWaitForLock(t *testing.T, dir twins) {
 	shell(t, `flock --timeout 0.3 --conflict-exit-code 0 "$1" false`, file.here) // by SIGALRM
 	must(t, flock(there, unix.LOCK_UN))
 	must(t, flock(there, unix.LOCK_EX|unix.LOCK_NB))
+}
+
+// The kernel tells the mount of the last close only after that has returned.
+func closeFreesLock(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.here, "")
+	ofd := func(f *os.File, command int) (unix.Flock_t, error) {
+		lock := unix.Flock_t{Type: unix.F_WRLCK}
+		err := unix.FcntlFlock(f.Fd(), command, &lock)
+		return lock, err
+	}
+	for name, take := range map[string]func(*os.File) error{
+		"flock":       func(f *os.File) error { return flock(f, unix.LOCK_EX|unix.LOCK_NB) },
+		"F_OFD_SETLK": func(f *os.File) error { _, err := ofd(f, unix.F_OFD_SETLK); return err },
+	} {
+		for _, path := range slices.Repeat([]string{file.here, file.here, file.there, file.there}, 5) {
+			f := open(t, path, os.O_RDWR)
+			if lock, err := ofd(f, unix.F_OFD_GETLK); err != nil || lock.Type != unix.F_UNLCK {
+				t.Fatalf("%s: after a close, found %+v, %v", name, lock, err)
+			}
+			must(t, take(f))
+			must(t, f.Close())
+		}
+	}
 }

@@ -49,7 +49,6 @@ func TestMounts(t *testing.T) {
 		runEach(t, cached, sharingTests)
 	})
 	t.Run("a listing is exact under change", func(t *testing.T) { listingIsExactUnderChange(t, direct.fresh(t)) })
-	t.Run("stats do not move a reader", func(t *testing.T) { statsDoNotMoveAReader(t, direct.fresh(t)) })
 	t.Run("creating", func(t *testing.T) { runEach(t, direct, creatingTests) })
 	t.Run("closing", func(t *testing.T) { runEach(t, direct, closingTests) })
 	t.Run("locks", func(t *testing.T) { runEach(t, direct, lockTests) })

@@ -19,6 +19,8 @@ import (
 var sharingTests = []twinTest{
 	{"O_EXCL has one winner", exclusiveCreateHasOneWinner},
 	{"appends are neither lost nor torn", appendsAreNeitherLostNorTorn},
+	{"pwritev2 says whether a write appends", writeFlagsAreObeyed},
+	{"mappings of one page keep all their bytes", mappingsOfOnePageSurvive},
 	{"disjoint writers all survive", disjointWritersSurvive},
 	{"an open file outlives its name", openFileOutlivesItsName},
 	{"holes are seen from the other mount", holesAreShared},
@@ -180,5 +182,47 @@ func listingIsExactUnderChange(t *testing.T, dir twins) {
 	must(t, err)
 	if names, err := listing.Readdirnames(0); len(names) != count-count/100 {
 		t.Fatalf("after a rewind there are %d names, %v", len(names), err)
+	}
+}
+
+func writeFlagsAreObeyed(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.here, "....")
+	here, there := open(t, file.here, os.O_RDWR), open(t, file.there, os.O_RDWR)
+	log := open(t, file.here, os.O_WRONLY|os.O_APPEND)
+	for _, w := range []struct {
+		f     *os.File
+		text  string
+		flags int
+	}{{here, "AAAA", unix.RWF_APPEND}, {there, "BBBB", unix.RWF_APPEND}, {log, "HEAD", unix.RWF_NOAPPEND}} {
+		_, err := unix.Pwritev2(int(w.f.Fd()), [][]byte{[]byte(w.text)}, 0, w.flags)
+		if err == unix.EOPNOTSUPP { // before Linux 6.9
+			_, err = here.WriteAt([]byte(w.text), 0)
+		}
+		must(t, err)
+	}
+	must(t, errors.Join(here.Close(), log.Close(), there.Close()))
+	wantContents(t, file.here, "HEADAAAABBBB")
+}
+
+// The mounts store alternate bytes, as ranks do that each have a column of an array.
+func mappingsOfOnePageSurvive(t *testing.T, dir twins) {
+	const size = 300_000
+	file := dir.join("file")
+	save(t, file.here, strings.Repeat(".", size))
+	here, there := open(t, file.here, os.O_RDWR), open(t, file.there, os.O_RDWR)
+	for _, text := range []string{"ab", "cd"} {
+		var syncs errgroup.Group
+		for i, f := range []*os.File{here, there} {
+			mapped := mapFile(t, f, size, unix.PROT_READ|unix.PROT_WRITE)
+			syncs.Go(func() error {
+				for at := i; at < size; at += 2 {
+					mapped[at] = text[i]
+				}
+				return unix.Msync(mapped, unix.MS_SYNC)
+			})
+		}
+		must(t, syncs.Wait())
+		wantContents(t, file.there, strings.Repeat(text, size/2))
 	}
 }

@@ -45,11 +45,13 @@ const (
 const (
 	opRead        = 15
 	opWrite       = 16
+	opRelease     = 18
 	opGetXattr    = 22
 	opListXattr   = 23
 	opInit        = 26
 	opReadDir     = 28
 	opIoctl       = 39
+	opNotifyReply = 41
 	opReadDirPlus = 44
 )
 
@@ -63,6 +65,10 @@ type Device struct {
 	log      *slog.Logger
 	settings fuse.InitIn
 	buffers  sync.Pool // of *[]byte that hold the largest message
+
+	releasing func(handle uint64) // may be nil
+	drains    sync.Map            // of channels, by the number that the kernel will send back
+	lastDrain atomic.Uint64
 
 	current  atomic.Uint64 // the request that the goroutine with the turn is answering, or zero
 	received atomic.Uint64
@@ -82,6 +88,9 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	d := &Device{
 		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o), log: log,
 		rouse: wait.NewBell(), turn: make(chan struct{}), ended: make(chan struct{}),
+	}
+	if watcher, ok := fs.(ReleaseWatcher); ok {
+		d.releasing = watcher.Releasing
 	}
 	size := max(o.MaxWrite, quickTransfer) + os.Getpagesize()
 	d.buffers.New = func() any { return new(make([]byte, size)) }
@@ -146,6 +155,9 @@ func (d *Device) work() {
 			}
 			close(d.ended)
 			return
+		}
+		if d.note(request) {
+			continue
 		}
 		unique := header(request).Unique
 		d.current.Store(unique)
@@ -227,13 +239,15 @@ func (d *Device) Prune(nodes []uint64) {
 	d.send(message)
 }
 
-func (d *Device) send(message []byte) {
+// send reports whether the kernel took the message.
+func (d *Device) send(message []byte) bool {
 	var err error
 	if d.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }) != nil {
-		return
+		return false
 	}
 	// The first means that nobody awaits the message any more; the second, that nobody can.
 	if err != nil && err != unix.ENOENT && err != unix.ENODEV {
 		d.log.Warn("the kernel refused a message", "error", err)
 	}
+	return err == nil
 }

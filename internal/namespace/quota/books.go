@@ -21,9 +21,8 @@ type entry struct {
 	change Usage
 	adjust func(*Account)
 
-	key          []byte // nil if there is nothing to write
-	after        Account
-	wasExhausted bool
+	key   []byte // nil if there is nothing to write
+	after Account
 }
 
 // Transact lets do write to tx, unless it fails or passes a limit.
@@ -93,7 +92,6 @@ func (e *entry) balance(r kv.Reader, lenient bool) (err error) {
 	if !lenient {
 		err = e.after.admit(e.Subject, e.change)
 	}
-	e.wasExhausted = e.after.exhausted()
 	e.after.add(e.change, +1)
 	if e.adjust != nil {
 		e.adjust(&e.after)
@@ -113,12 +111,5 @@ func (e *entry) post(tx kv.Txn) {
 		tx.Delete(e.key)
 	default:
 		tx.Put(e.key, e.after.encode())
-	}
-	switch exhausted := e.after.exhausted(); {
-	case exhausted == e.wasExhausted:
-	case exhausted:
-		tx.Put(e.Subject.key(exhaustedTable), nil)
-	default:
-		tx.Delete(e.Subject.key(exhaustedTable))
 	}
 }

@@ -4,13 +4,10 @@
 //   - Usage changes in the transaction that changes the inode, so it always equals
 //     a recount, on every server.
 //   - A limit refuses only a change that adds to what it limits.
-//   - Accounts change with every save, so whoever must not wait for the link reads
-//     only the marks, which change when a limit is reached or left.
 //
 // Keys are a letter, a kind (1 byte) and a number (8):
 //
 //	q   an account
-//	e   a mark: the subject has no room for another file
 package quota
 
 import (
@@ -25,9 +22,8 @@ import (
 )
 
 const (
-	accountTable   = 'q'
-	exhaustedTable = 'e'
-	keySize        = 10
+	accountTable = 'q'
+	keySize      = 10
 )
 
 // A Subject is a user, a group or a project.
@@ -73,8 +69,6 @@ type Account struct {
 	Trash     bool
 	Retention int64
 }
-
-func (a *Account) exhausted() bool { return a.MaxFiles > 0 && a.Files >= a.MaxFiles }
 
 // admit fails if the account cannot grow by more.
 func (a *Account) admit(s Subject, more Usage) error {
@@ -152,28 +146,6 @@ func (c Charge) subjects(yield func(Subject) bool) {
 	}
 }
 
-// Exhausted reports whether one of the charge's subjects has all the files that it
-// may. It reads no account.
-func (c Charge) Exhausted(r kv.Reader) bool {
-	for s := range c.subjects {
-		if _, marked := r.Get(s.key(exhaustedTable)); marked {
-			return true
-		}
-	}
-	return false
-}
-
-// Counted reports whether one of the charge's subjects has a limit on files. It does
-// not wait for the accounts' latest changes.
-func (c Charge) Counted(r kv.Reader) bool {
-	for s := range c.subjects {
-		if a, err := Load(r.Peek, s); err != nil || a.MaxFiles != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // Fits fails with wire.OverQuota if the charge could not be added.
 func (c Charge) Fits(get func([]byte) ([]byte, bool)) error {
 	for s := range c.subjects {
@@ -202,16 +174,10 @@ func (t Recount) Add(c Charge) {
 
 // Compare reports each account that differs from the recount, which it uses up.
 func (t Recount) Compare(r kv.Reader, report func(fault string)) {
-	marks := 0
 	for kind := range wire.Quota_PROJECT + 1 {
 		err := Each(r, kind, 0, func(s Subject, a Account) bool {
 			if a.Usage != t[s] {
 				report(fmt.Sprintf("the quota of %v counts %+v, but its files come to %+v", s, a.Usage, t[s]))
-			}
-			if _, marked := r.Get(s.key(exhaustedTable)); marked != a.exhausted() {
-				report(fmt.Sprintf("the quota of %v disagrees with its mark", s))
-			} else if marked {
-				marks++
 			}
 			delete(t, s)
 			return true
@@ -219,10 +185,6 @@ func (t Recount) Compare(r kv.Reader, report func(fault string)) {
 		if err != nil {
 			report(err.Error())
 		}
-	}
-	r.Scan([]byte{exhaustedTable}, []byte{exhaustedTable + 1}, func(_, _ []byte) bool { marks--; return true })
-	if marks != 0 {
-		report("some quotas are marked as spent, and are not")
 	}
 	maps.DeleteFunc(t, func(_ Subject, u Usage) bool { return u == Usage{} })
 	if len(t) > 0 {

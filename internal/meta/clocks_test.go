@@ -104,24 +104,6 @@ func (g *skewedGrid) restart(prefix string, off ...time.Duration) {
 	start(g.Voters()[4], witness.Run)
 }
 
-// awaitAnswer waits until one of a site's metadata servers has started. It asks through a
-// router of its own, so the clients under test must still find that server by themselves.
-func (g *skewedGrid) awaitAnswer(site string) {
-	router := route.New(route.Options{Dialer: g.Dialer(config.Admin)})
-	defer router.Close()
-	g.eventually("a server at "+site+" to start", func() (err error) {
-		for _, node := range g.Metas() {
-			if node.Site != site {
-				continue
-			}
-			if _, err = router.Ask(g.t.Context(), node.Name, &wire.Request{Op: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}}); err == nil {
-				break
-			}
-		}
-		return err
-	})
-}
-
 func (g *skewedGrid) dial(dialer *transport.Dialer) *client.Client {
 	c, err := client.Dial(transport.WithDialer(g.t.Context(), dialer), "", client.Options{})
 	g.check(err)
@@ -169,7 +151,6 @@ func TestOpenFilesOutliveARestartOfAllServersWithOtherClocks(t *testing.T) {
 		writer, err := admin.Create(t.Context(), name)
 		g.check(err)
 		g.restart("", off, 2*off, off/2, -off)
-		g.awaitAnswer(g.Sites[0])
 		_, err = writer.Write(storedContents)
 		g.check(errors.Join(err, writer.Close()))
 		_, err = io.ReadAll(reader)
@@ -186,7 +167,6 @@ func TestASiteRestartedAloneServesReadsWhateverItsClocks(t *testing.T) {
 	g.read(ada, "first")
 	for _, site := range g.Sites {
 		g.restart(site, -20*time.Hour, 11*time.Hour, day, -5*time.Hour)
-		g.awaitAnswer(site)
 		g.read(admin, "first")
 		g.read(ada, "first") // with a pass whose clock has died
 		g.read(g.dial(g.withToken(token)), "first")
@@ -257,6 +237,5 @@ func TestWrongClocksDoNotEmptyTheTrash(t *testing.T) {
 	g.check(admin.SetTrash(ctx, "brief", 3*time.Second))
 	discard("brief/file")
 	g.restart("", 2*day, 2*day, 2*day, 0)
-	g.awaitAnswer(g.Sites[0])
 	expectKept("after a restart with three clocks ahead")
 }

@@ -41,6 +41,7 @@ type line struct {
 	asked    time.Time // when the unanswered ping, or connecting, began
 	declared time.Time // when this stream last said that the client is at work
 	echoed   time.Time // when a ping last renewed the echo for the changes in flight
+	provenAt time.Time // when a word from it ends its probation; zero if it is on none
 	suspect  bool      // it has left a ping unanswered for too long
 
 	calls     map[uint64]*Call // in flight
@@ -71,6 +72,11 @@ func (l *line) role() wire.Standing_Role {
 		return wire.Standing_NONE
 	}
 	return l.standing.GetRole()
+}
+
+// takesChanges reports whether the server says that it does, and is in reach to stay.
+func (l *line) takesChanges() bool {
+	return !l.suspect && l.standing.GetWritable() && l.provenAt.IsZero()
 }
 
 func (l *line) live() bool { return l.standing != nil && !l.suspect }
@@ -283,12 +289,19 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	}
 	was := l.role()
 	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0
+	switch {
+	case l.silent() && r.writable.stranded(now):
+		l.provenAt = now.Add(probation)
+		r.rouse()
+	case !l.provenAt.IsZero() && !now.Before(l.provenAt):
+		l.provenAt, news = time.Time{}, true
+	}
 	l.heard, l.asked, l.suspect, l.err = now, time.Time{}, false, nil
 	l.answered.Store(true)
 	if batch.Standing != nil {
 		l.standing = batch.Standing
 	}
-	if l.standing.GetWritable() { // otherwise the wait for another primary has begun
+	if l.takesChanges() { // otherwise the wait for another primary has begun
 		out.echo.Store(batch.Stamp)
 	}
 	for _, reply := range batch.Replies {

@@ -53,6 +53,13 @@ const (
 	// and suspectAfter it has even an idle client refuse changes within 10 s of a fault.
 	hindsight = 2 * time.Second
 
+	// A server that comes within reach more than strandedAfter into an outage must stay so for
+	// probation before it counts as a primary. Paths flap as they change over, and a glimpse
+	// too brief to finish any call would otherwise make each wait all of readOnlyAfter again.
+	// An earlier glimpse still leaves changes refused within 10 s of the fault.
+	strandedAfter = 3 * time.Second
+	probation     = 300 * time.Millisecond
+
 	// A client is at work for this long after any call but a KeepAlive. One that is not
 	// hears news later, and is in no hurry to reach a server that it can do without.
 	workLasts   = wire.AtWorkFor / 2

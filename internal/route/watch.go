@@ -41,6 +41,11 @@ func (o *outage) overdue(now time.Time) bool {
 	return !o.since.IsZero() && now.Sub(o.since) >= o.limit
 }
 
+// stranded reports whether the outage has outlasted most failovers, but callers still wait.
+func (o *outage) stranded(now time.Time) bool {
+	return !o.since.IsZero() && now.Sub(o.since) >= strandedAfter && !o.overdue(now)
+}
+
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a
@@ -76,7 +81,7 @@ func (r *Router) primary() (best *line) {
 }
 
 func (r *Router) writablePrimary() *line {
-	if l := r.primary(); l != nil && l.standing.Writable {
+	if l := r.primary(); l != nil && l.takesChanges() {
 		return l
 	}
 	return nil
@@ -129,6 +134,8 @@ func (r *Router) listen(now time.Time) {
 				r.takeBackQueries(l)
 				r.probeAll(now)
 			}
+		case !l.provenAt.IsZero() && !now.Before(l.provenAt):
+			l.probe(now)
 		case len(l.calls) > 0 && now.Sub(later(l.heard, l.busySince)) >= pingAfter:
 			// If this one is gone, the next choice should not cost another second.
 			for _, other := range r.lines {
@@ -158,6 +165,8 @@ func (r *Router) pause(now time.Time) time.Duration {
 		case len(l.calls) > 0:
 			return tick
 		case l.suspect:
+		case l.live() && !l.provenAt.IsZero():
+			return tick
 		case !l.asked.IsZero():
 			pause = min(pause, l.asked.Add(suspectAfter).Sub(now))
 		case l.role() == wire.Standing_PRIMARY:
@@ -187,6 +196,8 @@ func (r *Router) describeServers() string {
 			state = "is out of reach"
 		case !l.live():
 			state = "does not answer"
+		case l.standing.Writable:
+			state = "has only just come within reach"
 		case l.role() == wire.Standing_PRIMARY:
 			state = "has too few servers in sync"
 		case l.role() == wire.Standing_NONE:

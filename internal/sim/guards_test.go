@@ -155,3 +155,31 @@ func TestAFollowerRefusesADeposedPrimary(t *testing.T) {
 		s.saves(south, time.Second, wire.BothSites)
 	})
 }
+
+// The swap may come before, in the middle of, or after Northgate's drop of Southmere. Once
+// the witness has logged that drop Southmere may not take over, and so it must come back.
+func TestTheWitnessChangesSidesInMidCut(t *testing.T) {
+	tell(t, func(s story) {
+		for delay := roster.Lease - 2*roster.Beat; delay < roster.Lease+roster.Beat; delay += roster.Tick {
+			s.Cut(Southmere, Northgate|Witness)
+			s.Run(delay)
+			s.Heal()
+			s.Cut(Northgate, Southmere|Witness)
+			s.Run(roster.Beat)
+			if roster.InSync(s.nodes[W].process.voter.Latest()).Sites() == wire.BothSites {
+				s.saves(south, site-roster.Beat, southOnly)
+			} else {
+				s.Run(site)
+				s.flagsReads(N1, N2, S1, S2)
+				s.Heal()
+				s.Cut(Southmere, Northgate|Witness)
+				s.saves(north, site, northOnly)
+			}
+			s.Heal()
+			s.recovers()
+			s.Switchover(north)
+			s.Run(time.Second)
+			s.recovers()
+		}
+	})
+}

@@ -107,8 +107,15 @@ type watch struct {
 
 func (c *conn) watch(probe func(context.Context), idle func() bool) {
 	w := &watch{conn: c, probe: probe, idle: idle, rest: restTicks/2 + rand.N(restTicks)}
-	watching.add(c, w.tick)
+	backoff := &backoffWatch{socket: c.socket}
+	watching.add(c, func() {
+		backoff.tick()
+		w.tick()
+	})
 }
+
+// watchBackoff is a server's share of the watch. Probing is left to its clients.
+func (c *conn) watchBackoff() { watching.add(c, (&backoffWatch{socket: c.socket}).tick) }
 
 func (w *watch) tick() {
 	reads, writes := w.socket.reads.Load(), w.socket.writes.Load()

@@ -110,6 +110,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 		return nil, nil, overLimit(who, "has too many connections")
 	}
 	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	c.watchBackoff()
 	context.AfterFunc(c.open, func() { forget() })
 	c.screen(h.cred, info.identity)
 	if unlimited(info.identity) {

@@ -94,4 +94,8 @@ func chooseAHistory(t *testing.T, keep, lose string) {
 			t.Errorf("%s came back with %d bytes: %v", name, len(got), err)
 		}
 	}
+	g.Run("node", "release", keep)
+	g.Run("node", "release", lose)
+	g.waitForOneCopyAtEachSite()
+	g.wantSound()
 }

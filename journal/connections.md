@@ -37,3 +37,5 @@ gained nothing, in rate or in processor time (2.8 s against 2.3 to 2.9 s for the
 less often: see [a-crowd-of-idle-clients.md](a-crowd-of-idle-clients.md).
 
 Long writes are now gathered after all, so that they can be sent while the next is encrypted: see [one-large-file.md](one-large-file.md).
+
+Both ends now also reset a connection on which TCP has backed off: see [pauses-after-a-heal.md](pauses-after-a-heal.md).

@@ -113,17 +113,33 @@ func (p *primary) reviewMembers(now time.Duration) {
 	}
 }
 
-// mayJoin reports whether waiting for a follower would cost writers little.
+// mayJoin reports whether commits should start to wait for a follower. From then on every
+// writer goes at its pace, so it must cost them little.
 func (p *primary) mayJoin(now time.Duration, f *follower) bool {
-	site := f.seat.Site()
+	switch {
+	case p.phase == resigning:
+		return false // the successor will decide
+	case f.revoked || !p.voter.Heard(now, f.seat) || p.sparedAsFull(now, f.seat):
+		return false // it would only have to be dropped again, with a pause for all
+	case now < f.restUntil:
+		return false // it was dropped a moment ago, and its path may be flapping
+	case !f.matched || f.synced < p.first:
+		return false // its journal is not yet known to be of this epoch's history
+	case f.next <= p.lastSeq() || f.inFlight >= flightBytes/2:
+		return false // the next commit would wait for all of its backlog
+	}
+	return p.waitFor.Sites().Has(f.seat.Site()) || p.wantsSiteOf(now, f.seat)
+}
+
+// wantsSiteOf reports whether saves should start to need a site that is out.
+func (p *primary) wantsSiteOf(now time.Duration, seat roster.Seat) bool {
+	if p.excluded(seat) {
+		// The operator wants it left out, but not at the price of a read-only grid.
+		return !p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
+	}
 	// A site without a store could not take its copy of any save. But if nothing
 	// can be committed, no store can register either.
-	usable := p.waitFor.Sites().Has(site) || p.host.HasStore(site) || !p.writable(now)
-	if p.excluded(f.seat) && !p.waitFor.Sites().Has(site) {
-		usable = !p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
-	}
-	return p.phase != resigning && usable && !p.sparedAsFull(now, f.seat) && !f.revoked && now >= f.restUntil && p.voter.Heard(now, f.seat) &&
-		f.matched && f.synced >= p.first && f.next > p.lastSeq() && f.inFlight < flightBytes/2
+	return p.host.HasStore(seat.Site()) || !p.writable(now)
 }
 
 func (p *primary) proposeDrop(now time.Duration, inSync, faulty roster.Seats) bool {

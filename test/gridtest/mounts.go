@@ -1,0 +1,31 @@
+package gridtest
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// AddMount starts one more mount at a site, with flags for `twinfs mount`, and
+// returns its path. It lasts as long as the grid's test.
+func (g *Grid) AddMount(site string, flags ...string) string {
+	g.t.Helper()
+	dir := g.t.TempDir()
+	cmd := g.Command(append([]string{"mount", dir, "--site", site}, flags...)...)
+	var log bytes.Buffer
+	cmd.Stderr = &log
+	g.check(cmd.Start())
+	g.t.Cleanup(func() {
+		err := errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait())
+		if err != nil || crashReport.Match(log.Bytes()) {
+			g.t.Errorf("the mount on %s went wrong: %v\n%s", dir, err, &log)
+		}
+	})
+	Eventually(g.t, "a mount on "+dir, func() error {
+		_, err := unix.Getxattr(dir, "user.twinfs.stale", nil)
+		return err
+	})
+	return dir
+}

@@ -6,8 +6,8 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Chmod sets a file's permissions. Like the other methods that take a path and
@@ -57,7 +57,7 @@ func (d *Dir) Truncate(ctx context.Context, name string, size int64) (err error)
 	if err != nil {
 		return err
 	}
-	_, err = d.client.engine.SetAttr(ctx, d.client.caller, at.ref, fileio.AttrUpdate{Size: new(uint64(size))})
+	_, err = d.client.engine.SetAttr(ctx, d.client.caller, at.ref, files.AttrUpdate{Size: new(uint64(size))})
 	return saveOutcome(ctx, err)
 }
 

@@ -37,14 +37,14 @@ import (
 	"os"
 	"sync/atomic"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/idmap"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
-	"github.com/twinfs/twinfs/internal/token/login"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/auth/token/login"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/idmap"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Errors that a local disk would not give.
@@ -96,8 +96,8 @@ type Options struct {
 type Client struct {
 	*Dir
 	grid         *config.Grid
-	router       *route.Router
-	engine       *fileio.Engine
+	router       *metaclient.Router
+	engine       *files.Engine
 	caller       *wire.Caller
 	ids          *idmap.Map
 	umask        uint32
@@ -113,14 +113,14 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		return nil, err
 	}
 	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	router := route.New(route.Options{Dialer: dialer, RefuseStale: o.RefuseStale, Log: log})
+	router := metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: o.RefuseStale, Log: log})
 	ids, err := idmap.Load(ctx, router, dialer.Cred.Identity().Role)
 	if err != nil {
 		return nil, errors.Join(err, router.Close())
 	}
 	c := &Client{
 		grid: dialer.Grid, router: router, ids: ids, umask: uint32(o.Umask.Perm()),
-		engine: fileio.New(fileio.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Log: log}),
+		engine: files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Log: log}),
 		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 	}
 	c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}

@@ -24,11 +24,11 @@ import (
 
 	// This test runs first, and builds twinfs. Without these, that build and
 	// `go test` would each compile the servers and their libraries.
-	_ "github.com/twinfs/twinfs/internal/gateway"
+	_ "github.com/twinfs/twinfs/internal/access/gateway"
+	_ "github.com/twinfs/twinfs/internal/access/mount"
+	_ "github.com/twinfs/twinfs/internal/auth/token/login"
 	_ "github.com/twinfs/twinfs/internal/meta"
-	_ "github.com/twinfs/twinfs/internal/mount"
 	_ "github.com/twinfs/twinfs/internal/store"
-	_ "github.com/twinfs/twinfs/internal/token/login"
 )
 
 func TestMain(m *testing.M) { gridtest.Main(m) }

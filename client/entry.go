@@ -8,7 +8,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // An Entry is a handle on one file of any type, whatever becomes of its name. Its

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A File is an open regular file. It reads the generation that was newest when
@@ -24,7 +24,7 @@ type File struct {
 	ctx   context.Context
 	dir   *Dir
 	name  string
-	flags fileio.Flags
+	flags files.Flags
 
 	appends bool
 	stale   bool // the way to it was
@@ -33,7 +33,7 @@ type File struct {
 	offset int64
 
 	open   sync.RWMutex
-	handle *fileio.Handle // nil once closed
+	handle *files.Handle // nil once closed
 }
 
 // Open opens a file for reading.
@@ -85,7 +85,7 @@ func (d *Dir) openFile(ctx context.Context, name string, flag int, perm fs.FileM
 func (d *Dir) newFile(ctx context.Context, name string, flag int) *File {
 	access := flag & syscall.O_ACCMODE
 	empties, appends := flag&os.O_TRUNC != 0 && access != os.O_RDONLY, flag&os.O_APPEND != 0
-	return &File{ctx: ctx, dir: d, name: name, appends: appends, flags: fileio.Flags{
+	return &File{ctx: ctx, dir: d, name: name, appends: appends, flags: files.Flags{
 		Private: true, Read: access != os.O_WRONLY, Write: access != os.O_RDONLY,
 		Truncate: empties && appends, Replace: empties && !appends,
 		Exclusive: flag&os.O_EXCL != 0 && flag&os.O_CREATE != 0,
@@ -98,7 +98,7 @@ func (f *File) create(perm fs.FileMode, umask uint32) error {
 		return err
 	}
 	c := dir.client
-	f.handle, err = c.engine.Create(f.ctx, c.caller, fileio.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm), Umask: umask}, f.flags)
+	f.handle, err = c.engine.Create(f.ctx, c.caller, files.NewFile{Dir: dir.ref, Name: last, Mode: permissionBits(perm), Umask: umask}, f.flags)
 	return err
 }
 
@@ -121,7 +121,7 @@ func (f *File) openAt(at *place) (err error) {
 }
 
 // use runs a call on the handle, if the file is still open and its mode allows.
-func (f *File) use(op string, allowed bool, call func(*fileio.Handle) error) (err error) {
+func (f *File) use(op string, allowed bool, call func(*files.Handle) error) (err error) {
 	defer f.dir.describe(f.ctx, &err, op, f.name)
 	f.open.RLock()
 	defer f.open.RUnlock()
@@ -138,7 +138,7 @@ func (f *File) use(op string, allowed bool, call func(*fileio.Handle) error) (er
 
 // Stat describes the generation that the file is reading, with its own writes.
 func (f *File) Stat() (info *Info, err error) {
-	err = f.use("stat", true, func(h *fileio.Handle) error {
+	err = f.use("stat", true, func(h *files.Handle) error {
 		info = &Info{name: path.Base(f.name), attr: h.Attr(), sites: f.dir.client.siteNames(h.Sites()), stale: f.stale || h.Stale()}
 		return nil
 	})
@@ -147,7 +147,7 @@ func (f *File) Stat() (info *Info, err error) {
 
 // ReadAt implements [io.ReaderAt].
 func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
-	err = f.use("read", f.flags.Read, func(h *fileio.Handle) (err error) {
+	err = f.use("read", f.flags.Read, func(h *files.Handle) (err error) {
 		if offset < 0 {
 			return wire.Invalid
 		}
@@ -174,7 +174,7 @@ func (f *File) Read(p []byte) (int, error) {
 
 // WriteAt implements [io.WriterAt]. A file opened with O_APPEND refuses it.
 func (f *File) WriteAt(p []byte, offset int64) (int, error) {
-	err := f.use("write", f.flags.Write, func(h *fileio.Handle) error {
+	err := f.use("write", f.flags.Write, func(h *files.Handle) error {
 		if offset < 0 || f.appends {
 			return wire.Invalid
 		}
@@ -196,7 +196,7 @@ func (f *File) Write(p []byte) (int, error) {
 		return n, err
 	}
 	n := 0
-	err := f.use("write", f.flags.Write, func(h *fileio.Handle) error {
+	err := f.use("write", f.flags.Write, func(h *files.Handle) error {
 		if err := h.Append(f.ctx, p); err != nil {
 			return err
 		}
@@ -210,7 +210,7 @@ func (f *File) Write(p []byte) (int, error) {
 func (f *File) Seek(offset int64, whence int) (int64, error) {
 	f.cursor.Lock()
 	defer f.cursor.Unlock()
-	err := f.use("seek", true, func(h *fileio.Handle) error {
+	err := f.use("seek", true, func(h *files.Handle) error {
 		switch whence {
 		case io.SeekStart:
 		case io.SeekCurrent:
@@ -232,7 +232,7 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 // NextData returns the first stretch of bytes, from offset on, that is not in a hole.
 // If there is none, the error is [io.EOF].
 func (f *File) NextData(offset int64) (start, end int64, err error) {
-	err = f.use("seek", f.flags.Read, func(h *fileio.Handle) (err error) {
+	err = f.use("seek", f.flags.Read, func(h *files.Handle) (err error) {
 		if start, err = h.SeekData(f.ctx, offset); err == nil && start >= 0 {
 			end, err = h.SeekHole(f.ctx, start)
 		}
@@ -246,7 +246,7 @@ func (f *File) NextData(offset int64) (start, end int64, err error) {
 
 // Truncate sets the size, and saves the file as Sync does.
 func (f *File) Truncate(size int64) error {
-	return f.use("truncate", f.flags.Write, func(h *fileio.Handle) error {
+	return f.use("truncate", f.flags.Write, func(h *files.Handle) error {
 		if size < 0 {
 			return wire.Invalid
 		}
@@ -256,7 +256,7 @@ func (f *File) Truncate(size int64) error {
 
 // Sync saves the writes so far as a new generation, and moves on to the newest.
 func (f *File) Sync() error {
-	return f.use("sync", true, func(h *fileio.Handle) error { return saveOutcome(f.ctx, h.Sync(f.ctx)) })
+	return f.use("sync", true, func(h *files.Handle) error { return saveOutcome(f.ctx, h.Sync(f.ctx)) })
 }
 
 // Close saves the writes, and releases the file even if that fails.

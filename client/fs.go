@@ -8,7 +8,7 @@ import (
 	"path"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // FS returns the directory as a read-only [fs.FS], whose calls ctx governs. It is

@@ -1,6 +1,6 @@
 package client
 
-import "github.com/twinfs/twinfs/internal/idmap"
+import "github.com/twinfs/twinfs/internal/client/idmap"
 
 // These translate owners as a mount with the same credential would. Each reports
 // false if the number has no counterpart.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Info describes a file. It is both an [fs.FileInfo] and an [fs.DirEntry].

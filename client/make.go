@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Attrs are attributes to be set. A nil or zero field sets nothing.
@@ -110,7 +110,7 @@ type Upload struct {
 	ctx  context.Context
 	dir  *Dir // that is to hold it
 	name string
-	put  *fileio.Put
+	put  *files.Put
 }
 
 // Upload begins a regular file. It is [Dir.Put] for those who need holes, or more

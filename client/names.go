@@ -8,7 +8,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Mkdir makes a directory.

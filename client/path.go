@@ -11,7 +11,7 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const maxSymlinks = 40 // as in Linux

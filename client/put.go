@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // usualUmask limits a new file for which no permissions were asked.
@@ -83,7 +83,7 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	return u.commit()
 }
 
-func fill(ctx context.Context, put *fileio.Put, r io.Reader) error {
+func fill(ctx context.Context, put *files.Put, r io.Reader) error {
 	buffer := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)
 	for ctx.Err() == nil {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A Quota is what a user, a group or a project uses, and what it may. Bytes are

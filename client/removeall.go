@@ -7,8 +7,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/crew"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // These bound the memory of a removal, whose tree may have been made to exhaust it.

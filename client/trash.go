@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/crew"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Trashed is a file of any type in a project's trash.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/crew"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Usage is the size of a tree, measured as a [Quota] is, less deleted files.

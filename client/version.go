@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // ErrChanged means that a name did not have the Version that a change asked for.

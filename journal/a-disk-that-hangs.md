@@ -21,4 +21,4 @@ simulation had missed both, as only journals stalled there. Now the primary repo
 which it resigns. On an overloaded machine, five trials went from 3.8 to 4.5 s, to 1.9 to 2.7 s. No limit was
 shortened, so busy disks are treated as before.
 
-The simulation's tests of this are in `internal/sim/guards_test.go`.
+The simulation's tests of this are in `internal/testing/sim/guards_test.go`.

@@ -40,7 +40,7 @@ reads its project's whole trash: 1.0 s for 100,501 files. Restoring them took 4.
 
 ## Cost
 
-`go test ./internal/namespace -bench 'CreateAndSave|Remove'`, with a record for each change. In a grid, up to 64 changes
+`go test ./internal/meta/namespace -bench 'CreateAndSave|Remove'`, with a record for each change. In a grid, up to 64 changes
 share a record, and so one write of each account.
 
 | | create and save: gets, puts, bytes, allocations | remove: the same |

@@ -23,7 +23,7 @@ An idle Go process waits for timers in whole milliseconds, but wakes at once for
 0.15 ms that remains, so the link is never faster than asked.
 
 One connection carried 2.4 GB/s uncapped, and 256 connections 46,000 one-byte messages a second, of the 57,000 that
-their round trips allow (`go test -bench . ./internal/lab/link`).
+their round trips allow (`go test -bench . ./internal/testing/lab/link`).
 
 ## Rate and loss are models
 

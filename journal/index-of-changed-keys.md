@@ -6,7 +6,7 @@ way a healthy grid pays nothing. The index is written as ingested tables, which 
 needs no flush for it. An export first adds the rest of the journal to the index and then reads only that, which gives
 key order in bounded memory with one mechanism.
 
-`BenchmarkCatchUp` in internal/ledger: export and import in one process, 400,000 files of 5 keys, 8 threads of a busy
+`BenchmarkCatchUp` in internal/meta/ledger: export and import in one process, 400,000 files of 5 keys, 8 threads of a busy
 machine, single runs.
 
 | | files a second |

@@ -3,7 +3,7 @@
 A client pipelines changes that depend on one another (make a directory, then a
 file in it), and a failover can strike between any two. Three things could
 reorder them. All of this is reasoned, and held by the scripted tests in
-`internal/route`; none of it was measured.
+`internal/client/metaclient`; none of it was measured.
 
 **A straggler on an old stream.** A paused primary wakes and reads what was sent
 long ago. A change's id and its session's *floor* (the oldest change that the

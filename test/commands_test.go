@@ -14,8 +14,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/bench"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/testing/bench"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

@@ -15,11 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -30,8 +30,8 @@ type copyGrid struct {
 	t      testing.TB
 	ctx    context.Context
 	north  *client.Client
-	router *route.Router
-	stores *blobio.Client
+	router *metaclient.Router
+	stores *storeclient.Client
 	files  map[string][]byte
 }
 
@@ -44,12 +44,12 @@ func startCopyGrid(t testing.TB, flags ...string) *copyGrid {
 	g := &copyGrid{Grid: gridtest.Start(t, flags...), t: t, ctx: t.Context(), files: map[string][]byte{}}
 	g.north = g.Client(gridtest.North)
 	quiet := slog.New(slog.DiscardHandler)
-	g.router = route.New(route.Options{Dialer: g.Dialer(gridtest.North), Log: quiet})
+	g.router = metaclient.New(metaclient.Options{Dialer: g.Dialer(gridtest.North), Log: quiet})
 	grid := g.Config()
 	grid.Link = ""
 	_, asMeta, err := transport.NodeDialer(grid, grid.Metas()[0].Name, config.RoleMeta)
 	g.must(err)
-	g.stores = blobio.New(blobio.Options{Dialer: asMeta, Stores: g.listStores, Log: quiet})
+	g.stores = storeclient.New(storeclient.Options{Dialer: asMeta, Stores: g.listStores, Log: quiet})
 	t.Cleanup(func() {
 		g.stores.Close()
 		g.router.Close()

@@ -15,9 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

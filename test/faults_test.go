@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/check"
+	"github.com/twinfs/twinfs/internal/testing/check"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // survives inflicts faults on a grid under load, through real mounts, and judges
-// every call. internal/check/faults.go says what each fault must lead to.
+// every call. internal/testing/check/faults.go says what each fault must lead to.
 func survives(t *testing.T, names ...string) {
 	t.Helper()
 	faults, err := check.FaultsNamed(names...)

@@ -17,10 +17,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinfs/twinfs/internal/bench"
-	"github.com/twinfs/twinfs/internal/bulk"
-	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/bulk"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

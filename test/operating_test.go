@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/monitor/audit"
+	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/provision/ports"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

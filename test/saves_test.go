@@ -15,16 +15,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
-func engineAt(t *testing.T, g *gridtest.Grid, site string) *fileio.Engine {
+func engineAt(t *testing.T, g *gridtest.Grid, site string) *files.Engine {
 	dialer := g.Dialer(site)
-	router := route.New(route.Options{Dialer: dialer})
-	e := fileio.New(fileio.Options{Router: router, Dialer: dialer, SpoolDir: t.TempDir()})
+	router := metaclient.New(metaclient.Options{Dialer: dialer})
+	e := files.New(files.Options{Router: router, Dialer: dialer, SpoolDir: t.TempDir()})
 	t.Cleanup(func() {
 		e.Close()
 		router.Close()
@@ -32,15 +32,15 @@ func engineAt(t *testing.T, g *gridtest.Grid, site string) *fileio.Engine {
 	return e
 }
 
-func openInRoot(ctx context.Context, e *fileio.Engine, name string) (*fileio.Handle, error) {
-	file := fileio.NewFile{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte(name), Mode: 0o644}
-	return e.Create(ctx, &wire.Caller{}, file, fileio.Flags{Read: true, Write: true, Exclusive: true})
+func openInRoot(ctx context.Context, e *files.Engine, name string) (*files.Handle, error) {
+	file := files.NewFile{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte(name), Mode: 0o644}
+	return e.Create(ctx, &wire.Caller{}, file, files.Flags{Read: true, Write: true, Exclusive: true})
 }
 
 // appender grows one file by appends and syncs. An append that is repeated or
 // lost in a failover shows in the contents.
 type appender struct {
-	handle *fileio.Handle
+	handle *files.Handle
 	source *rand.ChaCha8
 	record int
 	want   []byte
@@ -63,8 +63,8 @@ func (a *appender) run(ctx context.Context, stop *atomic.Bool) error {
 	return nil
 }
 
-func (a *appender) verify(ctx context.Context, e *fileio.Engine) error {
-	h, err := e.Open(ctx, &wire.Caller{}, a.handle.Attr().Ref(), fileio.Flags{Read: true, Private: true})
+func (a *appender) verify(ctx context.Context, e *files.Engine) error {
+	h, err := e.Open(ctx, &wire.Caller{}, a.handle.Attr().Ref(), files.Flags{Read: true, Private: true})
 	if err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func TestSavesInFlightHappenExactlyOnceThroughAFault(t *testing.T) {
 }
 
 func appendThrough(t *testing.T, g *gridtest.Grid, fault func()) {
-	engines := []*fileio.Engine{engineAt(t, g, gridtest.North), engineAt(t, g, gridtest.South)}
+	engines := []*files.Engine{engineAt(t, g, gridtest.North), engineAt(t, g, gridtest.South)}
 	group, ctx := errgroup.WithContext(t.Context())
 	var stop atomic.Bool
 	var appenders []*appender
@@ -168,7 +168,7 @@ func cutOffASave(t *testing.T, tuning string, want wire.Kind) {
 	if !errors.Is(refusal, want) && !errors.Is(refusal, wire.ReadOnly) {
 		t.Fatalf("the save at the site that is cut off gave %v", refusal)
 	}
-	reader, err := north.Open(ctx, &wire.Caller{}, h.Attr().Ref(), fileio.Flags{Read: true, Private: true})
+	reader, err := north.Open(ctx, &wire.Caller{}, h.Attr().Ref(), files.Flags{Read: true, Private: true})
 	if err != nil || !reader.Stale() {
 		t.Fatalf("an open there should succeed, flagged stale: %v", err)
 	}
@@ -193,7 +193,7 @@ func TestOpenFilesOutlastTheGracePeriod(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pinned, err := south.Open(ctx, &wire.Caller{}, h.Attr().Ref(), fileio.Flags{Read: true, Private: true})
+	pinned, err := south.Open(ctx, &wire.Caller{}, h.Attr().Ref(), files.Flags{Read: true, Private: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -223,7 +223,7 @@ func TestASaveThatAFullSiteRefusesStaysFailed(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	var h *fileio.Handle
+	var h *files.Handle
 	attempt := 0
 	gridtest.Eventually(t, "a save to be refused", func() (err error) {
 		attempt++

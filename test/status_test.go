@@ -5,12 +5,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // Whatever the status says of saves and reads is tried, as one grid goes through the faults
-// that decide it. internal/sim does the same for every set of voters.
+// that decide it. internal/testing/sim does the same for every set of voters.
 func TestTheStatusSaysWhatSavesAndReadsMeet(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

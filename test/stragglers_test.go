@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -84,7 +84,7 @@ func TestAPromotionThatWasGivenUpDoesNotHappenLater(t *testing.T) {
 	g.Kill(gridtest.South)
 	g.Start(gridtest.North)
 	d := g.Dialer(gridtest.North)
-	router := route.New(route.Options{Dialer: d})
+	router := metaclient.New(metaclient.Options{Dialer: d})
 	var plan *status.Promotion
 	gridtest.Eventually(t, "a plan", func() (err error) {
 		plan, err = status.PlanPromotion(ctx, d.Grid, router, gridtest.North, gridtest.South)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // registry is the grid's tables of users, groups, centres and credentials, as one
@@ -20,7 +20,7 @@ import (
 type registry struct {
 	ctx    context.Context
 	grid   *config.Grid
-	router *route.Router
+	router *metaclient.Router
 	out    io.Writer
 }
 
@@ -31,7 +31,7 @@ func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []s
 		if err != nil {
 			return err
 		}
-		router := route.New(route.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
+		router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
 		defer router.Close()
 		err = run(&registry{cmd.Context(), dialer.Grid, router, cmd.OutOrStdout()}, args)
 		switch wire.KindOf(err) {

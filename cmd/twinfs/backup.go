@@ -8,13 +8,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/admin/backup"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/meta"
-	"github.com/twinfs/twinfs/internal/recovery/backup"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
-	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 func init() {
@@ -37,7 +37,7 @@ the credentials with it.`,
 	}
 	from := cmd.Flags().String("from", "", "the `server` to copy, even if it may be behind")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
 		dialer, err := a.operatorDialer()
 		if err != nil {
 			return err

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/crowd"
-	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/testing/crowd"
 )
 
 func benchCrowdCommand(a *app) *cobra.Command {
@@ -47,7 +47,7 @@ A client takes four descriptors and a store seven, so run several for a large cr
 		if c.Authority, err = auth.LoadAuthority(c.Grid.AuthorityPath()); err != nil {
 			return err
 		}
-		admin := route.New(route.Options{Dialer: dialer})
+		admin := metaclient.New(metaclient.Options{Dialer: dialer})
 		if err := errors.Join(c.Enrol(cmd.Context(), admin), admin.Close()); err != nil {
 			return err
 		}

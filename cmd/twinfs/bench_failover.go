@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/bench"
-	"github.com/twinfs/twinfs/internal/bench/pauses"
-	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/bench/pauses"
 )
 
 func benchFailoverCommand(a *app) *cobra.Command {
@@ -35,7 +35,7 @@ func benchFailoverCommand(a *app) *cobra.Command {
 			return err
 		}
 		dialer.Grid.Link = "" // no cut may hide a server from the bench itself
-		router := route.New(route.Options{Dialer: dialer})
+		router := metaclient.New(metaclient.Options{Dialer: dialer})
 		defer router.Close()
 		b := &pauses.Bench{Grid: dialer.Grid, Router: router}
 		for i, site := range b.Grid.Sites {

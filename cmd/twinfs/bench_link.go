@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/bench"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 func stormCommand(a *app) *cobra.Command {
@@ -136,7 +136,7 @@ type gauged struct {
 	grid    *config.Grid
 	missing error // why there is none
 	site    int
-	router  *route.Router
+	router  *metaclient.Router
 }
 
 func (a *app) gauge() *gauged {
@@ -145,7 +145,7 @@ func (a *app) gauge() *gauged {
 		return &gauged{missing: err}
 	}
 	site, _ := dialer.Grid.SiteIndex(dialer.Site)
-	return &gauged{grid: dialer.Grid, site: site, router: route.New(route.Options{Dialer: dialer, Log: slog.New(slog.DiscardHandler)})}
+	return &gauged{grid: dialer.Grid, site: site, router: metaclient.New(metaclient.Options{Dialer: dialer, Log: slog.New(slog.DiscardHandler)})}
 }
 
 func (g *gauged) close() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/bench"
-	"github.com/twinfs/twinfs/internal/bulk"
-	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/bulk"
 )
 
 func benchMetaCommand(a *app) *cobra.Command {
@@ -49,7 +49,7 @@ func benchMetaCommand(a *app) *cobra.Command {
 			if a.site == "" {
 				dialer.Site = dialer.Grid.Sites[i%2]
 			}
-			router := route.New(route.Options{Dialer: dialer})
+			router := metaclient.New(metaclient.Options{Dialer: dialer})
 			defer router.Close()
 			o.Routers = append(o.Routers, router)
 		}

@@ -18,8 +18,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/check"
-	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/testing/check"
 )
 
 func init() { register(groupLab, checkCommand) }

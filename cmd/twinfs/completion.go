@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
+	"github.com/twinfs/twinfs/internal/base/config"
 )
 
 // addCompletion adds `twinfs completion`, and teaches it the names of the grid's sites

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
-	"github.com/twinfs/twinfs/internal/status/console"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/admin/status/console"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
 func init() { register(groupGrid, consoleCommand) }
@@ -42,7 +42,7 @@ a password and a TLS certificate.`,
 	flags.StringVar(&f.passwordFile, "password-file", "", "a `file` that holds the password")
 	flags.StringVar(&f.cert, "tls-cert", "", "a PEM `file` with the certificate that browsers are shown")
 	flags.StringVar(&f.key, "tls-key", "", "a PEM `file` with its key, if that is not in the same one")
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, _ []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
 		address := cmp.Or(f.listen, grid.Console, defaultConsole)
 		login, err := f.login()
 		if err != nil {

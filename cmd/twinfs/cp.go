@@ -12,7 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
-	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 func init() {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/recovery/fsck"
-	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/admin/fsck"
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 func init() { register(groupGrid, fsckCommand) }

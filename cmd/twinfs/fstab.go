@@ -17,7 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/base/monitor"
 )
 
 const (

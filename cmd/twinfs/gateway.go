@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/gateway"
+	"github.com/twinfs/twinfs/internal/access/gateway"
 )
 
 func init() { register(groupNodes, gatewayCommand) }

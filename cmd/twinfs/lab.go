@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/lab/link"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+	"github.com/twinfs/twinfs/internal/testing/lab/link"
 )
 
 func init() { register(groupLab, labCommand) }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/token/login"
+	"github.com/twinfs/twinfs/internal/auth/token/login"
+	"github.com/twinfs/twinfs/internal/base/config"
 )
 
 func init() {

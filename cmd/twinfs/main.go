@@ -19,13 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/monitor/audit"
-	"github.com/twinfs/twinfs/internal/procs"
+	"github.com/twinfs/twinfs/internal/auth/token/login"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
-	"github.com/twinfs/twinfs/internal/token/login"
-	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // The groups in which help lists the commands.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
 func init() { register(groupGrid, modeCommand) }
@@ -38,7 +38,7 @@ and clients at both sites go on. New saves are marked single-site.`,
 		Example: "  twinfs mode single-site northgate",
 		Args:    argCount(1, 1),
 	}
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
 		report, err := status.Confine(ctx, grid, router, args[0])
 		if err != nil {
 			return err
@@ -55,7 +55,7 @@ func twoSiteCommand(a *app) *cobra.Command {
 		Example: "  twinfs mode two-site",
 		Args:    argCount(0, 0),
 	}
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, _ []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
 		if _, err := status.Unconfine(ctx, grid, router); err != nil {
 			return err
 		}

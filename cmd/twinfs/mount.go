@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/fileio"
-	"github.com/twinfs/twinfs/internal/idmap"
-	"github.com/twinfs/twinfs/internal/mount"
-	"github.com/twinfs/twinfs/internal/procs"
-	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/access/mount"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/idmap"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
 func init() { register(groupNodes, mountCommand) }
@@ -67,7 +67,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already
 	}
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
-	o.Router = route.New(route.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
+	o.Router = metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
 	defer o.Router.Close()
 	if err := o.Router.CheckBuild(ctx); err != nil {
 		return err
@@ -75,7 +75,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
 		return fmt.Errorf("cannot learn the grid's users: %w; see `twinfs status`", err)
 	}
-	o.Engine = fileio.New(fileio.Options{Router: o.Router, Dialer: dialer, SpoolDir: f.spool, Log: a.log})
+	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, SpoolDir: f.spool, Log: a.log})
 	defer o.Engine.Close()
 
 	var refresher sync.WaitGroup

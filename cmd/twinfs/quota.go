@@ -15,11 +15,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func init() { register(groupFiles, quotaCommand) }
@@ -95,7 +95,7 @@ func (a *app) ownerNames(ctx context.Context) (ownerNames, error) {
 	if err != nil {
 		return nil, err
 	}
-	router := route.New(route.Options{Dialer: dialer, Log: a.quietLog(ctx)})
+	router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(ctx)})
 	defer router.Close()
 	users, groups, err := (&registry{ctx: ctx, router: router}).usersAndGroups()
 	names := ownerNames{"user": {}, "group": {}}

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/provision"
+	"github.com/twinfs/twinfs/internal/admin/provision"
+	"github.com/twinfs/twinfs/internal/base/config"
 )
 
 func nodeReplaceCommand(a *app) *cobra.Command {

@@ -3,8 +3,8 @@ package main
 import (
 	"net"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/procs"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/procs"
 )
 
 // leastProcs leaves each kind of server room for goroutines that wait for its disk.

@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/human"
-	"github.com/twinfs/twinfs/internal/recovery/salvage"
-	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/admin/salvage"
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 func init() { register(groupGrid, salvageCommand) }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
 func init() {
@@ -20,14 +20,14 @@ func init() {
 // operatorCommand completes a command that talks to the metadata servers
 // themselves. On a lab grid it goes round the emulated link, as an operator's
 // management network would, so that a cut hides nothing.
-func (a *app) operatorCommand(cmd *cobra.Command, run func(context.Context, *config.Grid, *route.Router, []string) error) *cobra.Command {
+func (a *app) operatorCommand(cmd *cobra.Command, run func(context.Context, *config.Grid, *metaclient.Router, []string) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dialer, err := a.dialer()
 		if err != nil {
 			return err
 		}
 		dialer.Grid.Link = ""
-		router := route.New(route.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
+		router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(cmd.Context())})
 		defer router.Close()
 		return run(cmd.Context(), dialer.Grid, router, args)
 	}
@@ -46,7 +46,7 @@ whatever it finds; scripts should test the mode that --json gives.`,
 		Args:    argCount(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, _ []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
 		report := status.Collect(ctx, grid, router)
 		switch {
 		case ctx.Err() != nil:
@@ -66,7 +66,7 @@ func switchoverCommand(a *app) *cobra.Command {
 		Example: "  twinfs switchover southmere",
 		Args:    argCount(1, 1),
 	}
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
 		report, err := status.Switchover(ctx, grid, router, args[0])
 		if err != nil {
 			return err
@@ -92,7 +92,7 @@ Without --lose, it only says what would be lost.`,
 		Args:    argCount(1, 1),
 	}
 	lose := cmd.Flags().String("lose", "", "confirm the loss, by naming the `site` whose changes are given up")
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *route.Router, args []string) error {
+	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
 		plan, err := status.PlanPromotion(ctx, grid, router, args[0], *lose)
 		if err != nil {
 			return err

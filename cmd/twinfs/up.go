@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/lab"
-	"github.com/twinfs/twinfs/internal/lab/link"
-	"github.com/twinfs/twinfs/internal/procs"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+	"github.com/twinfs/twinfs/internal/testing/lab/link"
 )
 
 func init() { register(groupLab, upCommand) }

@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/durable"
+	"github.com/twinfs/twinfs/internal/base/durable"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"hash"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Seal makes and checks the seals on grants, receipts and tickets: HMAC-SHA256,

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
 // Clients that are not at work hear of a new standing in turn. Told all at once,

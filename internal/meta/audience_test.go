@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wait"
+	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
 func TestACrowdHearsTheNewsInTurnAndThoseAtWorkAtOnce(t *testing.T) {

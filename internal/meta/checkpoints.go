@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/catalog"
-	"github.com/twinfs/twinfs/internal/ledger"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A checkpointer keeps the state that a server had before it began to catch up, until its

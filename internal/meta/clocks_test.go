@@ -17,16 +17,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/provision/testgrid"
-	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/testissuer"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/cluster/witness"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store"
-	"github.com/twinfs/twinfs/internal/token/pass"
-	"github.com/twinfs/twinfs/internal/token/testissuer"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
-	"github.com/twinfs/twinfs/internal/witness"
 )
 
 const day = 24 * time.Hour
@@ -118,7 +118,7 @@ func (g *skewedGrid) begin(off ...time.Duration) *client.Client {
 	g.restart("", off...)
 	admin := g.dial(g.Dialer(config.Admin))
 	g.eventually("the first save", func() error { return admin.WriteFile(g.t.Context(), "first", storedContents, 0o644) })
-	router := route.New(route.Options{Dialer: g.Dialer(config.Admin)})
+	router := metaclient.New(metaclient.Options{Dialer: g.Dialer(config.Admin)})
 	defer router.Close()
 	add := &wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: "ada"}}}
 	_, err := router.Do(g.t.Context(), &wire.Request{Op: &wire.Request_AccountChange{AccountChange: add}})

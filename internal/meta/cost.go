@@ -3,7 +3,7 @@ package meta
 import (
 	"time"
 
-	"github.com/twinfs/twinfs/internal/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 )
 
 // Generous prices for the parts of a transaction.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/net/limits"
-	"github.com/twinfs/twinfs/internal/procs"
 )
 
 // clientLimits bound what clients may use of one server. Administrators and the grid's own

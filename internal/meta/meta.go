@@ -31,20 +31,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/twinfs/twinfs/internal/catalog/storelist"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/gridclock"
-	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/admin/salvage"
+	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/gridclock"
+	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/meta/ferry"
+	"github.com/twinfs/twinfs/internal/meta/ledger"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
-	"github.com/twinfs/twinfs/internal/pace"
-	"github.com/twinfs/twinfs/internal/recovery/salvage"
-	"github.com/twinfs/twinfs/internal/replica"
-	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/roster/seat"
-	"github.com/twinfs/twinfs/internal/token/pass"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // LedgerDir is the folder, within a server's data folder, that holds its ledger.

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/ledger"
+	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/pathlease"
-	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/replica"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A primary that resigns for its disk is dropped unasked, so its leases must be over.

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/catalog"
-	"github.com/twinfs/twinfs/internal/gridclock"
-	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/ledger"
-	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/cluster/gridclock"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func (s *server) answerRead(c call) {

@@ -3,8 +3,8 @@ package meta
 import (
 	"context"
 
-	"github.com/twinfs/twinfs/internal/procs"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (

@@ -6,12 +6,12 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/meta/ferry"
-	"github.com/twinfs/twinfs/internal/replica"
-	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func (h *host) Restore(from roster.Seat) {

@@ -3,9 +3,9 @@ package meta
 import (
 	"runtime/debug"
 
-	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func (s *server) runRead(r kv.Reader, env namespace.Env, req *wire.Request) (reply *wire.Reply) {

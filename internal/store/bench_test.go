@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 )
 
 // These run three stores a site on the real disk, with no delay between the sites.
@@ -56,7 +56,7 @@ func BenchmarkRead(b *testing.B) {
 	for _, c := range []struct{ size, workers int }{{4 << 10, 1}, {4 << 10, 64}, {4 << 20, 4}} {
 		b.Run(fmt.Sprintf("%dKiB-by-%d", c.size>>10, c.workers), func(b *testing.B) {
 			r := newRig(b, 0, 0, 0, 1, 1, 1)
-			blob, grant := blobio.BlobOf(r.save(random(blobSize))), r.grant(nil)
+			blob, grant := storeclient.BlobOf(r.save(random(blobSize))), r.grant(nil)
 			buffers := sync.Pool{New: func() any { return new(make([]byte, c.size)) }}
 			b.SetBytes(int64(c.size))
 			spread(b, c.workers, func(i int64) error {

@@ -10,10 +10,10 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -90,7 +90,7 @@ func (c *calls) receive(workers *sync.WaitGroup) error {
 		}
 		for _, req := range batch.Requests {
 			size := max(uint64(len(req.Put.GetChunk().GetData())), req.Read.GetLength())
-			if size > blobio.SmallBlob {
+			if size > storeclient.SmallBlob {
 				return wire.Errorf(wire.TooLarge, "%d bytes need a stream of their own", size)
 			}
 			cost := requestCost + int64(size)

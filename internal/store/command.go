@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store/disk"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
 const (
@@ -130,7 +130,7 @@ func eachItem(ctx context.Context, memory *semaphore.Weighted, n int, cost func(
 func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd *wire.StoreCommand) []*wire.Placed {
 	items := cmd.Replicate
 	return eachItem(ctx, memory, len(items), costOf(items), func(i int) (*wire.Receipt, error) {
-		return s.fetch(ctx, blobio.Range{Ino: items[i].Ino, Blob: items[i].Blob, Repair: !cmd.Urgent})
+		return s.fetch(ctx, storeclient.Range{Ino: items[i].Ino, Blob: items[i].Blob, Repair: !cmd.Urgent})
 	})
 }
 
@@ -139,7 +139,7 @@ func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
 	results, sound := make([]*wire.Placed, len(items)), make([]disk.Small, 0, len(items))
 	for i, item := range items {
 		switch data := item.Blob.GetInline(); {
-		case len(data) > blobio.SmallBlob || uint64(len(data)) != item.Blob.GetSize():
+		case len(data) > storeclient.SmallBlob || uint64(len(data)) != item.Blob.GetSize():
 			results[i] = placed(nil, wire.Errorf(wire.Invalid, "a blob of %d bytes with %d inline", item.Blob.GetSize(), len(data)))
 		case wire.Checksum(0, data) != item.Blob.GetChecksum():
 			results[i] = placed(nil, errChecksum)

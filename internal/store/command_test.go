@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func TestReplicateCopiesOnlyGoodBytes(t *testing.T) {
@@ -15,7 +15,7 @@ func TestReplicateCopiesOnlyGoodBytes(t *testing.T) {
 	sizes := []int{small, large, small + 1, large + 1}
 	cmd := &wire.StoreCommand{}
 	for _, size := range sizes {
-		cmd.Replicate = append(cmd.Replicate, &wire.InodeBlob{Ino: ino, Blob: blobio.BlobOf(r.save(random(size)))})
+		cmd.Replicate = append(cmd.Replicate, &wire.InodeBlob{Ino: ino, Blob: storeclient.BlobOf(r.save(random(size)))})
 		r.nodes[0].rot(random(size))
 	}
 	r.nodes[1].rot(random(sizes[2]))
@@ -44,7 +44,7 @@ func TestComposeJoinsLocalRemoteAndInlinePieces(t *testing.T) {
 	r := newRig(t, 0, 1)
 	contents := [][]byte{random(large), random(large + 1), random(small)}
 	c := &wire.ComposeBlob{Ino: ino, Id: &wire.BlobID{Session: session, Number: 99}, Sources: []*wire.Blob{
-		blobio.BlobOf(r.save(contents[0])),
+		storeclient.BlobOf(r.save(contents[0])),
 		blobIn(r.save(contents[1]).Receipts[1]),
 		{Size: small, Checksum: wire.Checksum(0, contents[2]), Inline: contents[2]},
 	}}

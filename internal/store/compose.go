@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -36,7 +36,7 @@ func (s *server) compose(ctx context.Context, c *wire.ComposeBlob, repair bool) 
 		for rest := buffer; len(rest) > 0; {
 			piece := pieces[0]
 			n := min(int64(len(rest)), int64(piece.Length)-used)
-			from := blobio.Range{Ino: c.Ino, Blob: c.Sources[piece.Blob], Offset: int64(piece.BlobOffset) + used, Length: n, Repair: repair}
+			from := storeclient.Range{Ino: c.Ino, Blob: c.Sources[piece.Blob], Offset: int64(piece.BlobOffset) + used, Length: n, Repair: repair}
 			into := rest[:n:n]
 			readers.Go(func() error { return s.readPiece(ctx, from, into) })
 			if rest, used = rest[n:], used+n; used == int64(piece.Length) {
@@ -70,7 +70,7 @@ func composedSize(c *wire.ComposeBlob) (total int64, err error) {
 }
 
 // readPiece fills p from this store's own copy if it has a good one.
-func (s *server) readPiece(ctx context.Context, from blobio.Range, p []byte) error {
+func (s *server) readPiece(ctx context.Context, from storeclient.Range, p []byte) error {
 	for _, held := range from.Blob.Copies {
 		if held.Store != s.identity.Load().store {
 			continue

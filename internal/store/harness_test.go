@@ -14,13 +14,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/pace"
-	"github.com/twinfs/twinfs/internal/provision/testgrid"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -38,8 +38,8 @@ type rig struct {
 	seal    *auth.Seal
 	nodes   []*node // by store id
 	user    *transport.Dialer
-	client  *blobio.Client
-	primary *blobio.Client
+	client  *storeclient.Client
+	primary *storeclient.Client
 
 	sites    atomic.Uint32
 	blobs    atomic.Uint64
@@ -99,8 +99,8 @@ func newRig(t testing.TB, sites ...uint32) *rig {
 	return r
 }
 
-func (r *rig) newClient(d *transport.Dialer, patience time.Duration) *blobio.Client {
-	c := blobio.New(blobio.Options{
+func (r *rig) newClient(d *transport.Dialer, patience time.Duration) *storeclient.Client {
+	c := storeclient.New(storeclient.Options{
 		Dialer: d, Patience: patience, Pacer: r,
 		Stores: func(context.Context) ([]*wire.StoreInfo, error) { return r.stores(), nil },
 		Sites:  func() wire.Sites { return wire.Sites(r.sites.Load()) },
@@ -271,9 +271,9 @@ func (r *rig) grant(change func(*wire.Grant)) *wire.Grant {
 	return g
 }
 
-func (r *rig) upload(source blobio.Source) blobio.Upload {
+func (r *rig) upload(source storeclient.Source) storeclient.Upload {
 	id := &wire.BlobID{Session: session, Number: r.blobs.Add(1)}
-	return blobio.Upload{Ino: ino, ID: id, Grant: func() *wire.Grant { return r.grant(nil) }, Source: source}
+	return storeclient.Upload{Ino: ino, ID: id, Grant: func() *wire.Grant { return r.grant(nil) }, Source: source}
 }
 
 func (r *rig) save(data []byte) *wire.Upload {
@@ -284,7 +284,7 @@ func (r *rig) save(data []byte) *wire.Upload {
 }
 
 // saving starts an upload, and returns a way to wait for it.
-func (r *rig) saving(source blobio.Source) func() *wire.Upload {
+func (r *rig) saving(source storeclient.Source) func() *wire.Upload {
 	var u *wire.Upload
 	var err error
 	var done sync.WaitGroup
@@ -412,6 +412,6 @@ func (s *spool) Wait(ctx context.Context, have int64) (int64, bool, error) {
 // A wholeSource has all its bytes from the start.
 type wholeSource struct{ *bytes.Reader }
 
-func whole(data []byte) blobio.Source { return wholeSource{bytes.NewReader(data)} }
+func whole(data []byte) storeclient.Source { return wholeSource{bytes.NewReader(data)} }
 
 func (s wholeSource) Wait(context.Context, int64) (int64, bool, error) { return s.Size(), true, nil }

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store/disk"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // auditEvery is the pause between comparisons of the disk's index with its files.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func TestUploadsNeedAGrantThatCoversThem(t *testing.T) {
@@ -33,7 +33,7 @@ func TestUploadsNeedAGrantThatCoversThem(t *testing.T) {
 
 func TestReadsNeedAGrantThatCoversThem(t *testing.T) {
 	r := newRig(t, 0, 1)
-	blob := blobio.BlobOf(r.save(random(small)))
+	blob := storeclient.BlobOf(r.save(random(small)))
 	read := func(as uint64, change func(*wire.Grant)) error {
 		return r.client.ReadAt(t.Context(), r.grant(change), as, blob, make([]byte, small), 0)
 	}

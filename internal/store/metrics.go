@@ -7,9 +7,9 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
-	"github.com/twinfs/twinfs/internal/monitor"
-	"github.com/twinfs/twinfs/internal/monitor/audit"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 var (

@@ -5,15 +5,15 @@ import (
 	"sync"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/monitor"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
-	"github.com/twinfs/twinfs/internal/pace"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-var parts = sync.Pool{New: func() any { return new([blobio.PartSize]byte) }}
+var parts = sync.Pool{New: func() any { return new([storeclient.PartSize]byte) }}
 
 // Read implements wire.StoreServer.
 func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
@@ -25,7 +25,7 @@ func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 			return err
 		}
 		defer turns.Release(who, 1)
-		buffer := parts.Get().(*[blobio.PartSize]byte)
+		buffer := parts.Get().(*[storeclient.PartSize]byte)
 		defer parts.Put(buffer)
 		return s.read(ctx, peer, req, buffer[:], func(chunk *wire.Chunk) error {
 			return timer.during(func() error { return stream.Send(chunk) })
@@ -65,7 +65,7 @@ func (s *server) sendPaced(ctx context.Context, peer auth.Identity, req *wire.Re
 	for len(data) > 0 {
 		n := len(data)
 		if req.Far {
-			if piece := s.Pacer.Piece(); req.Length > blobio.SmallBlob && n >= piece+piece/2 {
+			if piece := s.Pacer.Piece(); req.Length > storeclient.SmallBlob && n >= piece+piece/2 {
 				n = piece
 			}
 			if err := s.Pacer.Wait(ctx, flowOf(peer, req), n); err != nil {
@@ -86,7 +86,7 @@ func flowOf(peer auth.Identity, req *wire.ReadCopy) pace.Flow {
 		return pace.Flow{Class: pace.Repair}
 	case req.Grant == nil: // a copy that a save is waiting for
 		return pace.Flow{Class: pace.Awaited}
-	case req.Length <= blobio.SmallBlob:
+	case req.Length <= storeclient.SmallBlob:
 		return pace.Flow{Class: pace.Small, User: req.Grant.Uid}
 	}
 	return pace.Flow{Class: pace.Large, User: req.Grant.Uid}

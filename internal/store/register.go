@@ -9,8 +9,8 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/durable"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // stampFile, in the data folder, says in which incarnation the disk last ran. If that

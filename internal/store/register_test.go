@@ -3,7 +3,7 @@ package store
 import (
 	"testing"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func (r *rig) putInline(data []byte) *wire.Receipt {

@@ -30,16 +30,16 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/catalog/storelist"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/gridclock"
-	"github.com/twinfs/twinfs/internal/monitor"
-	"github.com/twinfs/twinfs/internal/pace"
-	"github.com/twinfs/twinfs/internal/route"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/cluster/gridclock"
+	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
+	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store/disk"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
 const (
@@ -67,7 +67,7 @@ type Options struct {
 	Capacity int64
 	// PeerTimeout is how long a stream may wait for a peer that neither sends nor reads.
 	PeerTimeout time.Duration
-	Pacer       blobio.Pacer
+	Pacer       storeclient.Pacer
 	Log         *slog.Logger
 }
 
@@ -81,7 +81,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	if err != nil {
 		return err
 	}
-	router := route.New(route.Options{Dialer: dialer, Log: log})
+	router := metaclient.New(metaclient.Options{Dialer: dialer, Log: log})
 	defer router.Close()
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
@@ -97,7 +97,7 @@ type server struct {
 	Options
 	seal   *auth.Seal
 	disk   *disk.Disk
-	others *blobio.Client
+	others *storeclient.Client
 	clocks *gridclock.Asker
 	stores storelist.Copy
 	tasks  sync.WaitGroup
@@ -144,7 +144,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		return err
 	}
 	s.loadCapacity()
-	s.others = blobio.New(blobio.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
+	s.others = storeclient.New(storeclient.Options{Warm: true, Dialer: o.Dialer, Stores: s.listStores, Report: s.reportOther, Pacer: o.Pacer, Log: o.Log})
 	return errors.Join(s.serve(ctx, l), s.others.Close(), s.disk.Close())
 }
 

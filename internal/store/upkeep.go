@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/gridclock"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/gridclock"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/store/disk"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
 const (

@@ -6,17 +6,17 @@ import (
 	"io"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Upload implements wire.StoreServer.
 func (s *server) Upload(stream wire.Store_UploadServer) error {
 	ctx := stream.Context()
 	return s.attend(func(timer peerTimer) error {
-		var last blobio.ReusedPart
+		var last storeclient.ReusedPart
 		defer last.Release()
 		next := func() (*wire.UploadPart, error) {
 			last.Release() // the wait may be long
@@ -95,7 +95,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 // A relay is an upload's second hop. Its failure does not stop the first: the
 // client can have the copy fetched from here afterwards.
 type relay struct {
-	stream *blobio.Stream
+	stream *storeclient.Stream
 	err    error
 }
 
@@ -173,7 +173,7 @@ func (s *server) topUp(ctx context.Context, peer auth.Identity, req *wire.TopUpR
 	}
 	defer memory.Release(who, fetchCost(from.Size))
 	blob := &wire.Blob{Id: from.Blob, Size: from.Size, Checksum: from.Checksum, Copies: []*wire.Copy{from.Copy}}
-	return s.fetch(ctx, blobio.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
+	return s.fetch(ctx, storeclient.Range{Grant: req.Grant, Ino: from.Ino, Blob: blob})
 }
 
 // A sourceError is the fault of the copies that were to be read, not of this store.
@@ -193,7 +193,7 @@ func (w *faultWriter) Write(p []byte) (n int, err error) {
 }
 
 // fetch makes a copy here of the whole of a blob.
-func (s *server) fetch(ctx context.Context, from blobio.Range) (*wire.Receipt, error) {
+func (s *server) fetch(ctx context.Context, from storeclient.Range) (*wire.Receipt, error) {
 	from.Length = int64(from.Blob.GetSize())
 	if err := s.disk.Accepting(from.Length); err != nil {
 		return nil, err

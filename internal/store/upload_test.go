@@ -7,14 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func TestReceiptsSurvivePowerLossAtBothSites(t *testing.T) {
 	r := newRig(t, 0, 1)
-	sizes := []int{0, 1, small, 64 << 10, blobio.SmallBlob, blobio.SmallBlob + 1, large}
+	sizes := []int{0, 1, small, 64 << 10, storeclient.SmallBlob, storeclient.SmallBlob + 1, large}
 	var saves []*wire.Upload
 	for _, size := range sizes {
 		saves = append(saves, r.save(random(size)))
@@ -152,7 +152,7 @@ func TestTopUpAfterASiteLeavesDoesNotAskThatSite(t *testing.T) {
 func TestTopUpReplacesReceiptsThatThePrimaryRejected(t *testing.T) {
 	r := newRig(t, 0, 1)
 	data := random(small)
-	for _, source := range []blobio.Source{nil, whole(data)} {
+	for _, source := range []storeclient.Source{nil, whole(data)} {
 		have := r.save(data)
 		r.command(0, &wire.StoreCommand{Delete: []*wire.CopyName{nameIn(have.Receipts[0])}})
 		u := r.upload(source)
@@ -181,7 +181,7 @@ func TestFullStoreIsPassedOverAndAFullSiteRefuses(t *testing.T) {
 
 func TestPausedUploadsHoldUpNoOthers(t *testing.T) {
 	r := newRig(t, 0, 1)
-	const written = blobio.SmallBlob + 1
+	const written = storeclient.SmallBlob + 1
 	data := random(written + 1)
 	const paused = clientUploads + 3
 	var sources []*spool
@@ -196,7 +196,7 @@ func TestPausedUploadsHoldUpNoOthers(t *testing.T) {
 		source.finish()
 	}
 	for _, wait := range waits {
-		r.expectBytes(blobio.BlobOf(wait()), data)
+		r.expectBytes(storeclient.BlobOf(wait()), data)
 	}
 }
 
@@ -218,7 +218,7 @@ func TestAbandonedUploadLeavesNothing(t *testing.T) {
 func TestAnyRangeReadsFromTheOwnSite(t *testing.T) {
 	r := newRig(t, 0, 1)
 	data := random(large)
-	blob := blobio.BlobOf(r.save(data))
+	blob := storeclient.BlobOf(r.save(data))
 	slices.Reverse(blob.Copies)
 	r.crossed.Store(0)
 	for _, span := range [][2]int{{0, 1}, {65535, 65537}, {1, large}, {64 << 10, 1 << 20}, {large - 1, large}, {large, large}} {
@@ -239,7 +239,7 @@ func TestReadFailsOverFromAHungStore(t *testing.T) {
 	saves := map[int]*wire.Upload{small: r.save(random(small)), large: r.save(random(large))}
 	r.nodes[0].frozen.Store(true)
 	for size, u := range saves {
-		r.expectBytes(blobio.BlobOf(u), random(size))
+		r.expectBytes(storeclient.BlobOf(u), random(size))
 	}
 }
 
@@ -247,7 +247,7 @@ func TestRotIsReadAroundAndReportedButNeverServed(t *testing.T) {
 	r := newRig(t, 0, 1)
 	for _, size := range []int{small, large} {
 		data := random(size)
-		blob := blobio.BlobOf(r.save(data))
+		blob := storeclient.BlobOf(r.save(data))
 		r.nodes[0].rot(data)
 		r.expectBytes(blob, data)
 		r.awaitReport(blob.Copies[0])
@@ -282,13 +282,13 @@ func TestStoreRegistersAgainWhenAsked(t *testing.T) {
 
 func TestUploadsBeyondTheQuotaWaitTheirTurn(t *testing.T) {
 	r := newRig(t, 0, 1)
-	data := random(blobio.SmallBlob + 1)
+	data := random(storeclient.SmallBlob + 1)
 	var waits []func() *wire.Upload
 	for range 2 * clientUploads {
 		waits = append(waits, r.saving(whole(data)))
 	}
 	for _, wait := range waits {
-		r.expectBytes(blobio.BlobOf(wait()), data)
+		r.expectBytes(storeclient.BlobOf(wait()), data)
 	}
 }
 

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 )
 
 // What a sender has sent and the store has not yet taken sits in the store's memory.
@@ -55,7 +55,7 @@ type window struct {
 // window starts small, so that uploads which pause early hold no large claim.
 func (w *window) open() (allow uint64, raised bool) {
 	share := uint64(windowBudget / w.crowd.size(&w.round))
-	width := max(min(share, blobio.FirstWindow+w.taken, maxWindow), blobio.PartSize)
+	width := max(min(share, storeclient.FirstWindow+w.taken, maxWindow), storeclient.PartSize)
 	if w.taken+width < w.allowed+width/8 {
 		return 0, false
 	}

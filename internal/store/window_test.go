@@ -5,7 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/blobio"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 )
 
 func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
@@ -24,7 +24,7 @@ func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
 			return ahead
 		}
 		move(windows)
-		if ahead := move(windows); ahead > windowBudget || ahead < 256*blobio.PartSize {
+		if ahead := move(windows); ahead > windowBudget || ahead < 256*storeclient.PartSize {
 			t.Errorf("a crowd may be %d bytes ahead", ahead)
 		}
 		for range 5 {

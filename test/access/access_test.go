@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/token/testissuer"
+	"github.com/twinfs/twinfs/internal/auth/token/testissuer"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/status"
-	"github.com/twinfs/twinfs/internal/token/testissuer"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/auth/token/testissuer"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

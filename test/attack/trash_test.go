@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

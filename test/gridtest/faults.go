@@ -3,8 +3,8 @@ package gridtest
 import (
 	"context"
 
-	"github.com/twinfs/twinfs/internal/lab"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // Kill kills nodes, mounts or sites' servers, and returns when they are gone.

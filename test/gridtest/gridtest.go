@@ -20,7 +20,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // The sites of every grid.

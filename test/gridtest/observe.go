@@ -6,10 +6,10 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/status"
-	"github.com/twinfs/twinfs/internal/transport"
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
 // Client returns the administrator's client at a site. It lasts as long as the test.
@@ -48,7 +48,7 @@ func (g *Grid) WaitFor(what string, condition func(*status.Report) bool) *status
 	g.t.Helper()
 	d := g.Dialer(North)
 	d.Grid.Link = ""
-	router := route.New(route.Options{Dialer: d})
+	router := metaclient.New(metaclient.Options{Dialer: d})
 	defer router.Close()
 	var report *status.Report
 	Eventually(g.t, what, func() error {

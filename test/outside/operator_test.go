@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/provision/ports"
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

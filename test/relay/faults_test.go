@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/lab"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 

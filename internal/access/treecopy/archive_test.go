@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/namespace/acl"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 )
 
 func contentsOf(t *testing.T, name string) string {

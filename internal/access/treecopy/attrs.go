@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/namespace/acl"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 )
 
 const (

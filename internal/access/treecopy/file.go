@@ -7,7 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // leaf copies anything but a directory.

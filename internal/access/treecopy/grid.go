@@ -13,8 +13,8 @@ import (
 	"syscall"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/namespace"
-	"github.com/twinfs/twinfs/internal/namespace/acl"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 )
 
 const maxSymlinks = 40 // as in Linux

@@ -11,7 +11,7 @@ import (
 	"github.com/vbauerster/mpb/v8"
 	"github.com/vbauerster/mpb/v8/decor"
 
-	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 // fileCost is the number of bytes that take about as long to copy as a file does

@@ -29,8 +29,8 @@ import (
 	"syscall"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/crew"
-	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 // Options say what is copied, what counts as a difference, and what to do about it.

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/namespace/acl"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 )
 
 // An entry is a name in a directory, and what has that name.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/twinfs/twinfs/internal/human"
+	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 // BallastFile holds space that a node gives up when its disk has no other.

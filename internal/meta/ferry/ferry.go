@@ -16,8 +16,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/roster"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // stallLimit is how long either end of a transfer waits for the other to move one chunk.

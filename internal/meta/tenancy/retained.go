@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/catalog"
-	"github.com/twinfs/twinfs/internal/kv"
-	"github.com/twinfs/twinfs/internal/namespace"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 )
 
 // Stores keep two kinds of copy that no file has, and so no quota counts: uploads that are not yet

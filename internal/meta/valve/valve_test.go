@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A load is so many saves each tick of every power of two from 1 to 64 KiB, which

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // An audit works for auditWork at a time, and then leaves the disk alone for auditRest.

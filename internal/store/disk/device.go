@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/durable"
+	"github.com/twinfs/twinfs/internal/base/durable"
 )
 
 const (

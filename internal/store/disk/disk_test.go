@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
-	"github.com/twinfs/twinfs/internal/wire"
 )
 
 // A fixture is a Disk in memory, which can fail and lose power.

@@ -14,8 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/twinfs/twinfs/internal/kv/compactor"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/meta/kv/compactor"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // The index's keys are one of these bytes followed by numbers. Its values are a

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (

@@ -3,7 +3,7 @@ package disk
 import (
 	"encoding/binary"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A pack is a series of records, each a header and perhaps a copy's bytes. Every

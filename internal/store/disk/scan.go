@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const scanWindow = 64 << 10

@@ -3,7 +3,7 @@ package disk
 import (
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 var errSuspended = wire.Errorf(wire.Unreachable, "the store is not registered")

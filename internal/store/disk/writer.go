@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A Writer builds one copy of any size. Nothing of it counts before Commit.

@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // Mallory's processes keep in step with the measuring one by lines of text. Each says when
@@ -95,8 +95,8 @@ type actor struct {
 	rank    int
 	ctx     context.Context // ends when it is time to finish
 	dialer  *transport.Dialer
-	router  *route.Router
-	session *route.Session
+	router  *metaclient.Router
+	session *metaclient.Session
 	home    *wire.Ref
 
 	begun             chan struct{}
@@ -191,7 +191,7 @@ func (a *actor) repeat(n int, call func(worker int) error) {
 // connect makes the actor a client of its own, which can send whatever it likes.
 func (a *actor) connect() {
 	a.dialer = must(a.site.dialer("mallory"))
-	a.router = route.New(route.Options{Dialer: a.dialer})
+	a.router = metaclient.New(metaclient.Options{Dialer: a.dialer})
 	a.session = must(a.router.Session(a.ctx))
 	home := &wire.Lookup{Dir: root, Names: [][]byte{[]byte("mallory")}}
 	a.home = must(a.router.Do(a.ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: home}})).Attr.Ref()

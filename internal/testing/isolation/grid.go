@@ -17,11 +17,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/config"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/transport"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // The two users' numbers in the grid, which their centre uses too.
@@ -159,7 +159,7 @@ func (g *grid) enrol(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	admin := route.New(route.Options{Dialer: dialer})
+	admin := metaclient.New(metaclient.Options{Dialer: dialer})
 	defer admin.Close()
 	for name, uid := range map[string]uint32{"ada": adaUID, "mallory": malloryUID} {
 		err := g.run(ctx, fmt.Sprint("user add ", name, " --uid ", uid), fmt.Sprint("centre map centre ", name, " ", uid), "credential issue user/"+name)

@@ -16,11 +16,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/blobio"
-	"github.com/twinfs/twinfs/internal/catalog/storelist"
-	"github.com/twinfs/twinfs/internal/route"
-	"github.com/twinfs/twinfs/internal/wait"
-	"github.com/twinfs/twinfs/internal/wire"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A Load is something that Mallory does.
@@ -39,7 +39,7 @@ var Loads = []Load{
 	{Name: "scattered", What: "saves of 65,536 edits each", act: scatteredSaves},
 	{Name: "attributes", What: "extended attributes of 64 KiB, flat out", act: largeAttributes},
 	{Name: "renames", What: "renames of a directory that is 16,000 deep", act: deepRenames},
-	{Name: "wide-large", What: "3,300 open files of 257 KiB on Ada's mount", processes: 33, act: wideJob(100, blobio.SmallBlob+1024)},
+	{Name: "wide-large", What: "3,300 open files of 257 KiB on Ada's mount", processes: 33, act: wideJob(100, storeclient.SmallBlob+1024)},
 	{Name: "wide-many", What: "30,000 open files of 16 KiB on Ada's mount", processes: 60, act: wideJob(500, 16<<10)},
 	{Name: "gateway", What: "a deep DELETE, listings with a long link, junk tokens and digests of a hole", act: abuseGateway},
 	{Name: "uncommitted", What: "uploads that are never committed, past her quota", quota: hoardQuota, act: neverCommit},
@@ -94,7 +94,7 @@ func largeAttributes(a *actor) {
 // burrow makes a chain of directories, and returns the deepest.
 func (a *actor) burrow(name string, depth int) *wire.Ref {
 	dir := a.home
-	var last *route.Call
+	var last *metaclient.Call
 	for range depth {
 		create := &wire.Create{Dir: dir, Name: []byte(name), Ino: a.session.NewIno(), Mode: syscall.S_IFDIR | 0o700}
 		last, dir = a.router.Start(a.ctx, &wire.Request{Op: &wire.Request_Create{Create: create}}), &wire.Ref{Ino: create.Ino}
@@ -172,12 +172,12 @@ func (s wholeSource) Wait(context.Context, int64) (int64, bool, error) { return 
 // uploader returns a function that puts the same bytes on the stores, under a new name each time.
 func (a *actor) uploader(size int) func(file *wire.Reply) (*wire.Upload, error) {
 	var stores storelist.Copy
-	blobs := blobio.New(blobio.Options{Dialer: a.dialer, Sites: a.router.Sites, Stores: func(ctx context.Context) ([]*wire.StoreInfo, error) {
+	blobs := storeclient.New(storeclient.Options{Dialer: a.dialer, Sites: a.router.Sites, Stores: func(ctx context.Context) ([]*wire.StoreInfo, error) {
 		return stores.Refresh(ctx, a.router)
 	}})
 	source := wholeSource{bytes.NewReader(noise(size))}
 	return func(file *wire.Reply) (*wire.Upload, error) {
-		return blobs.Upload(a.ctx, blobio.Upload{Ino: file.Attr.Ino, ID: a.session.NewBlob(), Source: source, Grant: file.GetGrant})
+		return blobs.Upload(a.ctx, storeclient.Upload{Ino: file.Attr.Ino, ID: a.session.NewBlob(), Source: source, Grant: file.GetGrant})
 	}
 }
 

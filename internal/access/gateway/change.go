@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// umask limits the permissions of new files, where no default ACL does.
+const umask = 0o022
+
+var errPrecondition = refuse(http.StatusPreconditionFailed, "the condition does not hold, so nothing was changed")
+
+// look describes what a change is about to act on, or returns nil if there is
+// nothing. A stale answer will not do.
+func (x *exchange) look(stat statFunc, name string) (*client.Info, error) {
+	info, err := stat(x.ctx, name)
+	switch {
+	case err == nil && info.Stale():
+		return nil, client.ErrReadOnly
+	case missing(err) && !errors.Is(err, client.ErrStale):
+		return nil, nil
+	}
+	return info, err
+}
+
+type statFunc = func(context.Context, string) (*client.Info, error)
+
+// A pin is what must still be so when a conditional change is made.
+type pin struct {
+	absent  bool
+	version client.Version
+}
+
+// pin judges a request's conditions by what the name has now, which may be nil.
+func (x *exchange) pin(now *client.Info) (pin, error) {
+	match, noneMatch := strings.Join(x.Header.Values("If-Match"), ","), strings.Join(x.Header.Values("If-None-Match"), ",")
+	since, undated := http.ParseTime(x.Header.Get("If-Unmodified-Since"))
+	switch {
+	case match == "" && noneMatch == "" && undated != nil:
+		return pin{}, nil
+	case now == nil && match == "":
+		return pin{absent: true}, nil
+	case now == nil,
+		match != "" && !listed(match, now),
+		match == "" && undated == nil && now.ModTime().Unix() > since.Unix(),
+		listed(strings.ReplaceAll(noneMatch, "W/", ""), now):
+		return pin{}, errPrecondition
+	case now.IsDir():
+		return pin{}, refuse(http.StatusPreconditionFailed, "a directory has no generation to make a change depend on")
+	}
+	return pin{version: now.Version()}, nil
+}
+
+func listed(tags string, info *client.Info) bool {
+	for tag := range strings.SplitSeq(tags, ",") {
+		if tag = strings.TrimSpace(tag); tag == "*" || tag == etag(info) {
+			return true
+		}
+	}
+	return false
+}
+
+// creating gives the errors of making a name the statuses that WebDAV wants.
+func creating(err error, exclusive bool) error {
+	switch {
+	case errors.Is(err, client.ErrStale):
+	case missing(err):
+		return refuse(http.StatusConflict, fmt.Sprintf("%v; make its directory first, with MKCOL", err))
+	case exclusive && errors.Is(err, wire.Exists):
+		return errPrecondition
+	}
+	return err
+}
+
+func (x *exchange) made(replaced bool) error {
+	if x.w.WriteHeader(http.StatusCreated); replaced {
+		x.w.WriteHeader(http.StatusNoContent)
+	}
+	return nil
+}
+
+func (x *exchange) put() error {
+	switch {
+	case strings.HasSuffix(x.URL.Path, "/"):
+		return wire.IsDirectory
+	case x.Header.Get("Content-Range") != "":
+		return refuse(http.StatusBadRequest, "a PUT must bring the whole file")
+	}
+	old, err := x.look(x.grid.Stat, x.path)
+	if err != nil {
+		return err
+	}
+	pin, err := x.pin(old)
+	if err != nil {
+		return err
+	}
+	digests := wanted(x.Header)
+	body, err := verified(x.Header, summing(x.Body, digests))
+	if err != nil {
+		return err
+	}
+	o := client.PutOptions{Exclusive: pin.absent, IfVersion: pin.version}
+	// This is ownCloud's header, and the only way that rclone has to keep times.
+	if seconds, err := strconv.ParseInt(x.Header.Get("X-OC-Mtime"), 10, 33); err == nil {
+		o.ModTime = time.Unix(seconds, 0)
+		x.w.Header().Set("X-OC-Mtime", "accepted")
+	}
+	saved, err := x.grid.PutStat(x.ctx, x.path, body, o)
+	if err != nil {
+		return creating(err, pin.absent)
+	}
+	x.describe(saved)
+	x.w.report(digests)
+	return x.made(old != nil)
+}
+
+func (x *exchange) mkdir() error {
+	if x.ContentLength != 0 {
+		return refuse(http.StatusUnsupportedMediaType, "MKCOL takes no body")
+	}
+	err := x.grid.Mkdir(x.ctx, x.path, fs.ModePerm)
+	if errors.Is(err, wire.Exists) || x.path == "/" {
+		return refuse(http.StatusMethodNotAllowed, x.path+" already exists")
+	} else if err != nil {
+		return creating(err, false)
+	}
+	return x.made(false)
+}
+
+// source describes what a DELETE, COPY or MOVE acts on, and judges its conditions.
+func (x *exchange) source(stat statFunc) (*client.Info, client.Version, error) {
+	if x.path == "/" {
+		return nil, client.Version{}, refuse(http.StatusForbidden, "the root stays where it is")
+	}
+	info, err := x.look(stat, x.path)
+	if err != nil {
+		return nil, client.Version{}, err
+	}
+	pin, err := x.pin(info)
+	if err == nil && info == nil {
+		err = wire.NotFound
+	}
+	return info, pin.version, err
+}
+
+// remove takes a directory with all that is in it, but never follows a link.
+func (x *exchange) remove() error {
+	info, version, err := x.source(x.grid.Lstat)
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		err = x.grid.RemoveAll(x.ctx, x.path)
+	default:
+		err = x.grid.RemoveVersion(x.ctx, x.path, version)
+	}
+	x.w.WriteHeader(http.StatusNoContent)
+	return err
+}

@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"errors"
+	"html/template"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// maxRanges keeps one small request from costing very many reads.
+const maxRanges = 1024
+
+func (x *exchange) get() error {
+	f, err := x.grid.Open(x.ctx, x.path)
+	switch {
+	case errors.Is(err, wire.IsDirectory):
+		return x.index()
+	case errors.Is(err, wire.AccessDenied) && x.Method == http.MethodHead && wanted(x.Header) == nil:
+		return x.stat()
+	case err != nil:
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if err := x.flag(info.Stale()); err != nil {
+		return err
+	}
+	if digests := wanted(x.Header); digests != nil {
+		if _, err := io.CopyBuffer(discard{}, summing(io.NewSectionReader(f, 0, info.Size()), digests), make([]byte, 256<<10)); err != nil {
+			return err
+		}
+		x.w.report(digests)
+	}
+	if strings.Count(x.Header.Get("Range"), ",") >= maxRanges {
+		x.Header.Del("Range")
+	}
+	return x.send(info, f)
+}
+
+// discard is io.Discard without its small reads.
+type discard struct{}
+
+func (discard) Write(p []byte) (int, error) { return len(p), nil }
+
+// stat answers a HEAD for one who may see a file but not read it, such as an uploader.
+func (x *exchange) stat() error {
+	info, err := x.grid.Stat(x.ctx, x.path)
+	if err != nil {
+		return err
+	}
+	if err := x.flag(info.Stale()); err != nil {
+		return err
+	}
+	return x.send(info, strings.NewReader(""))
+}
+
+func (x *exchange) send(info *client.Info, contents io.ReaderAt) error {
+	// A time cannot show that a file is the same, but it can show that it is not.
+	since, undated := http.ParseTime(x.Header.Get("If-Unmodified-Since"))
+	if undated == nil && x.Header.Get("If-Match") == "" && info.ModTime().Unix() > since.Unix() {
+		return refuse(http.StatusPreconditionFailed, "the file has been modified since then")
+	}
+	x.describe(info)
+	x.w.Header().Set("Content-Type", "application/octet-stream")
+	x.w.Header().Set("Content-Disposition", "attachment")
+	// Two generations can have the same time, so only the ETag may show that a copy
+	// is still good. Given no time, ServeContent sends the whole file instead.
+	watched := &watchedFile{ReaderAt: contents}
+	http.ServeContent(x.w, x.Request, "", time.Time{}, io.NewSectionReader(watched, 0, info.Size()))
+	if err := watched.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// watchedFile keeps the error that ServeContent would drop.
+type watchedFile struct {
+	io.ReaderAt
+	failure atomic.Pointer[error] // several ranges are read by another goroutine
+}
+
+func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.ReaderAt.ReadAt(p, offset)
+	if err != nil && err != io.EOF {
+		f.failure.Store(new(err))
+	}
+	return n, err
+}
+
+// A listing is a file's or a directory's description, and a directory's entries. It
+// is gathered before anything is sent, so that a failure or a stale page shows in the
+// status and headers, and never as a short list.
+type listing struct {
+	self    *client.Info
+	entries []entry
+	charged int64 // to the account
+}
+
+// An entry's Info is of what a symbolic link leads to.
+type entry struct {
+	name string
+	*client.Info
+}
+
+func (x *exchange) list(withEntries bool, use func(*listing) error) error {
+	self, err := x.grid.Stat(x.ctx, x.path)
+	if err != nil {
+		return err
+	}
+	l := &listing{self: self}
+	defer func() { x.account.entries.Add(-l.charged) }()
+	// An empty page has no entry to carry the flag, so the client's count is used.
+	// That may also flag an answer for its neighbour's fault, which is harmless.
+	staleBefore := x.grid.StaleAnswers()
+	if withEntries && self.IsDir() {
+		if err := x.gather(l); err != nil {
+			return err
+		}
+	}
+	if err := x.flag(self.Stale() || x.grid.StaleAnswers() != staleBefore); err != nil {
+		return err
+	}
+	return use(l)
+}
+
+// gather leaves out what HTTP cannot show: special files, and links that lead nowhere.
+func (x *exchange) gather(l *listing) error {
+	for info, err := range x.grid.ReadDir(x.ctx, x.path) {
+		if err != nil {
+			return err
+		}
+		if l.charged++; l.charged > userEntries {
+			l.charged--
+			return refuse(http.StatusForbidden, "the directory is too large to list over HTTP; use `twinfs ls`")
+		}
+		if x.account.entries.Add(1) > userEntries {
+			return wire.Errorf(wire.OverLimit, "one user may be listing %d entries at once", userEntries)
+		}
+		name := info.Name()
+		if info.Type() == fs.ModeSymlink {
+			info, err = x.grid.Stat(x.ctx, path.Join(x.path, name))
+			if missing(err) || errors.Is(err, wire.AccessDenied) {
+				continue
+			} else if err != nil {
+				return err
+			}
+		}
+		if info.IsDir() || info.Mode().IsRegular() {
+			l.entries = append(l.entries, entry{name, info})
+		}
+	}
+	return nil
+}
+
+func missing(err error) bool {
+	return errors.Is(err, wire.NotFound) || errors.Is(err, wire.NotDirectory) || errors.Is(err, wire.SymlinkLoop)
+}
+
+var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
+	"link": func(dir, name string) string { return (&url.URL{Path: path.Join(dir, name)}).EscapedPath() },
+}).Parse(`<!DOCTYPE html>
+<title>{{.Dir}}</title>
+<h1>{{.Dir}}</h1>
+{{if .Stale}}<p>This list may be out of date.</p>
+{{end}}<ul>
+{{range .Names}}<li><a href="{{link $.Dir .}}">{{.}}</a>
+{{end}}</ul>
+`))
+
+// index shows a directory to a browser.
+func (x *exchange) index() error {
+	return x.list(true, func(l *listing) error {
+		names := make([]string, len(l.entries))
+		for i, e := range l.entries {
+			if names[i] = e.name; e.IsDir() {
+				names[i] += "/"
+			}
+		}
+		x.w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		return indexPage.Execute(x.w, map[string]any{"Dir": x.path, "Names": names, "Stale": x.w.Header().Get(staleHeader) == "1"})
+	})
+}

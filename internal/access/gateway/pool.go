@@ -1,0 +1,219 @@
+package gateway
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// DefaultMaxClients is the usual value of Options.MaxClients.
+const DefaultMaxClients = 128
+
+// What one user may have of a gateway at once.
+const (
+	userRequests = 64
+	userClients  = 16 // one for each token or certificate
+	userEntries  = 250_000
+	clientMemory = 16 << 20 // of uploads; more goes to temporary files
+)
+
+const (
+	// maxArrivals bounds the proofs that are being checked, which anyone can send.
+	maxArrivals  = 64
+	arrivalLimit = 15 * time.Second
+	idleLimit    = time.Minute
+)
+
+// An account is what the requests of one user share.
+type account struct {
+	name     string
+	requests int          // guarded by pool.mu
+	entries  atomic.Int64 // of listings that are held in memory
+}
+
+// A visitor is the client that acts for one token or certificate.
+type visitor struct {
+	proof   string // a digest of it
+	expires time.Time
+	account *account
+	client  *client.Client
+
+	requests int // guarded by pool.mu, as is used
+	used     time.Time
+}
+
+// A pool keeps the visitors. One that is idle gives way to a newcomer.
+type pool struct {
+	dialer      *transport.Dialer
+	maxVisitors int
+	arrivals    singleflight.Group
+	checking    chan struct{}
+
+	mu       sync.Mutex
+	visitors []*visitor
+	closed   bool
+}
+
+func newPool(dialer *transport.Dialer, maxVisitors int) *pool {
+	return &pool{dialer: dialer, maxVisitors: maxVisitors, checking: make(chan struct{}, maxArrivals)}
+}
+
+// Ready implements monitor.Subject. A gateway is of use even at a cut-off site.
+func (p *pool) Ready() error { return p.dialer.Cred.Identity().CheckExpiry() }
+
+// Figures implements monitor.Subject.
+func (p *pool) Figures(sheet monitor.Sheet) {
+	p.mu.Lock()
+	clients := len(p.visitors)
+	p.mu.Unlock()
+	sheet.Gauge("twinfs_gateway_clients", "Tokens and certificates in use.", float64(clients))
+}
+
+var errCrowded = refuse(http.StatusServiceUnavailable, "the gateway has too many users just now")
+
+// enter counts a request against its user, until leave.
+func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*visitor, error) {
+	digest := string(new(sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(proof.Token), proof.Token, proof.Certificate)))[:])
+	if v, err := p.claim(digest); v != nil || err != nil {
+		return v, err
+	}
+	// Other requests may share the arrival, so this one's end must not cancel it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), arrivalLimit)
+	defer cancel()
+	if _, err, _ := p.arrivals.Do(digest, func() (any, error) { return nil, p.admit(ctx, digest, proof) }); err != nil {
+		return nil, err
+	}
+	if v, err := p.claim(digest); v != nil || err != nil {
+		return v, err
+	}
+	return nil, errCrowded
+}
+
+func (p *pool) claim(digest string) (*visitor, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	i := slices.IndexFunc(p.visitors, func(v *visitor) bool { return v.proof == digest && now.Before(v.expires) })
+	if i < 0 {
+		return nil, nil
+	}
+	v := p.visitors[i]
+	if v.account.requests >= userRequests {
+		return nil, wire.Errorf(wire.OverLimit, "one user may have %d requests under way", userRequests)
+	}
+	v.account.requests++
+	v.requests++
+	return v, nil
+}
+
+func (p *pool) leave(v *visitor) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v.account.requests--
+	v.requests--
+	v.used = time.Now()
+}
+
+func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) error {
+	select {
+	case p.checking <- struct{}{}:
+		defer func() { <-p.checking }()
+	case <-ctx.Done():
+		return errCrowded
+	}
+	dialer, err := pass.Dialer(ctx, p.dialer, func(context.Context) (*wire.Proof, error) { return proof, nil })
+	if err != nil {
+		return err
+	}
+	id := dialer.Cred.Identity()
+	if err := id.CheckExpiry(); err != nil {
+		return err
+	}
+	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{MemoryBytes: clientMemory, Umask: umask})
+	if err != nil {
+		return err
+	}
+	loser, err := p.seat(&visitor{proof: digest, expires: id.Expires, account: &account{name: id.Account()}, client: c, used: time.Now()})
+	if loser != nil {
+		loser.client.Close()
+	}
+	return err
+}
+
+// seat adds a visitor. It returns the one that lost its place, which on failure is
+// the newcomer.
+func (p *pool) seat(v *visitor) (loser *visitor, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var own []*visitor
+	for _, other := range p.visitors {
+		if other.account.name == v.account.name {
+			own, v.account = append(own, other), other.account
+		}
+	}
+	switch {
+	case p.closed:
+		return v, errCrowded
+	case len(own) >= userClients:
+		if loser = longestIdle(own); loser == nil {
+			return v, wire.Errorf(wire.OverLimit, "one user may have %d tokens in use at once", userClients)
+		}
+	case len(p.visitors) >= p.maxVisitors:
+		if loser = longestIdle(p.visitors); loser == nil {
+			return v, errCrowded
+		}
+	}
+	p.visitors = append(slices.DeleteFunc(p.visitors, func(other *visitor) bool { return other == loser }), v)
+	return loser, nil
+}
+
+func longestIdle(visitors []*visitor) (found *visitor) {
+	for _, v := range visitors {
+		if v.requests == 0 && (found == nil || v.used.Before(found.used)) {
+			found = v
+		}
+	}
+	return found
+}
+
+// tidy closes idle clients, until ctx ends.
+func (p *pool) tidy(ctx context.Context) {
+	for wait.Sleep(ctx, idleLimit/4) {
+		p.dismiss(func(v *visitor) bool { return v.requests == 0 && time.Since(v.used) > idleLimit })
+	}
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.dismiss(func(*visitor) bool { return true })
+}
+
+func (p *pool) dismiss(leaves func(*visitor) bool) {
+	var closing sync.WaitGroup
+	defer closing.Wait()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.visitors = slices.DeleteFunc(p.visitors, func(v *visitor) bool {
+		gone := leaves(v)
+		if gone {
+			closing.Go(func() { v.client.Close() })
+		}
+		return gone
+	})
+}

@@ -1,0 +1,212 @@
+package mount
+
+import (
+	"errors"
+	"math"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// preferredTransfer is st_blksize, by which stdio and others size their
+	// buffers. Every read and write is a trip to this process, so it is large.
+	preferredTransfer = 128 << 10
+	// statfsBlock is the unit in which space is reported.
+	statfsBlock    = 4096
+	nanosPerSecond = 1_000_000_000
+)
+
+// fillAttr describes an inode to the kernel, this mount's unsaved work included.
+func (fs *fileSystem) fillAttr(out *fuse.Attr, n *node, a *wire.Attr) {
+	a = fs.engine.Overlay(a)
+	n.size.Store(a.Size)
+	*out = fuse.Attr{
+		Ino:     a.Ino,
+		Size:    a.Size,
+		Blocks:  (a.Stored + 511) / 512,
+		Mode:    a.Mode,
+		Nlink:   a.Nlink,
+		Owner:   fuse.Owner{Uid: fs.ids.LocalUID(a.Uid), Gid: fs.ids.LocalGID(a.Gid)},
+		Rdev:    a.Rdev,
+		Blksize: preferredTransfer,
+	}
+	out.Atime, out.Atimensec = splitTime(a.Atime)
+	out.Mtime, out.Mtimensec = splitTime(a.Mtime)
+	out.Ctime, out.Ctimensec = splitTime(a.Ctime)
+}
+
+// splitTime gives a time as the kernel has it: signed seconds, rounded down.
+func splitTime(t int64) (seconds uint64, nanos uint32) {
+	s, ns := t/nanosPerSecond, t%nanosPerSecond
+	if ns < 0 {
+		s, ns = s-1, ns+nanosPerSecond
+	}
+	return uint64(s), uint32(ns)
+}
+
+// joinTime is the inverse of splitTime. It clamps to the years 1677 to 2262.
+func joinTime(seconds uint64, nanos uint32) int64 {
+	const limit = math.MaxInt64/nanosPerSecond - 1
+	return min(max(int64(seconds), -limit), limit)*nanosPerSecond + int64(nanos)
+}
+
+func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	var err error
+	reply := fs.lookups.take(in.Pid, n.ino).reply
+	if reply == nil {
+		reply, err = c.getAttr(n, false)
+	}
+	if err == nil {
+		err = c.followStat(n, reply.Attr)
+	}
+	switch {
+	case errors.Is(err, wire.Gone):
+		// A working directory or an open FIFO outlives its inode on the servers.
+		fs.fillAttr(&out.Attr, n, n.attr.Load())
+		out.Nlink = 0
+	case err != nil:
+		return fs.status(err)
+	default:
+		fs.fillAttr(&out.Attr, n, reply.Attr)
+	}
+	return fuse.OK
+}
+
+// getAttr needs no permission beyond the node's ticket, and so no groups.
+func (c *call) getAttr(n *node, sites bool) (*wire.Reply, error) {
+	reply, err := c.fs.router.Do(c, &wire.Request{
+		Caller: c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil),
+		Op:     &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref(), Sites: sites}},
+	})
+	if err == nil {
+		n.attr.Store(reply.Attr)
+	}
+	return reply, err
+}
+
+// SetAttr is chmod, chown, utimes and truncate.
+func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	change, err := fs.attrChange(in)
+	if err != nil {
+		return fs.status(err)
+	}
+	update := files.AttrUpdate{Change: change}
+	if size, ok := in.GetSize(); ok {
+		update.Size = &size
+	}
+	if id, ok := in.GetFh(); ok {
+		if f := fs.files.get(id); f != nil {
+			update.Handle = f.Handle
+		}
+	}
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	if update.Handle == nil {
+		if status := c.retraceToChange(n); !status.Ok() {
+			return status
+		}
+	}
+	// While it truncates, the kernel writes no page back, and would keep this call waiting.
+	if update.Size != nil {
+		err = n.pages.Load().Save(c)
+	} else {
+		err = c.saveBeforeChange(n)
+	}
+	if err != nil {
+		return fs.status(err)
+	}
+	attr, err := fs.engine.SetAttr(c, c.caller(), n.ref(), update)
+	if err == nil {
+		fs.fillAttr(&out.Attr, n, attr)
+	}
+	return fs.status(err)
+}
+
+// attrChange returns all that the request changes but the size, or nil for a
+// plain truncation.
+func (fs *fileSystem) attrChange(in *fuse.SetAttrIn) (*wire.AttrChange, error) {
+	has := func(bits uint32) bool { return in.Valid&bits != 0 }
+	setsMtime := has(fuse.FATTR_MTIME) && !has(fuse.FATTR_MTIME_NOW)
+	if has(fuse.FATTR_SIZE) && !setsMtime && !has(fuse.FATTR_MODE|fuse.FATTR_UID|fuse.FATTR_GID|fuse.FATTR_ATIME) {
+		return nil, nil
+	}
+	change := &wire.AttrChange{AtimeNow: has(fuse.FATTR_ATIME_NOW), MtimeNow: has(fuse.FATTR_MTIME_NOW)}
+	if mode, ok := in.GetMode(); ok {
+		change.Mode = &mode
+	}
+	if has(fuse.FATTR_ATIME) && !change.AtimeNow {
+		change.Atime = new(joinTime(in.Atime, in.Atimensec))
+	}
+	if setsMtime {
+		change.Mtime = new(joinTime(in.Mtime, in.Mtimensec))
+	}
+	if local, ok := in.GetUID(); ok {
+		uid, err := fs.ids.GridUID(local)
+		if err != nil {
+			return nil, err
+		}
+		change.Uid = &uid
+	}
+	if local, ok := in.GetGID(); ok {
+		gid, err := fs.ids.GridGID(local)
+		if err != nil {
+			return nil, err
+		}
+		change.Gid = &gid
+	}
+	return change, nil
+}
+
+// Access is access(2), and the check before a chdir.
+func (fs *fileSystem) Access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	if in.Mask == fuse.F_OK {
+		return fuse.OK // the look-up has just found it
+	}
+	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	_, err := c.ask(n, &wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.ref(), Mask: in.Mask}}})
+	return fs.status(err)
+}
+
+// StatFs reports room for files, each of which needs two copies.
+func (fs *fileSystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	stores, err := fs.engine.Stores(c)
+	if err != nil {
+		return fs.status(err)
+	}
+	capacity, free := room(stores, fs.router.Sites())
+	*out = fuse.StatfsOut{
+		Blocks: capacity / statfsBlock, Bfree: free / statfsBlock, Bavail: free / statfsBlock,
+		Bsize: statfsBlock, Frsize: statfsBlock, NameLen: wire.MaxName,
+	}
+	c.showProject(fs.nodes.get(in.NodeId), out)
+	return fuse.OK
+}
+
+// room is that of the smaller site or, with one site in use, half of that site's.
+func room(stores []*wire.StoreInfo, sites wire.Sites) (capacity, free uint64) {
+	var capacities, frees [2]uint64
+	for _, store := range stores {
+		if store.State == wire.StoreInfo_GONE || store.Site > 1 || !sites.Has(int(store.Site)) {
+			continue
+		}
+		capacities[store.Site] += store.Capacity
+		if store.State == wire.StoreInfo_UP && !store.Full {
+			frees[store.Site] += store.Free
+		}
+	}
+	if sites == wire.BothSites {
+		return min(capacities[0], capacities[1]), min(frees[0], frees[1])
+	}
+	return (capacities[0] + capacities[1]) / 2, (frees[0] + frees[1]) / 2
+}

@@ -1,0 +1,183 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// patience says what makes a call give up. The kernel interrupts a request for
+// any signal at all, and Go programs signal themselves all the time.
+type patience int
+
+const (
+	// untilKilled is for changes, which cannot be taken back or tried again.
+	untilKilled patience = iota
+	// untilCtrlC is for questions. They also give way to a SIGINT or SIGTERM that
+	// the caller handles, since the handler cannot run before the call returns.
+	untilCtrlC
+)
+
+// signalCheckEvery is how often a slow call looks at its caller's signals.
+const signalCheckEvery = 200 * time.Millisecond
+
+// call is one request from the kernel, as a context that ends when the caller no
+// longer wants the answer. Most calls never wait, so the real context is made when
+// something asks for Done. That is also the moment to let other requests by.
+type call struct {
+	fs          *fileSystem
+	unique, ino uint64
+	from        fuse.Caller
+	patience    patience
+	interrupted <-chan struct{}
+
+	mu      sync.Mutex
+	waiting context.Context // nil until Done is asked for, or the call ends
+	cancel  context.CancelFunc
+	watch   *time.Timer
+}
+
+// over is what a call becomes if it ends without having waited.
+var over = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+// begin starts a call, which must be ended.
+func (fs *fileSystem) begin(interrupted <-chan struct{}, header *fuse.InHeader, p patience) *call {
+	fs.calls.Add(1)
+	kernelCalls.Inc()
+	return &call{fs: fs, unique: header.Unique, ino: fs.inoOf(header.NodeId), from: header.Caller, patience: p, interrupted: interrupted}
+}
+
+func (c *call) end() {
+	c.fs.calls.Add(-1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting = over
+		return
+	}
+	c.watch.Stop()
+	c.cancel()
+}
+
+// stepAside comes before any wait that does not involve Done.
+func (c *call) stepAside() { c.fs.kernel.StepAside(c.unique) }
+
+// systemCall returns the call that the caller is in, which may take a moment to show.
+func (c *call) systemCall() systemCall {
+	if !c.fs.seeSyscall {
+		return unknownCall
+	}
+	return c.fs.syscalls.of(c.thread(), c.stepAside)
+}
+
+// Done implements context.Context.
+func (c *call) Done() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting == nil {
+		c.waiting, c.cancel = context.WithCancel(context.Background())
+		c.watch = time.AfterFunc(signalCheckEvery, c.watchSignals)
+		c.stepAside()
+	}
+	return c.waiting.Done()
+}
+
+// Err implements context.Context.
+func (c *call) Err() error { return c.context().Err() }
+
+// Value implements context.Context.
+func (c *call) Value(key any) any { return c.context().Value(key) }
+
+// Deadline implements context.Context.
+func (c *call) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+func (c *call) context() context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.waiting, context.Background())
+}
+
+// watchSignals polls, because the kernel reports only a request's first signal.
+func (c *call) watchSignals() {
+	for !c.abandoned() {
+		select {
+		case <-c.Done():
+			return
+		case <-time.After(signalCheckEvery):
+		}
+	}
+	c.cancel()
+}
+
+func (c *call) abandoned() bool {
+	if c.fs.stopping.Load() {
+		return true
+	}
+	select {
+	case <-c.interrupted:
+		signals := thread(c.from.Pid).signals()
+		return signals.fatal() || c.patience == untilCtrlC && signals.askToStop()
+	default:
+		return false
+	}
+}
+
+// caller returns the user that the call acts for, with all their groups.
+func (c *call) caller() *wire.Caller {
+	var groups []uint32
+	if c.from.Uid != 0 && c.fs.ids.NeedsGroups() {
+		groups = thread(c.from.Pid).groups()
+	}
+	return c.fs.ids.Caller(c.from.Uid, c.from.Gid, groups)
+}
+
+// asCaller runs a request whose permission depends on one node. The kernel does
+// not send a caller's supplementary groups and they are slow to read, so they
+// are left out if the node, as last seen, treats all groups alike. That is only
+// a guess. A server refuses whatever the missing groups could have decided, and
+// the request is then sent again with them.
+func (c *call) asCaller(n *node, request func(*wire.Caller) error) error {
+	if c.from.Uid == 0 || !c.fs.ids.NeedsGroups() || groupsMatter(n.attr.Load(), c.from.Uid) {
+		return request(c.caller())
+	}
+	caller := c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil)
+	caller.GroupsLeftOut = true
+	err := request(caller)
+	if errors.Is(err, wire.AccessDenied) {
+		return request(c.caller())
+	}
+	return err
+}
+
+func groupsMatter(a *wire.Attr, uid uint32) bool {
+	// Whether a write clears a file's set-group-ID bit depends on the writer's groups.
+	setGID := a.Mode&(unix.S_IFMT|unix.S_ISGID) == unix.S_IFREG|unix.S_ISGID
+	return setGID || a.Uid != uid && (a.HasXattrs || a.Mode>>3&7 != a.Mode&7)
+}
+
+// ask sends a request whose permission depends on one node.
+func (c *call) ask(n *node, request *wire.Request) (reply *wire.Reply, err error) {
+	err = c.asCaller(n, func(caller *wire.Caller) error {
+		reply, err = c.fs.router.Do(c, &wire.Request{Caller: caller, Op: request.Op})
+		return err
+	})
+	return reply, err
+}
+
+// askWithGroups sends a request in which groups decide more than one node's
+// permission bits: a second directory's, an owner, or a set-group-ID bit.
+func (c *call) askWithGroups(request *wire.Request) (*wire.Reply, error) {
+	request.Caller = c.caller()
+	return c.fs.router.Do(c, request)
+}

@@ -1,0 +1,139 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Flush is close(2). The kernel sends one for every copy of a descriptor, and does not
+// say which is the last. So each saves, as in NFS.
+func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	f := fs.files.get(in.Fh)
+	var err error
+	if f.writable {
+		began := time.Now()
+		err = f.node.pages.Load().Save(c)
+		err = cmp.Or(f.Flush(c), err)
+		timeSave(began)
+	}
+	// Closing any descriptor of a file gives up the process's fcntl locks on it.
+	if f.node.lockers.Load() > 0 {
+		err = cmp.Or(err, f.node.pages.Load().Save(c))
+		err = errors.Join(err, f.Unlock(c, in.LockOwner, false))
+	}
+	return fs.status(err)
+}
+
+// Fsync is also msync. It saves all that this mount has written to the file, and shows
+// the caller what others have saved.
+func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	defer timeSave(time.Now())
+	f := fs.files.get(in.Fh)
+	err := f.node.pages.Load().Save(c)
+	if err = cmp.Or(f.Sync(c), err); err == nil {
+		c.dropOldPages(f)
+	}
+	return fs.status(err)
+}
+
+// Releasing is told of each Release in the kernel's order, before any later request is read.
+func (fs *fileSystem) Releasing(handle uint64) {
+	if f := fs.files.get(handle); f != nil {
+		f.releasing.Store(true)
+	}
+}
+
+// Release follows the last close and the last munmap. Nobody waits for it, so it
+// can only log a failure to save what was written through a mapping since.
+func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	f := fs.files.remove(in.Fh)
+	err := f.node.pages.Load().Save(c)
+	if err = cmp.Or(f.Close(c), err); err != nil {
+		fs.log.Warn("a closed file was not saved", "inode", f.node.ino, "error", err)
+	}
+	fs.forgetOpen(f)
+}
+
+// saveBeforeChange saves all that this mount has written to a file, before its names or
+// attributes change.
+func (c *call) saveBeforeChange(n *node) error {
+	if err := c.fs.engine.CheckLocks(n.ino); err != nil {
+		return err
+	}
+	if err := c.savePages(n); err != nil {
+		return err
+	}
+	return c.fs.engine.SaveBeforeChange(c, n.ino)
+}
+
+// saveBeforeRename saves the file that has a name, or the open files below the directory
+// that has it, and notes where it is going. Many programs publish a file by renaming it
+// before they close it.
+func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]func()) error {
+	if c.fs.writable.empty() && c.fs.locked.empty() {
+		return nil
+	}
+	found, err := c.lookupBeforeChange(dir, name)
+	if found == nil {
+		return err
+	}
+	if err := c.fs.engine.CheckLocks(found.Ino); err != nil {
+		return err
+	}
+	seen := map[*node]bool{}
+	for _, f := range c.fs.writable.list() {
+		n := f.node
+		concerned := n.ino == found.Ino || found.Mode&unix.S_IFMT == unix.S_IFDIR && c.fs.mayBeBelow(n, found.Ino)
+		if concerned && !seen[n] {
+			seen[n] = true
+			if n.ino == found.Ino {
+				*moves = append(*moves, func() { n.parent.Store(toDir) })
+			}
+			if err := c.saveBeforeChange(n); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkLocksAt refuses to take a name from a file whose lock has been lost.
+func (c *call) checkLocksAt(dir *node, name string) error {
+	for _, f := range c.fs.locked.list() {
+		if c.fs.engine.CheckLocks(f.node.ino) == nil {
+			continue
+		}
+		found, err := c.lookupBeforeChange(dir, name)
+		if found == nil {
+			return err
+		}
+		return c.fs.engine.CheckLocks(found.Ino)
+	}
+	return nil
+}
+
+// lookupBeforeChange finds the inode that a change names, which the kernel does not say.
+// It returns neither attributes nor an error if the change will fail by itself.
+func (c *call) lookupBeforeChange(dir *node, name string) (*wire.Attr, error) {
+	lookup := &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}
+	reply, err := c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: &wire.Request_Lookup{Lookup: lookup}})
+	switch {
+	case errors.Is(err, wire.NotFound), errors.Is(err, wire.AccessDenied):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return reply.Attr, nil
+}

@@ -1,0 +1,253 @@
+// Package device is a mount's connection to the kernel: it attaches /dev/fuse to a
+// directory, and carries requests and replies. The library go-fuse decodes them.
+//
+// Most requests are answered from memory in a few microseconds, which is less than
+// it costs to wake a thread for them. So one goroutine has the turn to read, and
+// answers each request itself. A handler that is about to wait steps aside, and
+// another goroutine takes the turn.
+//
+// Invariants:
+//   - Exactly one goroutine has the turn, until the connection ends.
+//   - No request holds up the others for long: if its handler waits without stepping
+//     aside, the turn is taken from it within two ticks.
+package device
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+)
+
+const (
+	// Requests and replies up to smallMessage use their goroutine's own buffers.
+	smallMessage = 4<<10 + headroom
+	headroom     = 512 // beside a payload, for the headers
+	// A transfer over quickTransfer takes long enough to be worth another processor.
+	quickTransfer = 64 << 10
+	maxSpares     = 128
+
+	tick      = 2 * time.Millisecond
+	idleTicks = 50
+)
+
+// The opcodes that need telling apart here.
+const (
+	opRead        = 15
+	opWrite       = 16
+	opRelease     = 18
+	opGetXattr    = 22
+	opListXattr   = 23
+	opInit        = 26
+	opReadDir     = 28
+	opIoctl       = 39
+	opNotifyReply = 41
+	opReadDirPlus = 44
+)
+
+var native = binary.NativeEndian
+
+// A Device is one mounted connection.
+type Device struct {
+	file     *os.File
+	conn     syscall.RawConn
+	protocol *fuse.ProtocolServer
+	log      *slog.Logger
+	settings fuse.InitIn
+	buffers  sync.Pool // of *[]byte that hold the largest message
+
+	releasing func(handle uint64) // may be nil
+	drains    sync.Map            // of channels, by the number that the kernel will send back
+	lastDrain atomic.Uint64
+
+	current  atomic.Uint64 // the request that the goroutine with the turn is answering, or zero
+	received atomic.Uint64
+	watched  atomic.Bool
+	rouse    wait.Bell
+	turn     chan struct{} // spare goroutines wait here
+	spares   atomic.Int32
+	workers  sync.WaitGroup
+	ended    chan struct{}
+}
+
+// open takes over a descriptor, and answers the kernel's first request.
+func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger) (*Device, error) {
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	d := &Device{
+		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o), log: log,
+		rouse: wait.NewBell(), turn: make(chan struct{}), ended: make(chan struct{}),
+	}
+	if watcher, ok := fs.(ReleaseWatcher); ok {
+		d.releasing = watcher.Releasing
+	}
+	size := max(o.MaxWrite, quickTransfer) + os.Getpagesize()
+	d.buffers.New = func() any { return new(make([]byte, size)) }
+	var err error
+	if d.conn, err = d.file.SyscallConn(); err == nil {
+		err = d.greet()
+	}
+	if err != nil {
+		return nil, errors.Join(err, d.file.Close())
+	}
+	return d, nil
+}
+
+func (d *Device) greet() error {
+	w := d.newWorker()
+	request, err := w.receive()
+	if err != nil {
+		return err
+	}
+	if header(request).Opcode != opInit {
+		return errors.New("the kernel's first request is not INIT")
+	}
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(&d.settings)), unsafe.Sizeof(d.settings)), request)
+	w.answer(request)
+	return nil
+}
+
+// Settings returns what the kernel said that it can do.
+func (d *Device) Settings() *fuse.InitIn { return &d.settings }
+
+// Serve answers requests until the kernel ends the connection, and they have all returned.
+func (d *Device) Serve() {
+	d.workers.Go(d.work)
+	d.watch()
+	d.workers.Wait()
+	d.file.Close()
+}
+
+// Ended is closed once the connection is unmounted or aborted. No more requests come then,
+// not even the interrupts of those that are being answered.
+func (d *Device) Ended() <-chan struct{} { return d.ended }
+
+// StepAside says that a request's handler is about to wait. It does nothing the second time.
+func (d *Device) StepAside(unique uint64) {
+	if unique == 0 || !d.current.CompareAndSwap(unique, 0) {
+		return
+	}
+	select {
+	case d.turn <- struct{}{}:
+	default:
+		d.workers.Go(d.work)
+	}
+}
+
+// work starts with the turn.
+func (d *Device) work() {
+	for w := d.newWorker(); ; {
+		request, err := w.receive()
+		if err != nil {
+			if !errors.Is(err, unix.ENODEV) {
+				d.log.Error("the connection to the kernel has failed", "error", err)
+			}
+			close(d.ended)
+			return
+		}
+		if d.note(request) {
+			continue
+		}
+		unique := header(request).Unique
+		d.current.Store(unique)
+		if d.received.Add(1); !d.watched.Load() {
+			d.rouse.Ring()
+		}
+		if header(request).Opcode == opWrite && len(request) > quickTransfer+headroom || payloadWanted(request) > quickTransfer {
+			d.StepAside(unique)
+		}
+		w.answer(request)
+		if !d.current.CompareAndSwap(unique, 0) && !d.awaitTurn() {
+			return
+		}
+	}
+}
+
+func (d *Device) awaitTurn() bool {
+	defer d.spares.Add(-1)
+	if d.spares.Add(1) > maxSpares {
+		return false
+	}
+	select {
+	case <-d.turn:
+		return true
+	case <-d.ended:
+		return false
+	}
+}
+
+// watch takes the turn from a handler that waits for a lock or a disk. It sleeps
+// while the mount is idle.
+func (d *Device) watch() {
+	var last uint64
+	for idle := 0; ; idle++ {
+		received := d.received.Load()
+		if received != last {
+			last, idle = received, 0
+		} else {
+			d.StepAside(d.current.Load())
+		}
+		if idle >= idleTicks {
+			// Whoever counts a request after this check sees the flag, and rings.
+			if d.watched.Store(false); d.received.Load() == last {
+				select {
+				case <-d.rouse:
+				case <-d.ended:
+					return
+				}
+			}
+			idle = 0
+		}
+		d.watched.Store(true)
+		time.Sleep(tick)
+	}
+}
+
+// DropPages has the kernel forget a node's attributes and cached pages. It waits for
+// pages that are being read.
+func (d *Device) DropPages(node uint64) {
+	const invalidateInode, size = 2, 40
+	var message [size]byte
+	native.PutUint32(message[0:], size)
+	native.PutUint32(message[4:], invalidateInode)
+	native.PutUint64(message[16:], node)
+	d.send(message[:])
+}
+
+// Prune asks the kernel to forget those of the nodes that nothing uses. It needs Linux 6.18.
+func (d *Device) Prune(nodes []uint64) {
+	const prune, headers = 9, 32
+	size := headers + 8*len(nodes)
+	message := make([]byte, headers, size)
+	native.PutUint32(message[0:], uint32(size))
+	native.PutUint32(message[4:], prune)
+	native.PutUint32(message[16:], uint32(len(nodes)))
+	for _, node := range nodes {
+		message = native.AppendUint64(message, node)
+	}
+	d.send(message)
+}
+
+// send reports whether the kernel took the message.
+func (d *Device) send(message []byte) bool {
+	var err error
+	if d.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }) != nil {
+		return false
+	}
+	// The first means that nobody awaits the message any more; the second, that nobody can.
+	if err != nil && err != unix.ENOENT && err != unix.ENODEV {
+		d.log.Warn("the kernel refused a message", "error", err)
+	}
+	return err == nil
+}

@@ -1,0 +1,90 @@
+package mount
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// dots is how many offsets "." and ".." take at the start of a listing.
+const dots = 2
+
+// dirStream is an open directory.
+type dirStream struct {
+	node  *node
+	grant *wire.Grant // lets the listing outlive a chmod
+
+	mu     sync.Mutex
+	cursor cursor
+	stale  atomic.Bool
+}
+
+// note flags the directory, if an answer was, until this open of it has closed.
+func (s *dirStream) note(stale bool) {
+	if stale && !s.stale.Swap(true) {
+		s.node.staleOpens.Add(1)
+	}
+}
+
+// OpenDir checks the right to list. It reads no entries yet, since a program may
+// make some between opening a directory and listing it.
+func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	stale, status := c.retraceToRead(n)
+	if !status.Ok() {
+		return status
+	}
+	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
+	if err == nil {
+		stream := &dirStream{node: n, grant: reply.Grant}
+		stream.note(stale || reply.Stale)
+		out.Fh = fs.streams.add(stream)
+	}
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	if stream := fs.streams.remove(in.Fh); stream != nil && stream.stale.Load() {
+		stream.node.staleOpens.Add(-1)
+	}
+}
+
+// FsyncDir has nothing to do: a change to a directory is safe when it returns.
+func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	stream := fs.streams.get(in.Fh)
+	stream.mu.Lock()
+	defer stream.mu.Unlock()
+
+	if in.Offset == 0 {
+		out.AddDirEntry(fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR, Ino: c.ino})
+	}
+	if in.Offset < dots {
+		out.AddDirEntry(fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR, Ino: cmp.Or(stream.node.parent.Load(), stream.node).ino})
+		stream.cursor.rewind()
+	}
+	err := stream.cursor.list(max(in.Offset, dots)-dots,
+		func(after []byte) ([]*wire.Entry, bool, error) {
+			reply, err := c.readDir(stream.node, &wire.ReadDir{After: after, Held: stream.grant})
+			stream.note(reply.GetStale())
+			return reply.GetEntries(), reply.GetMore(), err
+		},
+		func(e *wire.Entry) bool {
+			return out.AddDirEntry(fuse.DirEntry{Name: string(e.Name), Mode: e.Attr.GetMode(), Ino: e.Attr.GetIno()})
+		})
+	return fs.dirStatus(err)
+}
+
+func (c *call) readDir(dir *node, list *wire.ReadDir) (*wire.Reply, error) {
+	list.Dir = dir.ref()
+	return c.ask(dir, &wire.Request{Op: &wire.Request_ReadDir{ReadDir: list}})
+}

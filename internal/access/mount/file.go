@@ -1,0 +1,240 @@
+package mount
+
+import (
+	"errors"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// openForExec is the flag with which the kernel opens a program to run it.
+const openForExec = 0x20
+
+func openFlags(flags uint32) files.Flags {
+	access, truncate := flags&unix.O_ACCMODE, flags&unix.O_TRUNC != 0
+	execute := flags&openForExec != 0
+	return files.Flags{
+		Read:      access != unix.O_WRONLY && !execute,
+		Write:     access != unix.O_RDONLY || truncate,
+		Execute:   execute,
+		Truncate:  truncate,
+		Exclusive: flags&unix.O_EXCL != 0,
+	}
+}
+
+func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	n, flags, patience := fs.nodes.get(in.NodeId), openFlags(in.Flags), untilCtrlC
+	if flags.Truncate {
+		patience = untilKilled
+	}
+	c := fs.begin(cancel, &in.InHeader, patience)
+	defer c.end()
+	var status fuse.Status
+	if flags.Write {
+		status = c.retraceToChange(n)
+	} else {
+		flags.Stale, status = c.retraceToRead(n)
+	}
+	if !status.Ok() {
+		return status
+	}
+	if err := n.pages.Load().Save(c); err != nil && flags.Truncate {
+		return fs.status(err)
+	}
+	var handle *files.Handle
+	found := fs.lookups.take(in.Pid, n.ino)
+	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
+		if flags.Read && !flags.Write && found.reply.GetGrant() != nil && found.caller.EqualVT(caller) {
+			handle, err = fs.engine.OpenAs(c, caller, found.reply, found.asked, flags)
+		} else {
+			handle, err = fs.engine.Open(c, caller, n.ref(), flags)
+		}
+		return err
+	})
+	if err != nil {
+		return fs.status(err)
+	}
+	if flags.Truncate {
+		n.size.Store(0)
+	}
+	fs.fillOpen(out, n, handle, in.Flags)
+	return fuse.OK
+}
+
+func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	dir, flags := fs.nodes.get(in.NodeId), openFlags(in.Flags)
+	if status := c.retraceToCreate(dir, name); !status.Ok() {
+		return status
+	}
+	file := files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}
+	var handle *files.Handle
+	create := func(caller *wire.Caller) (err error) {
+		handle, err = fs.engine.Create(c, caller, file, flags)
+		return err
+	}
+	var err error
+	if in.Mode&unix.S_ISGID != 0 {
+		err = create(c.caller())
+	} else {
+		err = c.asCaller(dir, create)
+	}
+	if errors.Is(err, wire.Exists) && !flags.Exclusive {
+		// A symbolic link or special file took the name after the look-up. This
+		// makes the kernel follow the path again.
+		fs.rematches.begin(in.Pid)
+		return fuse.Status(unix.ESTALE)
+	}
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, name, handle.Attr(), false), handle, in.Flags)
+	return fuse.OK
+}
+
+func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	f := fs.files.get(in.Fh)
+	read, patience := f.read, untilCtrlC
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		read, patience = f.readPages, untilKilled // any error would be SIGBUS to a mapping
+	}
+	c := fs.begin(cancel, &in.InHeader, patience)
+	defer c.end()
+	n, err := read(c, in, buf[:in.Size])
+	if err != nil {
+		return nil, fs.status(beyondReach(err, f.Stale()))
+	}
+	return fuse.ReadResultData(buf[:n]), fuse.OK
+}
+
+// read is read(2), past the page cache.
+func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
+	if err := f.node.pages.Load().Save(c); err != nil {
+		return 0, err
+	}
+	// O_DIRECT asks for what the servers have. And one who reads on after finding the end
+	// is following the file.
+	if in.Flags&unix.O_DIRECT != 0 || f.atEnd.Load() && in.Offset >= f.Attr().Size {
+		if err := f.Refresh(c); err != nil {
+			return 0, err
+		}
+	}
+	n, err := f.ReadAt(c, buf, int64(in.Offset))
+	f.atEnd.Store(n == 0 && err == nil)
+	return n, err
+}
+
+// readPages fills the kernel's page cache.
+func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
+	f.node.paged.Store(true)
+	if pages := f.node.pages.Load(); pages != nil {
+		return pages.Read(c, f.Handle, buf, int64(in.Offset))
+	}
+	return f.ReadAt(c, buf, int64(in.Offset))
+}
+
+func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	f := fs.files.get(in.Fh)
+	var err error
+	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		err = pages.WriteBack(c, f.Handle, data, int64(in.Offset))
+	} else {
+		err = f.write(c, in, data)
+	}
+	if err != nil {
+		return 0, fs.status(err)
+	}
+	return uint32(len(data)), fuse.OK
+}
+
+// write is write(2).
+func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
+	pages := f.node.pages.Load()
+	err := pages.Save(c)
+	switch {
+	case err != nil:
+	case c.appends(in.Flags):
+		err = f.Append(c, data)
+	default:
+		err = f.WriteAt(c, data, int64(in.Offset))
+	}
+	if err != nil {
+		return err
+	}
+	f.node.grewTo(in.Offset + uint64(len(data)))
+	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 { // it came through the page cache
+		f.node.paged.Store(true)
+		if pages != nil {
+			pages.Wrote(data, int64(in.Offset))
+		}
+	}
+	// The kernel leaves O_SYNC to us on a direct write. It is a save, too, that
+	// clears a file's set-ID bits.
+	clearsSetID := in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 && f.node.attr.Load().Mode&(unix.S_ISUID|unix.S_ISGID) != 0
+	if in.Flags&(unix.O_DSYNC|unix.O_DIRECT) != 0 || clearsSetID {
+		return f.Save(c)
+	}
+	return nil
+}
+
+// appends reports whether a write is to land at the end of the file. pwritev2 can say
+// otherwise than the open file does, and FUSE does not pass that on.
+func (c *call) appends(fileFlags uint32) bool {
+	switch flags := c.systemCall().writeFlags(); {
+	case flags&unix.RWF_APPEND != 0:
+		return true
+	case flags&unix.RWF_NOAPPEND != 0:
+		return false
+	}
+	return fileFlags&unix.O_APPEND != 0
+}
+
+// Fallocate extends, punches and zeroes. It cannot set space aside, because every
+// write goes to new space.
+func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return fuse.ENOTSUP
+	}
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	f := fs.files.get(in.Fh)
+	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
+	err := c.savePages(f.node) // the kernel would zero parts of pages, unknown to their twins
+	if err == nil {
+		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)
+	}
+	if err == nil && extend {
+		f.node.grewTo(in.Offset + in.Length)
+	}
+	return fs.status(err)
+}
+
+// Lseek finds data and holes. The kernel does the other kinds of seek.
+func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if int64(in.Offset) < 0 {
+		return fuse.Status(unix.ENXIO)
+	}
+	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
+	defer c.end()
+	f := fs.files.get(in.Fh)
+	if err := c.savePages(f.node); err != nil {
+		return fs.status(err)
+	}
+	seek := f.SeekData
+	if in.Whence == unix.SEEK_HOLE {
+		seek = f.SeekHole
+	}
+	offset, err := seek(c, int64(in.Offset))
+	if err == nil && offset < 0 {
+		return fuse.Status(unix.ENXIO)
+	}
+	out.Offset = uint64(offset)
+	return fs.status(err)
+}

@@ -1,0 +1,105 @@
+package mount
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/access/mount/device"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/idmap"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// fileSystem answers the kernel's requests.
+type fileSystem struct {
+	fuse.RawFileSystem // refuses what is not implemented here
+
+	router *metaclient.Router
+	engine *files.Engine
+	ids    *idmap.Map
+	sites  [2]string
+	log    *slog.Logger
+
+	// Set before the first request.
+	kernel     *device.Device
+	direct     bool // reads and writes bypass the page cache
+	seeSyscall bool // it is safe to ask which system call a caller is in
+
+	nodes     nodeTable
+	places    placeTable
+	files     handleTable[openFile]
+	streams   handleTable[dirStream]
+	writable  fileSet
+	locked    fileSet // through which a lock has been asked for
+	lookups   lastLookups
+	syscalls  syscallFiles
+	rematches rematches
+	following trails // to the name after a symbolic link
+
+	calls    atomic.Int64 // in progress
+	stopping atomic.Bool  // they are to give up
+}
+
+func newFileSystem(o Options) *fileSystem {
+	fs := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		router:        o.Router,
+		engine:        o.Engine,
+		ids:           o.IDs,
+		sites:         o.Sites,
+		log:           o.Log,
+		direct:        !o.PageCache,
+		nodes:         nodeTable{grown: wait.NewBell()},
+	}
+	fs.nodes.remember(wire.RootIno, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, nil)
+	return fs
+}
+
+func (fs *fileSystem) String() string { return subtype }
+
+// adapt learns what the kernel can do.
+func (fs *fileSystem) adapt(kernel *device.Device) {
+	settings := kernel.Settings()
+	fs.kernel = kernel
+	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
+	fs.seeSyscall = settings.SupportsVersion(7, 33)
+}
+
+// status turns an error into what the kernel is told. An errno cannot say why a
+// call failed, so the reason for a serious one is logged.
+func (fs *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	status := fuse.Status(wire.KindOf(err).Errno())
+	callErrors.WithLabelValues(unix.ErrnoName(unix.Errno(status))).Inc()
+	if status == fuse.EIO {
+		fs.log.Warn("a call failed", "error", err)
+	}
+	return status
+}
+
+// beyondReach is for a call on an open file. If that is flagged and no longer exists, it may
+// never have been committed. That is EIO, where ESTALE would say that it had been replaced.
+func beyondReach(err error, flagged bool) error {
+	if flagged && errors.Is(err, wire.Gone) {
+		return wire.Errorf(wire.Unreachable, "a file that was opened while stale does not exist")
+	}
+	return err
+}
+
+// dirStatus is status for a call on a directory, in which nothing can be found
+// or made once it is gone.
+func (fs *fileSystem) dirStatus(err error) fuse.Status {
+	if errors.Is(err, wire.Gone) {
+		return fuse.ENOENT
+	}
+	return fs.status(err)
+}

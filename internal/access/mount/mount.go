@@ -1,0 +1,234 @@
+// Package mount translates between the kernel's FUSE protocol and the client
+// engine (packages metaclient and files). It holds no file data and decides no
+// permissions; docs/posix.md says what programs can rely on.
+//
+// Invariants:
+//   - The kernel may cache no name and no attribute: every time-out is zero, so
+//     each step of each path is looked up by a server, as the calling user, unless
+//     the router has a lease on it.
+//   - Reads and writes bypass the page cache where the kernel can still map such
+//     files. Pages that do exist are dropped by every open.
+//   - A node id is the inode's number, which is never used twice. The exception is
+//     an inode that the kernel must be shown as a new one: see placeTable.
+//   - No change is made, and no file is opened unflagged, on the strength of a
+//     possibly stale look-up: see trail.
+//   - Only written bytes wait for a close. Everything else is committed before it returns.
+//   - A change is given up only when its caller is dying, so no program sees
+//     EINTR for something that may have happened.
+//
+// No lock is held while waiting for a server, apart from that of one directory
+// stream, which only its own caller can want. No two locks are nested but that, or
+// the place table's, and those of the nodes, in that order.
+package mount
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/access/mount/device"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/idmap"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+)
+
+const (
+	subtype = "twinfs"
+
+	// maxTransfer is the most that one request reads or writes, and so the
+	// longest record that an append is sure to keep whole.
+	maxTransfer = 1 << 20
+	// maxBackground bounds the requests that nobody waits for. Releases are among
+	// them, and would queue behind one another at the kernel's default of 12.
+	maxBackground = 1024
+
+	// drainTime is how long an unmount waits for the calls in progress.
+	drainTime = 3 * time.Second
+)
+
+// Options configures a mount.
+type Options struct {
+	Router *metaclient.Router
+	Engine *files.Engine
+	IDs    *idmap.Map
+	// Sites are the names of the grid's two sites.
+	Sites [2]string
+	// Name is what df shows as the source.
+	Name string
+	// AllowOther admits other users. A mount made by root always does.
+	AllowOther bool
+	// PageCache sends reads through the kernel's page cache, as they must go on
+	// kernels before 6.6.
+	PageCache bool
+	// Debug logs every request and reply.
+	Debug bool
+	Log   *slog.Logger
+
+	// Mounted, if set, is called once the directory can be used.
+	Mounted func()
+}
+
+// Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
+func Run(ctx context.Context, dir string, o Options) error {
+	dir, err := mountPoint(dir)
+	if err != nil {
+		return err
+	}
+	fs := newFileSystem(o)
+	kernel, err := device.Attach(dir, fs, kernelOptions(o), o.Log)
+	if err != nil {
+		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
+	}
+	fs.adapt(kernel)
+	o.Router.OnLockQuestion(fs.releaseClosed)
+	defer o.Router.OnLockQuestion(nil)
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		var pruner sync.WaitGroup
+		pruner.Go(fs.prune)
+		kernel.Serve()
+		pruner.Wait()
+		fs.syscalls.close()
+	}()
+	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
+	if o.Mounted != nil {
+		o.Mounted()
+	}
+	defer monitor.Watch(watched{o.Router, &fs.nodes})()
+	select {
+	case <-served:
+		return nil
+	case <-ctx.Done():
+	}
+	err = Detach(dir)
+	if !fs.drain(served) {
+		o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
+	}
+	return err
+}
+
+// drain lets the calls in progress on a detached mount finish, and reports
+// whether the kernel has let go of it. While a program has a file open there,
+// only this process's exit will make it.
+func (fs *fileSystem) drain(served <-chan struct{}) bool {
+	for start := time.Now(); ; {
+		select {
+		case <-served:
+			return true
+		case <-time.After(signalCheckEvery):
+		}
+		if fs.calls.Load() == 0 || time.Since(start) > drainTime {
+			fs.stopping.Store(true)
+			return false
+		}
+	}
+}
+
+func kernelOptions(o Options) *fuse.MountOptions {
+	return &fuse.MountOptions{
+		Name:          subtype,
+		FsName:        o.Name,
+		AllowOther:    os.Geteuid() == 0 || o.AllowOther,
+		MaxWrite:      maxTransfer,
+		MaxBackground: maxBackground,
+		EnableLocks:   true,
+		// With time-outs of zero the kernel would look each entry up again anyway.
+		DisableReadDirPlus:   true,
+		EnableSymlinkCaching: true, // a link's target never changes
+		// POSIX_ACL is left out on purpose: it would make the kernel check
+		// permissions itself, and cache ACLs. Without it they pass as attributes.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV |
+			fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		// AUTO_INVAL_DATA would ask a server for the attributes before each cached read.
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_AUTO_INVAL_DATA,
+		Debug:                o.Debug,
+		Logger:               slog.NewLogLogger(o.Log.Handler(), slog.LevelInfo),
+		// A bug fails its own call, and the mount goes on.
+		PanicHandler: func(cause any) fuse.Status {
+			o.Log.Error("a handler panicked", "cause", cause, "stack", string(debug.Stack()))
+			return fuse.EIO
+		},
+	}
+}
+
+// mountPoint returns dir's real path, having cleared away any twinfs mount there
+// whose process has died.
+func mountPoint(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	// Only the parent is resolved at first: a dead mount cannot be examined.
+	if parent, err := filepath.EvalSymlinks(filepath.Dir(dir)); err == nil {
+		dir = filepath.Join(parent, filepath.Base(dir))
+	}
+	if isMounted(dir) {
+		dead := inTime(drainTime, func() bool {
+			err := unix.Statfs(dir, new(unix.Statfs_t))
+			return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+		})
+		if !dead {
+			return "", fmt.Errorf("%s is already mounted; stop that mount, or choose another directory", dir)
+		}
+		if err := Detach(dir); err != nil {
+			return "", err
+		}
+	}
+	info, err := os.Lstat(dir)
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("cannot mount: %w; name a directory that exists", err)
+	case info.IsDir():
+		return dir, nil
+	}
+	if target, err := filepath.EvalSymlinks(dir); err == nil && target != dir {
+		return mountPoint(target)
+	}
+	return "", fmt.Errorf("cannot mount on %s, which is not a directory", dir)
+}
+
+// isMounted reports whether the topmost mount on dir is a twinfs mount.
+func isMounted(dir string) bool {
+	table, err := os.Open("/proc/self/mounts")
+	if err != nil {
+		return false
+	}
+	defer table.Close()
+	escaped := strings.NewReplacer(`\`, `\134`, " ", `\040`, "\t", `\011`, "\n", `\012`).Replace(dir)
+	ours := false
+	for lines := bufio.NewScanner(table); lines.Scan(); {
+		if fields := strings.Split(lines.Text(), " "); len(fields) > 2 && fields[1] == escaped {
+			ours = fields[2] == "fuse."+subtype
+		}
+	}
+	return ours
+}
+
+// Detach unmounts dir, even if it is in use or its process has died.
+func Detach(dir string) error { return device.Detach(dir) }
+
+// inTime returns the answer to a question that the kernel may sit on, or false
+// if none comes in time. The question's goroutine ends when the kernel lets it.
+func inTime(limit time.Duration, question func() bool) bool {
+	answer := make(chan bool, 1)
+	go func() { answer <- question() }()
+	select {
+	case yes := <-answer:
+		return yes
+	case <-time.After(limit):
+		return false
+	}
+}

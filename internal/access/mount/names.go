@@ -1,0 +1,188 @@
+package mount
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Lookup is one step of a path. The server checks the right to search.
+func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	dir := fs.nodes.get(in.NodeId)
+	toLink := c.linkBehind(dir, name)
+	attr, stale, err := c.lookup(dir, name)
+	if err == nil {
+		err = c.guardSpecialFile(attr)
+	}
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	fs.fillEntry(out, dir, name, attr, stale).trails.set(c.thread(), c.step(dir, name, attr, stale, toLink))
+	return fuse.OK
+}
+
+func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
+	var answer keptLookup
+	open := c.fs.lookups.begin(c.from.Pid)
+	err = c.asCaller(dir, func(caller *wire.Caller) (err error) {
+		answer.caller, answer.asked = caller, time.Now()
+		answer.reply, err = c.fs.router.Step(c, caller, &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}, Open: open})
+		return err
+	})
+	if errors.Is(err, wire.NotFound) && c.fs.rematches.has(c.from.Pid) {
+		if taken := c.reserve(dir, name); taken != nil {
+			return taken, false, nil
+		}
+	}
+	found = answer.reply.GetAttr()
+	if err == nil && found.Mode&unix.S_IFMT == unix.S_IFREG {
+		answer.came = time.Now()
+		c.fs.lookups.keep(c.from.Pid, c.systemCall(), answer)
+	}
+	return found, answer.reply.GetStale(), err
+}
+
+// guardSpecialFile checks the permission to open a FIFO or a socket. The kernel
+// opens those by itself and checks nothing, so the look-up is the only chance.
+func (c *call) guardSpecialFile(a *wire.Attr) error {
+	kind := a.Mode & unix.S_IFMT
+	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK {
+		return nil
+	}
+	mask := c.systemCall().needs()
+	if mask == 0 {
+		return nil
+	}
+	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: a.Ref(), Mask: mask}}})
+	return err
+}
+
+// fillEntry hands the kernel one reference to an inode.
+func (fs *fileSystem) fillEntry(out *fuse.EntryOut, dir *node, name string, a *wire.Attr, stale bool) *node {
+	n := fs.remember(dir, name, a, stale)
+	out.NodeId = n.id
+	fs.fillAttr(&out.Attr, n, a)
+	return n
+}
+
+func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: unix.S_IFDIR | in.Mode&0o7777, Umask: in.Umask}, out)
+}
+
+func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
+}
+
+func (fs *fileSystem) Symlink(cancel <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return fs.make(cancel, in, name, &wire.Create{Mode: unix.S_IFLNK | 0o777, Target: []byte(target)}, out)
+}
+
+// make creates an inode without opening it.
+func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name string, create *wire.Create, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, in, untilKilled)
+	defer c.end()
+	dir := fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(dir); !status.Ok() {
+		return status
+	}
+	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Create{Create: create}})
+	if err == nil {
+		fs.fillEntry(out, dir, name, reply.Attr, false)
+	}
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(file, dir); !status.Ok() {
+		return status
+	}
+	if err := c.saveBeforeChange(file); err != nil {
+		return fs.status(err)
+	}
+	reply, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Link{Link: &wire.Link{
+		File: file.ref(), Dir: dir.ref(), Name: []byte(name),
+	}}})
+	if err == nil {
+		fs.fillEntry(out, dir, name, reply.Attr, false)
+	}
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.remove(cancel, in, &wire.Remove{Name: []byte(name)})
+}
+
+func (fs *fileSystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.remove(cancel, in, &wire.Remove{Name: []byte(name), Directory: true})
+}
+
+func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *wire.Remove) fuse.Status {
+	c := fs.begin(cancel, in, untilKilled)
+	defer c.end()
+	dir := fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(dir); !status.Ok() {
+		return status
+	}
+	if err := c.checkLocksAt(dir, string(remove.Name)); err != nil {
+		return fs.dirStatus(err)
+	}
+	remove.Dir = dir.ref()
+	_, err := c.ask(dir, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
+		return fuse.EINVAL
+	}
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
+	if status := c.retraceToChange(fromDir, toDir); !status.Ok() {
+		return status
+	}
+	exchange := in.Flags&unix.RENAME_EXCHANGE != 0
+	moves := []func(){fs.places.renaming(fromDir, toDir, from, to, exchange)}
+	err := c.saveBeforeRename(fromDir, from, toDir, &moves)
+	switch {
+	case err != nil:
+	case exchange:
+		err = c.saveBeforeRename(toDir, to, fromDir, &moves)
+	default:
+		err = c.checkLocksAt(toDir, to)
+	}
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_Rename{Rename: &wire.Rename{
+		FromDir: fromDir.ref(), FromName: []byte(from),
+		ToDir: toDir.ref(), ToName: []byte(to),
+		NoReplace: in.Flags&unix.RENAME_NOREPLACE != 0,
+		Exchange:  exchange,
+	}}})
+	if err == nil {
+		for _, note := range moves {
+			note()
+		}
+	}
+	return fs.dirStatus(err)
+}
+
+func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	c.follow(n)
+	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
+	return reply.GetData(), fs.status(err)
+}

@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// node is an inode that the kernel knows.
+type node struct {
+	id, ino uint64 // they differ only for a spare id
+	place   place  // of a directory; guarded by the placeTable's lock
+	// attr is the inode as last seen. It supplies the ticket and informs guesses,
+	// and answers a caller only once the inode is gone.
+	attr   atomic.Pointer[wire.Attr]
+	parent atomic.Pointer[node] // the directory in which it was last found; nil for the root
+	trails trails
+
+	lookups uint64 // the kernel's references; guarded by the shard's lock
+	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise
+
+	open       fileSet
+	lockers    atomic.Int32 // of those, how many have asked for a lock
+	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
+
+	paged     atomic.Bool   // the kernel may have pages of it
+	pagesAsOf atomic.Uint64 // the view's Moves when they were last dropped
+	size      atomic.Uint64 // as the kernel has it
+
+	mapping sync.Mutex                  // held to change the next two
+	mappers int                         // opens through which it could be mapped for writing
+	pages   atomic.Pointer[files.Pages] // nil if there are none
+}
+
+func (n *node) ref() *wire.Ref { return n.attr.Load().Ref() }
+
+// nodeTable holds a node from its first look-up until the kernel forgets it.
+type nodeTable struct {
+	shards [64]nodeShard
+	made   atomic.Uint64 // nodes, ever
+	grown  wait.Bell     // rings for every pruneEvery of them
+}
+
+type nodeShard struct {
+	mu    sync.Mutex
+	nodes map[uint64]*node
+}
+
+func (t *nodeTable) shard(id uint64) *nodeShard { return &t.shards[id%uint64(len(t.shards))] }
+
+// get returns the node that a request names, which the kernel cannot have
+// forgotten while the request lasts.
+func (t *nodeTable) get(id uint64) *node {
+	s := t.shard(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nodes[id]
+}
+
+// remember counts one more reference by the kernel.
+func (t *nodeTable) remember(id uint64, a *wire.Attr, parent *node) *node {
+	s := t.shard(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.nodes[id]
+	if n == nil {
+		if s.nodes == nil {
+			s.nodes = make(map[uint64]*node)
+		}
+		n = &node{id: id, ino: a.Ino}
+		s.nodes[id] = n
+		if t.made.Add(1)%pruneEvery == 0 {
+			t.grown.Ring()
+		}
+	}
+	n.lookups++
+	n.foundAt = t.made.Load()
+	n.attr.Store(a)
+	n.parent.Store(parent)
+	return n
+}
+
+// forget returns the node if those were its last references.
+func (t *nodeTable) forget(id, lookups uint64) *node {
+	s := t.shard(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.nodes[id]
+	if n == nil || id == wire.RootIno {
+		return nil
+	}
+	if n.lookups -= min(lookups, n.lookups); n.lookups > 0 {
+		return nil
+	}
+	if delete(s.nodes, id); len(s.nodes) == 0 {
+		s.nodes = nil // a map keeps the room that it once needed
+	}
+	return n
+}
+
+func (t *nodeTable) count() (nodes int) {
+	for i := range t.shards {
+		s := &t.shards[i]
+		s.mu.Lock()
+		nodes += len(s.nodes)
+		s.mu.Unlock()
+	}
+	return nodes
+}
+
+// handleTable numbers open files or directories for the kernel.
+type handleTable[T any] struct {
+	last    atomic.Uint64
+	handles sync.Map
+}
+
+func (t *handleTable[T]) add(handle *T) uint64 {
+	id := t.last.Add(1)
+	t.handles.Store(id, handle)
+	return id
+}
+
+// get returns nil if there is no such handle.
+func (t *handleTable[T]) get(id uint64) *T {
+	value, _ := t.handles.Load(id)
+	handle, _ := value.(*T)
+	return handle
+}
+
+func (t *handleTable[T]) remove(id uint64) *T {
+	value, _ := t.handles.LoadAndDelete(id)
+	handle, _ := value.(*T)
+	return handle
+}

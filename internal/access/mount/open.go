@@ -1,0 +1,113 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+)
+
+// openFile is one open of a regular file, which dup and fork may share out.
+type openFile struct {
+	*files.Handle
+	node     *node
+	writable bool
+	mappable bool // for writing, which needs the right to read too
+
+	atEnd     atomic.Bool   // the last read found nothing
+	locked    atomic.Bool   // a lock has been asked for through it
+	releasing atomic.Bool   // the kernel has let go of it
+	released  chan struct{} // closed once its locks have gone too
+}
+
+// fileSet is some of the open files.
+type fileSet struct {
+	mu    sync.Mutex
+	files map[*openFile]struct{}
+	size  atomic.Int32
+}
+
+func (s *fileSet) add(f *openFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.files == nil {
+		s.files = map[*openFile]struct{}{}
+	}
+	s.files[f] = struct{}{}
+	s.size.Store(int32(len(s.files)))
+}
+
+func (s *fileSet) remove(f *openFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.files, f)
+	if s.size.Store(int32(len(s.files))); len(s.files) == 0 {
+		s.files = nil
+	}
+}
+
+func (s *fileSet) empty() bool { return s.size.Load() == 0 }
+
+func (s *fileSet) list() []*openFile {
+	if s.empty() {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.files))
+}
+
+// fillOpen hands the kernel an open file.
+//
+// It never sets FOPEN_KEEP_CACHE, so the kernel drops the inode's pages and
+// mappings when the reply arrives, which is after the view has moved. A page
+// being read is locked, and the kernel waits for it and drops it too.
+func (fs *fileSystem) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) {
+	access := kernelFlags & unix.O_ACCMODE
+	f := &openFile{
+		Handle: handle, node: n, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
+		released: make(chan struct{}),
+	}
+	n.pagesAsOf.Store(handle.Moves())
+	n.open.add(f)
+	if f.writable {
+		fs.writable.add(f)
+	}
+	if f.mappable {
+		fs.addMapper(n)
+	}
+	out.Fh = fs.files.add(f)
+	// Through the page cache, an append would be cut at page boundaries and kept at
+	// an offset that is only the kernel's guess.
+	if fs.direct || kernelFlags&unix.O_APPEND != 0 {
+		out.OpenFlags = fuse.FOPEN_DIRECT_IO
+	}
+}
+
+// forgetOpen undoes fillOpen, for a file that has been saved and unlocked.
+func (fs *fileSystem) forgetOpen(f *openFile) {
+	f.node.open.remove(f)
+	if f.writable {
+		fs.writable.remove(f)
+	}
+	if f.mappable {
+		f.node.removeMapper()
+	}
+	if f.locked.Load() {
+		fs.locked.remove(f)
+		f.node.lockers.Add(-1)
+	}
+	close(f.released)
+}
+
+// flagged reports whether some open of the node has had a possibly stale answer.
+func (n *node) flagged() bool {
+	return n.staleOpens.Load() > 0 || slices.ContainsFunc(n.open.list(), func(f *openFile) bool {
+		return !f.releasing.Load() && f.Stale()
+	})
+}

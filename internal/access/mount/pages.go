@@ -1,0 +1,77 @@
+package mount
+
+import "github.com/twinfs/twinfs/internal/net/wire"
+
+// This file keeps the kernel's pages of a file in step with its view. There are pages only
+// if the file is mapped, or the mount reads through the page cache.
+
+// addMapper counts an open through which the node could be mapped for writing.
+func (fs *fileSystem) addMapper(n *node) {
+	n.mapping.Lock()
+	defer n.mapping.Unlock()
+	if n.mappers++; n.mappers == 1 {
+		n.pages.Store(fs.engine.NewPages(func() { fs.kernel.DropPages(n.id) }))
+	}
+}
+
+func (n *node) removeMapper() {
+	n.mapping.Lock()
+	defer n.mapping.Unlock()
+	if n.mappers--; n.mappers == 0 {
+		n.pages.Swap(nil).Close()
+	}
+}
+
+// dropPages has the kernel write back the node's dirty pages, and forget them all. The caller
+// must hold no page, which is true of every request but a read or write of pages.
+func (c *call) dropPages(n *node) {
+	if n.paged.Load() {
+		c.stepAside()
+		c.fs.kernel.DropPages(n.id)
+	}
+}
+
+// savePages saves all that has been stored through the node's mappings.
+func (c *call) savePages(n *node) error {
+	pages := n.pages.Load()
+	if pages != nil {
+		c.dropPages(n)
+	}
+	return pages.Save(c)
+}
+
+// dropOldPages drops the pages if the view has moved since they were read.
+func (c *call) dropOldPages(f *openFile) {
+	if moves := f.Moves(); f.node.pagesAsOf.Load() != moves {
+		c.dropPages(f.node)
+		f.node.pagesAsOf.Store(moves)
+	}
+}
+
+// followStat brings a node's mappings up to the generation that stat is about to show.
+// Reads need no such help, since they ask the view.
+func (c *call) followStat(n *node, shown *wire.Attr) error {
+	open := n.open.list()
+	if !n.paged.Load() || len(open) == 0 {
+		return nil
+	}
+	f := open[0]
+	if shown.Generation > f.Attr().Generation {
+		if err := f.Refresh(c); err != nil {
+			return err
+		}
+	}
+	// Told of a new size, the kernel drops the pages itself. If the mount did, the kernel
+	// would take the reply for older than that, and keep the old size.
+	if f.Attr().Size == n.size.Load() {
+		c.dropOldPages(f)
+	}
+	return nil
+}
+
+// grewTo notes that a write or an allocation may have moved the end that the kernel knows.
+func (n *node) grewTo(end uint64) {
+	for size := n.size.Load(); size < end && !n.size.CompareAndSwap(size, end); {
+		size = n.size.Load()
+	}
+}

@@ -1,0 +1,173 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A place is a name in one of the kernel's directories.
+type place struct {
+	dir  uint64 // its node id
+	name string
+}
+
+// placeTable knows where the kernel has each directory.
+//
+// The kernel keeps a directory in one place only. Told of it under another parent,
+// it tries to move it without waiting for the locks, and fails the program's call
+// with ESTALE if a rename or a create has them. So a directory that has changed
+// parents behind the kernel's back is given to it as a new node, with a spare id.
+//
+// So is a file whose open descriptors are flagged as stale, once answers are current again.
+// A question about the flag names only a node, and later opens must not share it.
+type placeTable struct {
+	mu     sync.Mutex
+	nodes  map[place]*node
+	spares uint32
+
+	files     map[uint64]*node // those with spare ids, by inode
+	someFiles atomic.Bool
+}
+
+// Spare ids are the upper half of session zero's numbers, which no inode has.
+const firstSpare = 1 << 31
+
+func isSpare(id uint64) bool { return wire.RangeOf(id) == 0 && id >= firstSpare }
+
+// inoOf returns the number of the inode that a request names.
+func (fs *fileSystem) inoOf(id uint64) uint64 {
+	if isSpare(id) {
+		return fs.nodes.get(id).ino
+	}
+	return id
+}
+
+// remember counts one more reference by the kernel to what it has found at a name.
+func (fs *fileSystem) remember(dir *node, name string, a *wire.Attr, stale bool) *node {
+	if a.Mode&unix.S_IFMT != unix.S_IFDIR {
+		return fs.rememberFile(dir, a, stale)
+	}
+	t, at := &fs.places, place{dir.id, name}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	id := a.Ino
+	if n := t.nodes[at]; n != nil && n.ino == a.Ino && fs.nodes.get(n.id) == n {
+		id = n.id
+	} else if n := fs.nodes.get(id); n != nil && n.place.dir != dir.id {
+		id = fs.spareID()
+	}
+	n := fs.nodes.remember(id, a, dir)
+	t.put(n, at)
+	return n
+}
+
+func (fs *fileSystem) rememberFile(dir *node, a *wire.Attr, stale bool) *node {
+	// Two nodes' mappings would be as if on two machines, so one that has any is kept.
+	outgrown := func(n *node) bool {
+		return n != nil && !stale && n.flagged() && (n.pages.Load() == nil || !n.paged.Load())
+	}
+	t := &fs.places
+	if !t.someFiles.Load() && !outgrown(fs.nodes.get(a.Ino)) {
+		return fs.nodes.remember(a.Ino, a, dir)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	id := a.Ino
+	if n := t.files[a.Ino]; n != nil {
+		id = n.id
+	}
+	if outgrown(fs.nodes.get(id)) {
+		id = fs.spareID()
+	}
+	n := fs.nodes.remember(id, a, dir)
+	if isSpare(id) {
+		if t.files == nil {
+			t.files = map[uint64]*node{}
+		}
+		t.files[a.Ino] = n
+		t.someFiles.Store(true)
+	}
+	return n
+}
+
+// spareID needs the place table's lock.
+func (fs *fileSystem) spareID() uint64 {
+	for {
+		fs.places.spares++
+		if id := uint64(firstSpare | fs.places.spares); fs.nodes.get(id) == nil {
+			return id
+		}
+	}
+}
+
+// Forget takes references back.
+func (fs *fileSystem) Forget(id, lookups uint64) {
+	n := fs.nodes.forget(id, lookups)
+	if n == nil || !isSpare(id) && n.attr.Load().Mode&unix.S_IFMT != unix.S_IFDIR {
+		return
+	}
+	t := &fs.places
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.vacate(n)
+	if t.files[n.ino] == n {
+		delete(t.files, n.ino)
+		t.someFiles.Store(len(t.files) > 0)
+	}
+}
+
+// maxDepth bounds a walk up the tree, which others' renames could have made circular here.
+const maxDepth = 4096
+
+// mayBeBelow reports whether a file may have a name below a directory.
+func (fs *fileSystem) mayBeBelow(file *node, dir uint64) bool {
+	if file.attr.Load().Nlink > 1 {
+		return true
+	}
+	above := file.parent.Load()
+	for depth := 0; above != nil && above.ino != dir && depth < maxDepth; depth++ {
+		above = above.parent.Load()
+	}
+	return above != nil
+}
+
+// renaming is for a rename by the kernel itself, which moves whatever it has at
+// the two places now. Call moved if the rename succeeds.
+func (t *placeTable) renaming(fromDir, toDir *node, fromName, toName string, exchange bool) (moved func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	from, to := place{fromDir.id, fromName}, place{toDir.id, toName}
+	source, target := t.nodes[from], t.nodes[to]
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if source != nil {
+			t.put(source, to)
+			source.parent.Store(toDir)
+		}
+		if target != nil && exchange {
+			t.put(target, from)
+			target.parent.Store(fromDir)
+		}
+	}
+}
+
+func (t *placeTable) put(n *node, at place) {
+	if t.nodes[at] == n {
+		return
+	}
+	if t.vacate(n); t.nodes == nil {
+		t.nodes = map[place]*node{}
+	}
+	n.place, t.nodes[at] = at, n
+}
+
+func (t *placeTable) vacate(n *node) {
+	if t.nodes[n.place] == n {
+		delete(t.nodes, n.place)
+	}
+}

@@ -1,0 +1,142 @@
+package mount
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The attributes that show a file's state. They are not listed, so that copying
+// tools leave them alone.
+const (
+	generationXattr = wire.StateXattrs + "generation"
+	sitesXattr      = wire.StateXattrs + "sites"
+	staleXattr      = wire.StateXattrs + "stale"
+)
+
+// capabilityXattr grants privileges, which a nosuid mount never does. It cannot
+// be set, so the kernel's frequent questions about it need no server.
+const capabilityXattr = "security.capability"
+
+func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if name == capabilityXattr {
+		return 0, fuse.ENODATA
+	}
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	get := c.getXattr
+	if strings.HasPrefix(name, wire.StateXattrs) {
+		get = c.getState
+	}
+	value, err := get(fs.nodes.get(in.NodeId), name)
+	if err != nil {
+		return 0, fs.status(err)
+	}
+	return fit(dest, value)
+}
+
+func fit(dest, value []byte) (uint32, fuse.Status) {
+	if len(value) > len(dest) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(copy(dest, value)), fuse.OK
+}
+
+func (c *call) getXattr(n *node, name string) ([]byte, error) {
+	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_GetXattr{GetXattr: &wire.GetXattr{File: n.ref(), Name: []byte(name)}}})
+	if err != nil {
+		return nil, err
+	}
+	return c.fs.ids.XattrToLocal(name, reply.Data), nil
+}
+
+func (c *call) getState(n *node, name string) ([]byte, error) {
+	// By descriptor, the answers are about what the descriptor reads.
+	in := c.systemCall()
+	if generation, open := c.fs.engine.OpenGeneration(n.ino); open && name == generationXattr && in.number == unix.SYS_FGETXATTR {
+		return strconv.AppendUint(nil, generation, 10), nil
+	}
+	flagged := n.flagged() && !(in.getsXattrOfPath() && n.attr.Load().Mode&unix.S_IFMT == unix.S_IFDIR)
+	if flagged && name == staleXattr { // even if the file has since turned out not to exist
+		return []byte("1"), nil
+	}
+	reply, err := c.getAttr(n, name == sitesXattr)
+	if err != nil {
+		return nil, beyondReach(err, flagged)
+	}
+	switch name {
+	case generationXattr:
+		return strconv.AppendUint(nil, reply.Attr.GetGeneration(), 10), nil
+	case sitesXattr:
+		var names []string
+		for i, site := range c.fs.sites {
+			if wire.Sites(reply.Layout.GetSites()).Has(i) {
+				names = append(names, site)
+			}
+		}
+		return []byte(strings.Join(names, ",")), nil
+	case staleXattr:
+		if reply.Stale {
+			return []byte("1"), nil
+		}
+		return []byte("0"), nil
+	}
+	return nil, wire.NoAttribute
+}
+
+func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	c := fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: n.ref()}}})
+	if err != nil {
+		return 0, fs.status(err)
+	}
+	var list []byte
+	for _, name := range reply.Names {
+		list = append(append(list, name...), 0)
+	}
+	return fit(dest, list)
+}
+
+func (fs *fileSystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	if name == capabilityXattr {
+		return fuse.ENOTSUP
+	}
+	// The kernel's buffer is reused, and an abandoned request may outlive this call.
+	value, err := fs.ids.XattrToGrid(name, append([]byte(nil), value...))
+	if err != nil {
+		return fs.status(err)
+	}
+	return fs.setXattr(cancel, &in.InHeader, name, &wire.SetXattr{
+		Value:       value,
+		MustCreate:  in.Flags&unix.XATTR_CREATE != 0,
+		MustReplace: in.Flags&unix.XATTR_REPLACE != 0,
+	})
+}
+
+func (fs *fileSystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return fs.setXattr(cancel, in, name, &wire.SetXattr{Remove: true})
+}
+
+func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, set *wire.SetXattr) fuse.Status {
+	if strings.HasPrefix(name, wire.StateXattrs) {
+		return fuse.EPERM
+	}
+	c := fs.begin(cancel, in, untilKilled)
+	defer c.end()
+	n := fs.nodes.get(in.NodeId)
+	if status := c.retraceToChange(n); !status.Ok() {
+		return status
+	}
+	set.File, set.Name = n.ref(), []byte(name)
+	err := c.saveBeforeChange(n)
+	if err == nil {
+		_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}})
+	}
+	return fs.status(err)
+}

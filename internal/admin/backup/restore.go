@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// epochLead is the least by which a restore moves the epoch on from the backup's.
+	epochLead = 1_000_000
+	// termsPerEpoch turns that epoch into a Raft term that no lost voter has reached.
+	termsPerEpoch = 1 << 20
+)
+
+// Restore fills the empty disk of a stopped metadata server from a backup, and
+// gives it a roster that names it the only server in sync. The ledger goes in the
+// folder ledgerDir there.
+func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in io.Reader, log *slog.Logger) (*Summary, error) {
+	r, err := newReader(bufio.NewReader(in))
+	if err != nil {
+		return nil, err
+	}
+	if r.label.Grid != grid.ID {
+		return nil, fmt.Errorf("the backup is of another grid (%s, not %s); use that grid's cluster.toml and credentials", r.label.Grid, grid.ID)
+	}
+	holder, err := seat.Take(grid, name, config.RoleMeta, vfs.Default, log)
+	if err != nil {
+		return nil, err
+	}
+	defer holder.Close()
+	final := filepath.Join(holder.Node.Data, ledgerDir)
+	if _, err := os.Lstat(final); err == nil {
+		return nil, fmt.Errorf("%s has a ledger already, which is never overwritten; if it is of no use, move %s aside", name, final)
+	}
+	draft := final + ".restoring"
+	defer os.RemoveAll(draft)
+	if err := os.RemoveAll(draft); err != nil {
+		return nil, err
+	}
+	epoch, seq, err := unpack(ctx, r, draft)
+	if err != nil {
+		return nil, err
+	}
+	if err := markRestored(draft, epoch, seq, time.Since(time.Unix(0, r.label.Time)), log); err != nil {
+		return nil, err
+	}
+	// Without the ledger this roster elects nobody, so a crash here only means trying again.
+	if err := holder.SaveRoster(soleRoster(holder, epoch)); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(draft, final); err != nil {
+		return nil, err
+	}
+	return &Summary{Server: r.label.Server, Time: time.Unix(0, r.label.Time), Seq: seq}, durable.SyncDir(holder.Node.Data)
+}
+
+// unpack makes a ledger with the backup's keys, whose whole history is of one new epoch.
+func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err error) {
+	first, err := r.chunk()
+	if err != nil {
+		return 0, 0, err
+	}
+	head := first.GetHead()
+	if len(head.GetEpochs()) == 0 || head.Since != 0 {
+		return 0, 0, errDamaged
+	}
+	// Stores obey only the newest epoch that they have seen, and nobody is left who
+	// knows it. It may come from an earlier restore of this very backup, and the time
+	// is what tells two restores apart.
+	epoch = max(head.Epochs[len(head.Epochs)-1].GetEpoch()+epochLead, uint64(time.Now().Unix()))
+	fresh := &wire.StateHead{Seq: head.Seq, Epochs: []*wire.Position{{Epoch: epoch, Seq: 1}}}
+	return epoch, head.Seq, ledger.Seed(ctx, vfs.Default, dir, fresh, func() (keys kv.Changes, last bool, err error) {
+		chunk := first
+		if first = nil; chunk == nil {
+			chunk, err = r.chunk()
+		}
+		return chunk.GetChanges(), chunk.GetLast(), err
+	})
+}
+
+// markRestored adds the record that guards what came after the backup: its copies
+// on the stores, and the numbers of its sessions, inodes and users.
+func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Logger) error {
+	l, err := ledger.Open(vfs.Default, dir, ledger.Options{CacheBytes: 64 << 20, Log: log})
+	if err != nil {
+		return err
+	}
+	view := l.View(ledger.Latest)
+	tx := kv.NewDraft(view)
+	namespace.SkipNumbers(tx, age)
+	catalog.KeepStrays(tx, 0)
+	catalog.KeepStrays(tx, 1)
+	if err = view.Close(); err == nil {
+		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
+		l.Commit(seq + 1)
+	}
+	return errors.Join(err, l.Close())
+}
+
+func soleRoster(holder *seat.Holder, epoch uint64) *wire.RosterLog {
+	event := &wire.Event{Time: time.Now().UnixNano(), Epoch: epoch, Reason: "an operator restored a backup on " + holder.Node.Name}
+	term := epoch * termsPerEpoch
+	return &wire.RosterLog{Term: term, Base: &wire.RosterEntry{Term: term, Index: term, Roster: &wire.Roster{
+		Version: term, Epoch: epoch, Primary: uint32(holder.Seat), InSync: uint32(roster.Seats(0).With(holder.Seat)),
+		Events: []*wire.Event{event}, Choice: &wire.Choice{Epoch: epoch},
+	}}}
+}

@@ -1,0 +1,55 @@
+package provision
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+)
+
+// Replace puts a new machine in the place of the node with its name. It writes a new
+// credential, and a configuration under which all earlier ones are refused.
+func Replace(grid *config.Grid, node config.Node) error {
+	i := slices.IndexFunc(grid.Nodes, func(n config.Node) bool { return n.Name == node.Name })
+	if i < 0 {
+		return fmt.Errorf("there is no node %q", node.Name)
+	}
+	authority, err := auth.LoadAuthority(grid.AuthorityPath())
+	if err != nil {
+		return err
+	}
+	// Certificates are dated to the second, so the line is drawn at the next one.
+	node.Replaced = time.Now().Unix() + 1
+	old, _ := auth.Inspect(grid.Credential(node.Name)) // the file may be gone with its machine
+	if max(old.Issued.Unix(), grid.Nodes[i].Replaced) >= node.Replaced {
+		return fmt.Errorf("this machine's clock is behind the date of %s's last credential; set it right", node.Name)
+	}
+	next := *grid
+	next.Nodes = slices.Clone(grid.Nodes)
+	next.Nodes[i] = node
+	if err := next.Validate(); err != nil {
+		return err
+	}
+	time.Sleep(time.Until(time.Unix(node.Replaced, 0)))
+	credential, err := authority.Issue(auth.Role(node.Role), node.Name, node.Site, DefaultLifetime)
+	if err != nil {
+		return err
+	}
+	if err := credential.Save(grid.Credential(node.Name)); err != nil {
+		return err
+	}
+	return next.Save()
+}
+
+// MovedWith returns an address on the host of to, if it was on the host of from.
+func MovedWith(address, from, to string) string {
+	host, port, _ := net.SplitHostPort(address)
+	oldHost, _, _ := net.SplitHostPort(from)
+	if newHost, _, err := net.SplitHostPort(to); err == nil && address != "" && host == oldHost {
+		return net.JoinHostPort(newHost, port)
+	}
+	return address
+}

@@ -1,0 +1,121 @@
+package salvage
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A Destination is a directory that nobody else uses. Names are relative to it.
+type Destination interface {
+	// Create fails if the name exists.
+	Create(name string) (File, error)
+	MkdirAll(name string, perm fs.FileMode) error
+	Symlink(target, name string) error
+	Remove(name string) error
+	Chown(name string, uid, gid int) error
+	Chmod(name string, mode fs.FileMode) error
+	Chtimes(name string, atime, mtime time.Time) error
+}
+
+// A File is a recovered file that is being written.
+type File interface {
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	Sync() error
+}
+
+// A rescue is one file on its way to the destination.
+type rescue struct {
+	file *wire.DivergedFile
+	name string
+	to   Destination // nil if it is only listed
+	out  File
+	err  error
+
+	// A file's first bytes wait for finish, so that small files are saved many at once.
+	first       []byte
+	firstOffset uint64
+}
+
+func (r *rescue) write(offset uint64, chunk *wire.Chunk) {
+	switch {
+	case r.err != nil || r.to == nil:
+	case wire.Checksum(0, chunk.Data) != chunk.Checksum:
+		r.err = wire.Errorf(wire.Damaged, "its bytes changed on the way")
+	case r.first == nil:
+		r.first, r.firstOffset = chunk.Data, offset
+	default:
+		if r.err = r.create(); r.err == nil {
+			_, r.err = r.out.WriteAt(chunk.Data, int64(offset))
+		}
+	}
+}
+
+// create makes the file and writes its first bytes, unless that has been done.
+func (r *rescue) create() error {
+	if r.out != nil {
+		return nil
+	}
+	if err := r.to.MkdirAll(path.Dir(r.name), 0o755); err != nil {
+		return err
+	}
+	out, err := r.to.Create(r.name)
+	if err != nil {
+		return err
+	}
+	r.out = out
+	_, err = out.WriteAt(r.first, int64(r.firstOffset))
+	return err
+}
+
+func (r *rescue) finish() Item {
+	if r.err == nil && r.to != nil {
+		r.err = r.complete()
+	}
+	if r.out != nil {
+		if r.err = errors.Join(r.err, r.out.Close()); r.err != nil {
+			r.err = errors.Join(r.err, r.to.Remove(r.name))
+		} else {
+			r.err = r.setAttributes()
+		}
+	}
+	attr := r.file.Attr
+	item := Item{Change: strings.ToLower(r.file.Change.String()), Path: string(r.file.Path), Size: attr.Size, UID: attr.Uid}
+	if item.Recovered = r.to != nil && r.err == nil; r.err != nil {
+		item.Error = r.err.Error()
+	}
+	return item
+}
+
+func (r *rescue) complete() error {
+	switch r.file.Attr.Mode & syscall.S_IFMT {
+	case syscall.S_IFDIR:
+		return r.to.MkdirAll(r.name, 0o755)
+	case syscall.S_IFLNK:
+		if err := r.to.MkdirAll(path.Dir(r.name), 0o755); err != nil {
+			return err
+		}
+		return r.to.Symlink(string(r.file.Target), r.name)
+	}
+	if err := r.create(); err != nil {
+		return err
+	}
+	return errors.Join(r.out.Truncate(int64(r.file.Attr.Size)), r.out.Sync())
+}
+
+func (r *rescue) setAttributes() error {
+	attr := r.file.Attr
+	// Only root can give a file away.
+	if err := r.to.Chown(r.name, int(attr.Uid), int(attr.Gid)); err != nil && !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return errors.Join(r.to.Chmod(r.name, fs.FileMode(attr.Mode).Perm()), r.to.Chtimes(r.name, time.Unix(0, attr.Atime), time.Unix(0, attr.Mtime)))
+}

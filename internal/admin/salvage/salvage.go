@@ -1,0 +1,167 @@
+// Package salvage recovers what a forced promotion gave up.
+//
+// A metadata server that returns with changes which the grid lacks sets its ledger
+// aside, and the stores of its site delete nothing until they are released. On that
+// server, Service compares the old ledger with the grid's and reads the old
+// contents. In the command, Find and Read take what it sends to a Destination.
+//
+// Invariants:
+//   - Neither history is changed, and nothing is overwritten.
+//   - A file that cannot be read whole is reported, and leaves nothing behind.
+//   - The cost follows what the old history changed, as long as it has kept track.
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A History is a ledger that a server has set aside.
+type History struct {
+	*wire.Diverged
+	Server config.Node
+}
+
+// Name tells the history from all others in the grid.
+func (h History) Name() string { return h.Server.Name + "/" + h.Folder }
+
+// Find returns the grid's histories, the one that reaches furthest first, and why
+// there may be more.
+func Find(ctx context.Context, dialer *transport.Dialer) (histories []History, trouble error) {
+	for _, server := range dialer.Grid.Metas() {
+		list, err := ask(ctx, dialer, server)
+		if err != nil {
+			trouble = errors.Join(trouble, fmt.Errorf("%s: %w", server.Name, err))
+		}
+		for _, kept := range list.GetHistories() {
+			if h := (History{kept, server}); h.Failure != nil {
+				trouble = errors.Join(trouble, fmt.Errorf("%s: %w", h.Name(), h.Failure.Err()))
+			} else {
+				histories = append(histories, h)
+			}
+		}
+	}
+	slices.SortStableFunc(histories, func(a, b History) int { return b.Last.Compare(a.Last) })
+	return histories, trouble
+}
+
+// Distinct leaves out each history that is the beginning of an earlier one in the list,
+// as those of a site's two servers usually are. Each promotion can leave one more.
+func Distinct(histories []History) (distinct []History) {
+	for _, h := range histories {
+		covers := func(other History) bool {
+			return replica.CommonPrefix(h.Epochs, h.Last.GetSeq(), other.Epochs, other.Last.GetSeq()) == h.Last.GetSeq()
+		}
+		if !slices.ContainsFunc(distinct, covers) {
+			distinct = append(distinct, h)
+		}
+	}
+	return distinct
+}
+
+func ask(ctx context.Context, dialer *transport.Dialer, server config.Node) (*wire.DivergedList, error) {
+	conn, err := dialer.Dial(server)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	list, err := wire.NewSalvageClient(conn).List(ctx, &wire.ListDiverged{})
+	return list, transport.FromError(err)
+}
+
+// An Item is a file about which the two histories disagree. Scripts rely on its
+// JSON names.
+type Item struct {
+	Change    string `json:"change"` // new, changed, moved or removed
+	Path      string `json:"path"`
+	Size      uint64 `json:"size"`
+	UID       uint32 `json:"uid"`
+	Recovered bool   `json:"recovered"`
+	Error     string `json:"error,omitempty"`
+	History   string `json:"history"`
+}
+
+// recoverable reports whether there is anything to copy that the grid lacks.
+func recoverable(f *wire.DivergedFile) bool {
+	kind := f.Attr.GetMode() & syscall.S_IFMT
+	return f.Change <= wire.DivergedFile_CHANGED && (kind == syscall.S_IFREG || kind == syscall.S_IFDIR || kind == syscall.S_IFLNK)
+}
+
+// savesInFlight is how many files may be waiting for their destination.
+const savesInFlight = 64
+
+// Read reports each item of a history, one call at a time. Unless to is nil, it
+// first recovers the item there, in the folder under if that is not empty.
+func Read(ctx context.Context, dialer *transport.Dialer, h History, to Destination, under string, report func(Item)) error {
+	conn, err := dialer.Dial(h.Server)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := wire.NewSalvageClient(conn).Read(ctx, &wire.ReadDiverged{Folder: h.Folder, Contents: to != nil})
+	if err != nil {
+		return transport.FromError(err)
+	}
+	var reporting sync.Mutex
+	var saves errgroup.Group
+	saves.SetLimit(savesInFlight)
+	defer saves.Wait()
+	for {
+		r, err := receive(stream, to, under)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return transport.FromError(err)
+		}
+		saves.Go(func() error {
+			item := r.finish()
+			item.History = h.Name()
+			reporting.Lock()
+			defer reporting.Unlock()
+			report(item)
+			return nil
+		})
+	}
+}
+
+// receive takes one file from the stream.
+func receive(stream wire.Salvage_ReadClient, to Destination, under string) (*rescue, error) {
+	part, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if part.GetFile().GetAttr() == nil {
+		return nil, wire.Errorf(wire.Invalid, "the server sent contents without their file")
+	}
+	r := &rescue{file: part.File, name: path.Join(under, strings.TrimPrefix(string(part.File.Path), "/"))}
+	if recoverable(r.file) {
+		r.to = to
+	}
+	for !part.End {
+		if part, err = stream.Recv(); err != nil {
+			r.err = cmp.Or(r.err, err)
+			r.finish()
+			return nil, fmt.Errorf("%s: %v", r.file.Path, transport.FromError(err))
+		}
+		if part.Chunk != nil {
+			r.write(part.Offset, part.Chunk)
+		}
+	}
+	r.err = cmp.Or(r.err, part.Failure.Err())
+	return r, nil
+}

@@ -1,0 +1,184 @@
+package status
+
+import (
+	"fmt"
+
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (r *Report) why(format string, args ...any) { r.Why = append(r.Why, fmt.Sprintf(format, args...)) }
+
+func (r *Report) risk(format string, args ...any) {
+	r.AtRisk = append(r.AtRisk, fmt.Sprintf(format, args...))
+}
+
+func (r *Report) todo(format string, args ...any) {
+	r.ToDo = append(r.ToDo, fmt.Sprintf(format, args...))
+}
+
+// are makes names the subject of a sentence: "a is", "a and b are".
+func are(names []string) string {
+	if len(names) == 1 {
+		return names[0] + " is"
+	}
+	return human.List(names) + " are"
+}
+
+// explain fills in the report's words from its figures.
+func (s *survey) explain(r *Report) {
+	switch {
+	case len(s.answers) == 0 && len(s.incompatible) > 0:
+		s.explainIncompatibility(r)
+		return
+	case len(s.answers) == 0:
+		s.explainSilence(r)
+		return
+	case r.Conflict:
+		s.explainConflict(r)
+		return
+	case r.Mode == ReadOnly && s.best.Epoch == 0:
+		explainNewGrid(r)
+		s.explainBuilds(r)
+		return
+	case r.Mode == ReadOnly:
+		s.explainReadOnly(r)
+	case r.Mode == SingleSite:
+		s.explainSingleSite(r)
+		s.explainSaves(r)
+	default:
+		s.explainSaves(r)
+	}
+	s.explainDisks(r)
+	for i, site := range s.grid.Sites {
+		if !r.down(site) && !r.cutOff(site) {
+			explainServers(r, site)
+			explainStores(r, site)
+		}
+		if wire.Sites(s.best.Debts.GetKeptSites()).Has(i) {
+			r.why("Since a forced promotion or a restore, %s deletes nothing, so that what was given up can be recovered.", site)
+			r.todo("`twinfs salvage` lists and recovers what a forced promotion gave up. When you have what you need from there, run `twinfs node release %s`.", site)
+		}
+	}
+	if r.OnlySite != "" {
+		r.why("An operator has asked %s to go on alone, whenever it can.", r.OnlySite)
+		r.todo("When %s can take its copies again, run `twinfs mode two-site`.", s.otherSite(r.OnlySite))
+	}
+	explainWitness(r)
+	explainDebts(r)
+	s.explainBuilds(r)
+	explainGateways(r)
+}
+
+func (s *survey) explainSilence(r *Report) {
+	r.Summary = "No metadata server answers from here, so the grid's state is not known."
+	if s.refusal != nil {
+		r.why("The servers refuse this credential (%v).", s.refusal)
+		r.todo("Name a valid credential of this grid with --credential.")
+		return
+	}
+	r.why("The servers are not running, this machine cannot reach them, or the configuration is another grid's.")
+	r.todo("Start the servers (for a grid on one machine, `twinfs up`), or check the network and --config.")
+}
+
+// explainNewGrid is for servers that know of no primary, past or present.
+func explainNewGrid(r *Report) {
+	r.Summary = "Writes are refused. The servers that answer have no history yet."
+	r.why("A new grid, like a server on an empty disk, waits to hear from the other voters.")
+	if down := append(r.names("meta", "", Down), r.names("witness", "", Down)...); len(down) > 0 {
+		r.todo("Start %s, or mend the paths there.", human.List(down))
+	} else {
+		r.todo("Ask again shortly. If it lasts, check that each voter can reach the four others.")
+	}
+}
+
+func (s *survey) otherSite(site string) string {
+	if site == s.grid.Sites[0] {
+		return s.grid.Sites[1]
+	}
+	return s.grid.Sites[0]
+}
+
+func (s *survey) explainSingleSite(r *Report) {
+	here, away := r.LeaseSite, s.otherSite(r.LeaseSite)
+	switch {
+	case r.OnlySite == here:
+	case r.down(away):
+		r.why("%s is down or out of reach.", away)
+		r.todo("Bring %s back, or mend the path to it. It then catches up by itself.", away)
+	case r.cutOff(away):
+		r.why("%s is running, but cut off from %s. Its clients cannot write, and their reads are flagged as possibly stale.", away, here)
+		r.todo("Mend the link between the sites. %s then catches up by itself.", away)
+	case len(r.names("store", away, Up)) == 0:
+		r.why("%s has no running store, and cannot rejoin without one.", away)
+	default:
+		r.why("%s is back, and rejoins as soon as its metadata has caught up.", away)
+	}
+}
+
+func explainServers(r *Report, site string) {
+	down, cut := r.names("meta", site, Down), r.names("meta", site, CutOff)
+	if stopped := r.soundNames("meta", site, Down); len(stopped) > 0 {
+		r.why("%s down.", are(stopped))
+		r.todo("Start %s again, on an empty disk if need be, or on another machine after `twinfs node replace`. It catches up by itself.", stopped[0])
+	}
+	if len(cut) > 0 {
+		r.why("%s running, but cut off from the primary.", are(cut))
+		r.todo("Mend the path from %s to %s.", cut[0], r.Primary)
+	}
+	if len(down)+len(cut) > 0 && r.Mode == TwoSite {
+		r.risk("%s has one metadata server left, so it could not take writes alone.", site)
+	}
+	if late := r.names("meta", site, CatchingUp); len(late) > 0 {
+		r.why("%s catching up.", are(late))
+	}
+}
+
+func explainStores(r *Report, site string) {
+	if down := r.soundNames("store", site, Down, Gone); len(down) > 0 {
+		r.why("%s down.", are(down))
+		r.todo("Start %s again. Copies on a store that stays away are made anew on the others.", human.List(down))
+	}
+	var full []string
+	for _, n := range r.Nodes {
+		if n.Role == "store" && n.Site == site && n.State == Up && n.Full {
+			full = append(full, n.Name)
+		}
+	}
+	if len(full) > 0 {
+		r.why("%s full.", are(full))
+		r.todo("Delete files, or add a store at %s.", site)
+	}
+}
+
+func explainWitness(r *Report) {
+	switch {
+	case len(r.soundNames("witness", "", Down)) > 0:
+		r.why("The witness is down or out of reach.")
+		r.todo("Start the witness again, or mend the paths to it.")
+	case len(r.names("witness", "", Down)) > 0: // for its disk
+	case len(r.names("witness", "", CutOff)) > 0:
+		r.why("The witness is running, but cut off from %s.", r.LeaseSite)
+		r.todo("Mend the path from %s to the witness.", r.LeaseSite)
+	case len(r.names("witness", "", CatchingUp)) > 0:
+		r.why("The witness has restarted, and does not vote until it has caught up.")
+	default:
+		return
+	}
+	if r.Mode == TwoSite {
+		r.risk("If a site fails before the witness is back, the grid may turn read-only.")
+	}
+}
+
+func explainDebts(r *Report) {
+	if r.StoresInSurvey > 0 {
+		r.risk("The copies on %s are still being counted.", human.Count(r.StoresInSurvey, "store"))
+	}
+	if r.SingleSiteFiles > 0 {
+		r.risk("%s would be lost with a site, having no copy at the other.", human.Count(r.SingleSiteFiles, "file"))
+	}
+	if r.UnreachableFiles > 0 {
+		r.risk("%s cannot be read (EIO): the only copies are on stores that are not running.", human.Count(r.UnreachableFiles, "file"))
+		r.todo("`twinfs fsck` lists the files that cannot be read.")
+	}
+}

@@ -1,0 +1,146 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	takeoverPatience = 30 * time.Second
+	takeoverPoll     = 50 * time.Millisecond
+)
+
+// A Router also finds the primary.
+type Router interface {
+	Asker
+	Do(ctx context.Context, request *wire.Request) (*wire.Reply, error)
+}
+
+func siteIndex(grid *config.Grid, site string) (int, error) {
+	index, ok := grid.SiteIndex(site)
+	if !ok {
+		return 0, fmt.Errorf("there is no site %q; choose %s or %s", site, grid.Sites[0], grid.Sites[1])
+	}
+	return index, nil
+}
+
+// Switchover moves the write lease to a site that is in sync, and returns once
+// that site takes writes.
+func Switchover(ctx context.Context, grid *config.Grid, router Router, site string) (*Report, error) {
+	index, err := siteIndex(grid, site)
+	if err != nil {
+		return nil, err
+	}
+	switch r := Collect(ctx, grid, router); {
+	case r.Mode == ReadOnly:
+		return nil, fmt.Errorf("cannot move the lease to %s: the grid is read-only; `twinfs status` says why", site)
+	case r.LeaseSite == site:
+		return r, nil
+	case r.Mode == SingleSite:
+		return nil, fmt.Errorf("cannot move the lease to %s: it is not in sync; try again when `twinfs status` says two-site", site)
+	}
+	_, err = router.Do(ctx, &wire.Request{Op: &wire.Request_Switchover{Switchover: &wire.Switchover{Site: uint32(index)}}})
+	if err != nil {
+		return nil, fmt.Errorf("cannot move the lease to %s: %w; see `twinfs status`", site, err)
+	}
+	return awaitTakeover(ctx, grid, router, site)
+}
+
+func awaitTakeover(ctx context.Context, grid *config.Grid, asker Asker, site string) (*Report, error) {
+	ctx, stop := context.WithTimeout(ctx, takeoverPatience)
+	defer stop()
+	for {
+		if r := Collect(ctx, grid, asker); r.LeaseSite == site && r.Mode != ReadOnly {
+			return r, nil
+		}
+		if !wait.Sleep(ctx, takeoverPoll) {
+			return nil, fmt.Errorf("the request was accepted, but %s is not taking writes yet (%w); `twinfs status` says why", site, ctx.Err())
+		}
+	}
+}
+
+// A Promotion is a plan to make a stale site the lease holder, and so to give up
+// what only the other site has.
+type Promotion struct {
+	Site, Lose string
+	Server     string // the whole server at Site with the newest journal
+
+	grid           *config.Grid
+	has, committed *wire.Position
+	events         []Event
+	rival          string // describes the other history, if the two are in conflict
+}
+
+// PlanPromotion works out what a forced promotion would lose. It changes nothing.
+func PlanPromotion(ctx context.Context, grid *config.Grid, asker Asker, site, lose string) (*Promotion, error) {
+	index, err := siteIndex(grid, site)
+	if err != nil {
+		return nil, err
+	}
+	s := ask(ctx, grid, asker)
+	r := s.report()
+	p := &Promotion{Site: site, Lose: grid.Sites[1-index], grid: grid, events: r.Events}
+	switch {
+	case lose != "" && lose != p.Lose:
+		return nil, fmt.Errorf("promoting %s gives up %s's changes, not %q's; check the names", site, p.Lose, lose)
+	case r.LeaseSite == site:
+		return nil, fmt.Errorf("%s holds the lease already; see `twinfs status`", site)
+	case r.LeaseSite != "":
+		return nil, fmt.Errorf("%s is serving, so nothing need be lost; use `twinfs switchover %s`", r.LeaseSite, site)
+	case len(r.names("witness", "", Down)) > 0:
+		return nil, fmt.Errorf("cannot promote %s without the witness; start it, which may be all that is needed", site)
+	}
+	for _, answer := range s.answers {
+		if answer.Committed.Compare(p.committed) > 0 {
+			p.committed = answer.Committed
+		}
+	}
+	if r.Conflict {
+		p.rival = s.describeHistory(p.Lose)
+	}
+	p.Server, p.has = s.newestAt(site)
+	if p.Server == "" {
+		return nil, fmt.Errorf("cannot promote %s: no metadata server there answers with a whole namespace; start them and try again", site)
+	}
+	return p, nil
+}
+
+// Loss says in plain words what the promotion gives up.
+func (p *Promotion) Loss() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Promoting %s gives up every change that only %s has.\n\n", p.Site, p.Lose)
+	fmt.Fprintf(&b, "  %s has the journal up to record %s (epoch %d).\n", p.Server, human.Number(p.has.GetSeq()), p.has.GetEpoch())
+	if p.rival != "" {
+		fmt.Fprintf(&b, "  %s\n  It will be set aside, and `twinfs salvage` can recover its files.\n", p.rival)
+		return b.String()
+	}
+	if known := p.committed.GetSeq(); known > p.has.GetSeq() {
+		fmt.Fprintf(&b, "  %s is known to have reached record %s (epoch %d).\n", p.Lose, human.Number(known), p.committed.GetEpoch())
+		fmt.Fprintf(&b, "  At least %s will be lost: saves, renames and deletions that users were told had succeeded.\n", human.Count(known-p.has.GetSeq(), "change"))
+	} else {
+		fmt.Fprintf(&b, "  No later change is known, but %s may have confirmed some that nobody within reach heard of.\n", p.Lose)
+	}
+	fmt.Fprintf(&b, "  Files whose contents never reached %s cannot be read.\n", p.Site)
+	if len(p.events) > 0 {
+		last := p.events[len(p.events)-1]
+		fmt.Fprintf(&b, "  The roster last changed at %s: %s.\n", last.Time.Format(time.DateTime), last.Reason)
+	}
+	return b.String()
+}
+
+// Force carries out the promotion, and returns once the site takes writes.
+func (p *Promotion) Force(ctx context.Context, asker Asker) (*Report, error) {
+	asking, stop := context.WithTimeout(ctx, takeoverPatience)
+	defer stop()
+	if _, err := asker.Ask(asking, p.Server, &wire.Request{Op: &wire.Request_Promote{Promote: &wire.Promote{LoseSite: p.Lose}}}); err != nil {
+		return nil, fmt.Errorf("cannot promote %s: %w; see `twinfs status`", p.Server, err)
+	}
+	return awaitTakeover(ctx, p.grid, asker, p.Site)
+}

@@ -1,0 +1,95 @@
+package status
+
+import (
+	"fmt"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Saves says what a save of new contents meets. The mode does not: it counts only voters.
+type Saves string
+
+// What saves do.
+const (
+	SavesGoOn    Saves = "go-on"
+	SavesFail    Saves = "fail"
+	SavesUnknown Saves = "unknown"
+)
+
+// storesWithRoom counts, by site, the stores in some states that are not full.
+func (s *survey) storesWithRoom(r *Report, states ...string) (count [2]int) {
+	for _, n := range r.Nodes {
+		for _, state := range states {
+			if site, _ := s.grid.SiteIndex(n.Site); n.Role == "store" && n.State == state && !n.Full {
+				count[site]++
+			}
+		}
+	}
+	return count
+}
+
+// sitesOfASave returns those that it must reach. One that has fallen silent is about to be dropped.
+func (s *survey) sitesOfASave(r *Report) wire.Sites {
+	if other := s.otherSite(r.LeaseSite); r.Mode == TwoSite && !r.down(other) && !r.cutOff(other) {
+		return wire.BothSites
+	}
+	site, _ := s.grid.SiteIndex(r.LeaseSite)
+	return wire.SiteSet(site)
+}
+
+// saves applies the primary's own test of a save's copies to the stores that could take them.
+func (s *survey) saves(r *Report) Saves {
+	switch sites := s.sitesOfASave(r); {
+	case len(s.answers) == 0:
+		return SavesUnknown
+	case r.Mode == ReadOnly || s.best.Full:
+		return SavesFail
+	case sites.CoveredBy(s.storesWithRoom(r, Up)):
+		return SavesGoOn
+	case sites.CoveredBy(s.storesWithRoom(r, Up, Unknown)):
+		return SavesUnknown
+	}
+	return SavesFail
+}
+
+// explainSaves writes the summary of a grid that has a primary which takes changes.
+func (s *survey) explainSaves(r *Report) {
+	usable, sites := s.storesWithRoom(r, Up), s.sitesOfASave(r)
+	switch {
+	case r.Saves == SavesUnknown:
+		r.Summary = "Saves may fail: stores that they need have only just fallen silent."
+	case s.best.Full: // explainDisks says so
+	case r.Saves == SavesGoOn && r.Mode == SingleSite:
+		r.Summary = fmt.Sprintf("Saves go on, but reach only %s. They survive the loss of a server, not of that site.", r.LeaseSite)
+	case r.Saves == SavesGoOn && r.UnreachableFiles > 0:
+		r.Summary = "New saves are safe at both sites. Some older files cannot be read."
+	case r.Saves == SavesGoOn && (r.SingleSiteFiles > 0 || r.StoresInSurvey > 0):
+		r.Summary = "New saves are safe at both sites. Older files are still being copied."
+	case r.Saves == SavesGoOn && len(r.names("store", "", Down, CutOff, Unknown, Incompatible)) > 0:
+		r.Summary = "New saves are safe at both sites. Older files may have a copy on a store that does not answer."
+	case r.Saves == SavesGoOn:
+		r.Summary = "Every saved file is safe at both sites."
+	case sites != wire.BothSites:
+		site, _ := s.grid.SiteIndex(r.LeaseSite)
+		r.Summary = fmt.Sprintf("Saves fail: with %s alone they need two stores there, and %d can take them.", r.LeaseSite, usable[site])
+		r.todo("Start or add a store at %s, or bring %s back.", r.LeaseSite, s.otherSite(r.LeaseSite))
+	}
+	if sites != wire.BothSites {
+		return
+	}
+	for i, site := range s.grid.Sites {
+		switch {
+		case usable[i] == 0:
+			r.risk("No store at %s can take a copy, so saves that need one wait or fail.", site)
+		case !wire.SiteSet(i).CoveredBy(usable):
+			r.risk("%s has one store that can take copies, so it could not take saves alone.", site)
+		}
+		if s.storesWithRoom(r, Up, Unknown)[i] > 0 {
+			continue
+		}
+		r.Summary = fmt.Sprintf("Saves fail: they must reach %s, and no store there can take them.", site)
+		if wire.SiteSet(1 - i).CoveredBy(usable) {
+			r.todo("To go on without %s meanwhile, with saves at one site only, run `twinfs mode single-site %s`.", site, s.otherSite(site))
+		}
+	}
+}

@@ -1,0 +1,153 @@
+// Package status finds out what state a grid is in and says it in plain words.
+// It also moves the write lease when an operator asks.
+//
+// It needs no lease holder. Every metadata server is asked for its own view. A
+// serving primary's view is the truth; without one, the report rests on the
+// newest view that could be had, and the grid counts as read-only.
+package status
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// patience is how long a silent server is waited for.
+	patience = 1500 * time.Millisecond
+	// secondOpinion is how long the others have to answer once a primary has. Their
+	// answers tell a cut path from a dead node, and of a restart that it has yet to notice.
+	secondOpinion = 200 * time.Millisecond
+)
+
+// An Asker puts a request to one named metadata server.
+type Asker interface {
+	Ask(ctx context.Context, server string, request *wire.Request) (*wire.Reply, error)
+}
+
+// Collect asks the grid's metadata servers and reports what they say. Silence is
+// a finding like any other, so it cannot fail.
+func Collect(ctx context.Context, grid *config.Grid, asker Asker) *Report {
+	s := ask(ctx, grid, asker)
+	// While a follower has its lease there was a primary a moment ago, which may only
+	// be slow to answer.
+	for end := time.Now().Add(patience); !s.best.Serving && slices.ContainsFunc(s.answers, leased); s = ask(ctx, grid, asker) {
+		if time.Now().After(end) || !wait.Sleep(ctx, secondOpinion) {
+			break
+		}
+	}
+	return s.report()
+}
+
+func leased(answer *wire.Status) bool { return answer.ReadLease }
+
+// A survey is the servers' answers.
+type survey struct {
+	grid    *config.Grid
+	answers []*wire.Status
+	best    *wire.Status // the answer to believe; empty if there was none
+	refusal error        // set if a server turned the credential away
+	// incompatible has the servers that cannot work with this build, by name.
+	incompatible map[string]error
+}
+
+func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
+	ctx, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	type outcome struct {
+		server string
+		status *wire.Status
+		err    error
+	}
+	servers := grid.Metas()
+	outcomes := make(chan outcome)
+	for _, server := range servers {
+		go func() {
+			reply, err := asker.Ask(ctx, server.Name, &wire.Request{Op: &wire.Request_GetStatus{GetStatus: &wire.GetStatus{}}})
+			outcomes <- outcome{server.Name, reply.GetStatus(), err}
+		}()
+	}
+
+	s := &survey{grid: grid, best: &wire.Status{}, incompatible: map[string]error{}}
+	for range servers {
+		o := <-outcomes
+		if o.status == nil {
+			if errors.Is(o.err, transport.ErrIncompatible) {
+				s.incompatible[o.server] = o.err
+			} else if o.err != nil && refused(o.err) {
+				s.refusal = o.err
+			}
+			continue
+		}
+		s.add(o.status)
+		if o.status.Serving {
+			defer time.AfterFunc(secondOpinion, stop).Stop()
+		}
+	}
+	return s
+}
+
+func refused(err error) bool {
+	kind := wire.KindOf(err)
+	return kind == wire.Unauthorized || kind == wire.AccessDenied || kind == wire.NotPermitted
+}
+
+func (s *survey) add(answer *wire.Status) {
+	s.answers = append(s.answers, answer)
+	if len(s.answers) == 1 || newer(answer, s.best) {
+		s.best = answer
+	}
+}
+
+func newer(a, b *wire.Status) bool {
+	switch {
+	case a.Serving != b.Serving:
+		return a.Serving
+	case a.Epoch != b.Epoch:
+		return a.Epoch > b.Epoch
+	}
+	if order := a.Committed.Compare(b.Committed); order != 0 {
+		return order > 0
+	}
+	return a.Server == a.Primary
+}
+
+// answerOf returns what a server said, or nil.
+func (s *survey) answerOf(server string) *wire.Status {
+	for _, answer := range s.answers {
+		if answer.Server == server {
+			return answer
+		}
+	}
+	return nil
+}
+
+// voterIn returns what an answer says of a voter, or nil.
+func voterIn(answer *wire.Status, name string) *wire.VoterStatus {
+	for _, voter := range answer.GetVoters() {
+		if voter.Name == name {
+			return voter
+		}
+	}
+	return nil
+}
+
+// hearerOf returns the answer of some server that hears a voter, the voter's
+// own for preference, or nil.
+func (s *survey) hearerOf(name string) *wire.Status {
+	if own := s.answerOf(name); own != nil {
+		return own
+	}
+	for _, answer := range s.answers {
+		if voterIn(answer, name).GetHeard() {
+			return answer
+		}
+	}
+	return nil
+}

@@ -1,0 +1,293 @@
+package status
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A scene is a grid in some state, and answers as its servers would. Nodes are
+// chosen by prefixes of their names, so a site's name stands for all its nodes.
+type scene struct {
+	primary    string // empty if none serves
+	unwritable bool
+	sites      wire.Sites // zero stands for both
+	down       []string
+	cut        [][2]string
+	recovering []string
+	full       []string
+	stores     int // at each site; zero stands for two
+	debts      *wire.Debts
+	waitingFor string
+	journals   map[string]uint64
+	committed  uint64
+	empty      bool // no server has seen an epoch
+	unnoticed  bool // the primary has yet to give up the stores that it does not hear
+}
+
+func among(prefixes []string, name string) bool {
+	return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(name, p) })
+}
+
+func (s *scene) grid() *config.Grid {
+	g := &config.Grid{Sites: [2]string{"northgate", "southmere"}}
+	for _, site := range g.Sites {
+		for i := range 2 {
+			g.Nodes = append(g.Nodes, config.Node{Name: fmt.Sprint(site, "-meta", i+1), Role: "meta", Site: site})
+		}
+		for i := range max(s.stores, 2) {
+			g.Nodes = append(g.Nodes, config.Node{Name: fmt.Sprint(site, "-store", i+1), Role: "store", Site: site})
+		}
+	}
+	g.Nodes = append(g.Nodes, config.Node{Name: "witness", Role: "witness", Site: "witness"})
+	return g
+}
+
+func (s *scene) hears(a, b string) bool {
+	return !among(s.down, b) && !slices.ContainsFunc(s.cut, func(c [2]string) bool {
+		return among(c[:1], a) && among(c[1:], b) || among(c[:1], b) && among(c[1:], a)
+	})
+}
+
+func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.Reply, error) {
+	if among(s.down, server) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	g, sites := s.grid(), s.sites
+	if sites == 0 {
+		sites = wire.BothSites
+	}
+	status := &wire.Status{
+		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
+		Sites: uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
+	}
+	if s.empty {
+		status.Epoch = 0
+	}
+	for _, n := range g.Nodes {
+		site, atSite := g.SiteIndex(n.Site)
+		if n.Role != "store" {
+			status.Voters = append(status.Voters, &wire.VoterStatus{
+				Name: n.Name, Heard: s.hears(server, n.Name), Recovering: among(s.recovering, n.Name), Whole: true,
+				Vouched: !among(s.recovering, n.Name),
+				InSync:  atSite && sites.Has(site) && (s.primary == "" || !among(s.down, n.Name)), Last: &wire.Position{Epoch: 2, Seq: s.journals[n.Name]},
+			})
+			continue
+		}
+		store := &wire.StoreInfo{Name: n.Name, Site: uint32(site), Capacity: 4 << 30, Free: 1 << 30, Full: among(s.full, n.Name)}
+		if !s.hears(server, n.Name) {
+			status.SilentStores |= uint32(wire.SiteSet(site))
+			if !s.unnoticed {
+				store.State = wire.StoreInfo_DOWN
+			}
+		}
+		status.Stores = append(status.Stores, store)
+	}
+	return &wire.Reply{Status: status}, nil
+}
+
+// collect reports on the scene in simulated time, and says how long that took.
+func (s *scene) collect(t *testing.T) (r *Report, text string, took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		r = Collect(t.Context(), s.grid(), s)
+		took = time.Since(start)
+	})
+	var b strings.Builder
+	if err := r.WriteText(&b); err != nil {
+		t.Fatal(err)
+	}
+	return r, b.String(), took
+}
+
+const (
+	north1, north2, south1 = "northgate-meta1", "northgate-meta2", "southmere-meta1"
+
+	northOnly, southOnly wire.Sites = 1, 2
+)
+
+type list = []string
+
+var faults = []struct {
+	name string
+	scene
+	mode Mode
+	says list
+}{
+	{"nothing is wrong", scene{primary: north1},
+		TwoSite, list{"Every saved file is safe at both sites", "northgate, held by northgate-meta1 in epoch 3"}},
+	{"a store dies", scene{primary: north1, down: list{"southmere-store2"}},
+		TwoSite, list{"southmere-store2 is down", "Start southmere-store2 again", "a store that does not answer", "could not take saves alone"}},
+	{"a site's stores fill", scene{primary: north1, full: list{"southmere"}},
+		TwoSite, list{"southmere-store1 and southmere-store2 are full", "No store at southmere can take a copy", "add a store at southmere"}},
+	{"a store comes back empty", scene{primary: north1, debts: &wire.Debts{StoresInSurvey: 1}},
+		TwoSite, list{"Older files are still being copied", "1 store are still being counted"}},
+	{"a site restarts before it is missed", scene{primary: north1, recovering: list{"southmere"}},
+		SingleSite, list{"southmere is back, and rejoins as soon as"}},
+	{"a site is back after a forced promotion", scene{primary: north1, debts: &wire.Debts{KeptSites: uint32(southOnly)}},
+		TwoSite, list{"southmere deletes nothing", "twinfs node release southmere"}},
+	{"a metadata server dies", scene{primary: north2, down: list{north1}},
+		TwoSite, list{"northgate-meta1 is down", "northgate has one metadata server left", "Start northgate-meta1 again"}},
+	{"the witness dies, then a metadata server", scene{primary: north1, down: list{"witness", south1}},
+		TwoSite, list{"The witness is down", "southmere-meta1 is down", "the grid may turn read-only"}},
+	{"a site dies", scene{primary: south1, sites: southOnly, down: list{"northgate"}, debts: &wire.Debts{SingleSiteFiles: 1200, Files: 1200, Bytes: 5 << 20, BytesPerSecond: 1 << 20}},
+		SingleSite, list{"reach only southmere", "northgate is down", "1,200 files would be lost with a site", "Bring northgate back", "none is moving"}},
+	{"the link is cut", scene{primary: north1, sites: northOnly, cut: [][2]string{{"northgate", "southmere"}}},
+		SingleSite, list{"southmere is running, but cut off from northgate", "flagged as possibly stale", "Mend the link"}},
+	{"the lease holder's site is cut off from everything", scene{primary: south1, sites: southOnly, cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}}},
+		SingleSite, list{"northgate is running, but cut off from southmere", "Its clients cannot write"}},
+	{"only a path to the witness is cut", scene{primary: north1, cut: [][2]string{{"northgate", "witness"}}},
+		TwoSite, list{"The witness is running, but cut off from northgate", "Mend the path"}},
+	{"a site and the witness are down", scene{down: list{"southmere", "witness"}},
+		ReadOnly, list{"Writes are refused", "flagged", "southmere and the witness are both down", "Nothing saved is lost",
+			"they had: southmere-meta1 and southmere-meta2; or southmere-meta1 and witness; or southmere-meta2 and witness.", "they may be taking writes"}},
+	{"the witness of a sole site is down", scene{sites: northOnly, down: list{"southmere", "witness"}},
+		ReadOnly, list{"they had: southmere-meta1 and southmere-meta2; or witness."}},
+	{"a sole site has one store left", scene{primary: north1, sites: northOnly, down: list{"southmere", "northgate-store1"}},
+		SingleSite, list{"single-site: Saves fail", "need two stores there, and 1 can take them"}},
+	{"every path is cut", scene{cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}, {"southmere", "witness"}}},
+		ReadOnly, list{"northgate-meta1 does not hear southmere-meta1 and southmere-meta2"}},
+	{"a site is down, and a metadata server at the other", scene{sites: northOnly, down: list{"southmere", north2}},
+		ReadOnly, list{"must be put on two machines", "Start northgate-meta2 again, on an empty disk", "Nothing saved is lost"}},
+	{"the primary has no second machine", scene{primary: north1, unwritable: true, sites: northOnly, down: list{"southmere", north2}, waitingFor: "too few servers are in sync"},
+		ReadOnly, list{"must be put on two machines", "northgate-meta1 reports: too few servers are in sync"}},
+	{"a site is down, and the witness restarts", scene{sites: northOnly, down: list{"southmere"}, recovering: list{"witness"}},
+		ReadOnly, list{"writes resume by themselves", "The witness has restarted"}},
+	{"the witness restarts before a dead site is dropped", scene{down: list{"southmere"}, recovering: list{"witness"}},
+		ReadOnly, list{"cannot vouch that northgate has the newest changes", "on the disks that they had: southmere-meta1; or southmere-meta2."}},
+	{"the single-site holder dies, and the stale site returns", scene{sites: southOnly, down: list{"southmere"}},
+		ReadOnly, list{"it alone has the newest changes", "twinfs promote northgate --lose southmere"}},
+	{"the holder dies while the other site lacks contents", scene{primary: north1, sites: northOnly, down: list{"southmere"}, debts: &wire.Debts{UnreachableFiles: 7}},
+		SingleSite, list{"7 files cannot be read (EIO)"}},
+	{"a site has just returned", scene{primary: north1, sites: northOnly},
+		SingleSite, list{"southmere is back", "southmere-meta1 and southmere-meta2 are catching up"}},
+	{"a returned site is being filled", scene{primary: north1, debts: &wire.Debts{SingleSiteFiles: 60000, Files: 60000, Bytes: 3 << 30, FilesPerSecond: 100, BytesPerSecond: 10 << 20}},
+		TwoSite, list{"New saves are safe at both sites", "60,000 files (3.0 GiB) to go, at 100 files and 10.0 MiB a second; about 10 min left"}},
+	{"every machine has lost power", scene{down: list{""}},
+		ReadOnly, list{"No metadata server answers", "Start the servers"}},
+	{"half of a new grid has been started", scene{empty: true, down: list{"southmere"}, recovering: list{""}},
+		ReadOnly, list{"no history yet", "Start southmere-meta1 and southmere-meta2"}},
+	{"the power is back", scene{recovering: list{""}},
+		ReadOnly, list{"No server holds the write lease", "are catching up"}},
+}
+
+func TestEachFaultIsPutInPlainWords(t *testing.T) {
+	for i, fault := range faults {
+		t.Run(fault.name, func(t *testing.T) {
+			r, text, _ := fault.collect(t)
+			t.Log("\n" + text)
+			if r.Mode != fault.mode {
+				t.Errorf("the mode is %s, want %s", r.Mode, fault.mode)
+			}
+			for _, phrase := range fault.says {
+				if !strings.Contains(text, phrase) {
+					t.Errorf("it does not say %q", phrase)
+				}
+			}
+			if i == 0 && (!r.Healthy() || len(r.Why)+len(r.AtRisk)+len(r.ToDo) > 0) {
+				t.Error("a sound grid raises an alarm")
+			}
+			if len(fault.down)+len(fault.cut) > 0 && r.Healthy() {
+				t.Error("it passes for healthy")
+			}
+		})
+	}
+}
+
+func TestSilentServersAreNotWaitedForLong(t *testing.T) {
+	for want, s := range map[time.Duration]scene{
+		0:             {primary: north1},
+		secondOpinion: {primary: north1, down: list{south1}},
+		patience:      {down: list{"northgate", "witness"}},
+	} {
+		if _, _, took := s.collect(t); took != want {
+			t.Errorf("with %v down it took %v, want %v", s.down, took, want)
+		}
+	}
+}
+
+func TestAThousandStoresFitOnAScreen(t *testing.T) {
+	s := scene{primary: north1, stores: 500, down: list{"southmere-store1"}}
+	_, text, _ := s.collect(t)
+	if strings.Count(text, "\n") > 24 || len(text) > 1500 || !strings.Contains(text, "389 up, 111 down") {
+		t.Error(text)
+	}
+}
+
+func TestJSONKeepsItsPromisedNames(t *testing.T) {
+	r, _, _ := (&scene{primary: north1}).collect(t)
+	encoded, _ := json.Marshal(r)
+	for _, want := range []string{
+		`{"mode":"two-site","epoch":3,"primary":"northgate-meta1","lease_site":"northgate","single_site_files":0,"console":""`,
+		`{"name":"witness","site":"witness","role":"witness","state":"up","version":""}`,
+	} {
+		if !strings.Contains(string(encoded), want) {
+			t.Errorf("%s\nlacks %s", encoded, want)
+		}
+	}
+}
+
+func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &scene{sites: southOnly, down: list{"southmere"}, journals: map[string]uint64{north1: 90, north2: 100}, committed: 1600}
+		p, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "southmere")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if p.Server != north2 || !strings.Contains(p.Loss(), "At least 1,500 changes will be lost") {
+			t.Errorf("it would promote %s:\n%s", p.Server, p.Loss())
+		}
+		if _, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "northgate"); err == nil {
+			t.Error("the wrong site's name was taken as confirmation")
+		}
+		s = &scene{primary: south1, sites: southOnly}
+		if _, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "southmere"); err == nil {
+			t.Error("it would lose the changes of a site that is serving")
+		}
+	})
+}
+
+func TestTheStoresOfASilentSiteAreNotShownAsUp(t *testing.T) {
+	for want, s := range map[string]scene{
+		Down:   {down: list{"southmere"}},
+		CutOff: {cut: [][2]string{{"northgate", "southmere"}}},
+		Up:     {down: list{"southmere-meta"}},
+	} {
+		s.primary, s.sites, s.unnoticed = north1, northOnly, true
+		if r, text, _ := s.collect(t); len(r.names("store", "southmere", want)) != 2 {
+			t.Errorf("southmere's stores should be %s:\n%s", want, text)
+		}
+	}
+}
+
+// A slowPrimary misses the first question, while its followers keep their leases.
+type slowPrimary struct {
+	scene
+	asked atomic.Bool
+}
+
+func (s *slowPrimary) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
+	if server == s.primary && !s.asked.Swap(true) {
+		return nil, wire.Unreachable
+	}
+	reply, err := s.scene.Ask(ctx, server, req)
+	reply.Status.ReadLease = server != s.primary
+	return reply, err
+}
+
+func TestAPrimaryThatIsSlowToAnswerDoesNotMakeTheGridReadOnly(t *testing.T) {
+	s := &slowPrimary{scene: scene{primary: north1}}
+	if r := Collect(t.Context(), s.grid(), s); r.Mode != TwoSite {
+		t.Errorf("the mode is %s", r.Mode)
+	}
+}

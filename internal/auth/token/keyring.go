@@ -1,0 +1,127 @@
+package token
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// keyLife is how long a key that its issuer has withdrawn may still be trusted,
+	// provided that the issuer can be reached.
+	keyLife      = time.Hour
+	fetchTimeout = 3 * time.Second
+	maxDocument  = 1 << 20
+	// dateSlack is how old a Date header may be as it is sent. Web servers renew it now and then.
+	dateSlack = 5 * time.Second
+)
+
+// Only public-key signatures will do: never "none", nor a shared secret.
+var verifying = oidc.Config{
+	SupportedSigningAlgs: []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.PS256, oidc.EdDSA},
+	SkipClientIDCheck:    true, // identify allows several audiences
+}
+
+// A keyring is one issuer's keys, as found by OpenID discovery.
+type keyring struct {
+	url        string
+	limiter    *rate.Limiter
+	discovery  singleflight.Group
+	discovered atomic.Pointer[discovered]
+	wall       func() time.Time
+	dated      atomic.Pointer[dated]
+}
+
+type discovered struct {
+	*oidc.IDTokenVerifier
+	until time.Time
+}
+
+// dated is what the issuer's last answer said of its clock.
+type dated struct {
+	earliest, latest time.Time
+	at               time.Time // only its monotonic part is used
+}
+
+func newKeyring(url string, wall func() time.Time) *keyring {
+	if wall == nil {
+		wall = time.Now
+	}
+	return &keyring{url: url, limiter: rate.NewLimiter(1, 10), wall: wall}
+}
+
+// now is the time by which tokens are judged: this machine's, unless the issuer's
+// answers show that to be wrong. The issuer's clock is the one that dated them.
+func (k *keyring) now() time.Time {
+	now, d := k.wall().Round(0), k.dated.Load()
+	if d == nil {
+		return now
+	}
+	since := time.Since(d.at)
+	if earliest := d.earliest.Add(since); now.Before(earliest) {
+		return earliest
+	}
+	if latest := d.latest.Add(since); now.After(latest) {
+		return latest
+	}
+	return now
+}
+
+// noteDate allows for a cache on the way, which states an Age and may or may not renew the Date.
+func (k *keyring) noteDate(h http.Header, took time.Duration) {
+	if date, err := http.ParseTime(h.Get("Date")); err == nil {
+		age, _ := strconv.ParseUint(h.Get("Age"), 10, 31) // zero if there is none
+		k.dated.Store(&dated{date, date.Add(time.Duration(age)*time.Second + took + dateSlack), time.Now()})
+	}
+}
+
+// RoundTrip protects the issuer: every forged token asks for its keys afresh.
+func (k *keyring) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !k.limiter.Allow() {
+		return nil, errors.New("no known key fits, and the issuer was asked for its keys just now")
+	}
+	asked := time.Now()
+	response, err := http.DefaultTransport.RoundTrip(r)
+	if err == nil {
+		k.noteDate(response.Header, time.Since(asked))
+		response.Body = http.MaxBytesReader(nil, response.Body, maxDocument)
+	}
+	return response, err
+}
+
+func (k *keyring) verify(ctx context.Context, raw string) (*oidc.IDToken, error) {
+	if d := k.discovered.Load(); d == nil || time.Now().After(d.until) {
+		if _, err, _ := k.discovery.Do("", k.discover); err != nil {
+			return nil, wire.Errorf(wire.Unreachable, "the token's issuer %s: %.300s", k.url, err.Error())
+		}
+	}
+	verified, err := k.discovered.Load().Verify(ctx, raw)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	return verified, nil
+}
+
+// discover keeps the old keys while the issuer is down, since jobs outlast that.
+func (k *keyring) discover() (any, error) {
+	ctx := oidc.ClientContext(context.Background(), &http.Client{Transport: k, Timeout: fetchTimeout})
+	provider, err := oidc.NewProvider(ctx, k.url)
+	if err == nil {
+		config := verifying
+		config.Now = k.now
+		k.discovered.Store(&discovered{provider.VerifierContext(ctx, &config), time.Now().Add(keyLife)})
+	} else if old := k.discovered.Load(); old != nil {
+		k.discovered.Store(&discovered{old.IDTokenVerifier, time.Now().Add(time.Minute)})
+		err = nil
+	}
+	return nil, err
+}

@@ -1,0 +1,91 @@
+package pass
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	patience = 5 * time.Second
+	// stagger is how long one server has to itself before the next is asked too.
+	stagger = 250 * time.Millisecond
+)
+
+// A Source gives the newest proof that it has, with no key in it.
+type Source func(context.Context) (*wire.Proof, error)
+
+// Dialer returns a dialer that acts for the user whom source proves, and renews its
+// pass from source as needed. From is a guest's or a gateway's. The context covers
+// only the first pass.
+func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transport.Dialer, error) {
+	cred, err := from.Cred.WithPass(func(key ed25519.PublicKey) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		proof, err := source(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return redeem(ctx, from, &wire.Proof{PublicKey: key, Token: proof.Token, Certificate: proof.Certificate})
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx = context.WithoutCancel(ctx) // for the renewals
+	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site}, nil
+}
+
+type answer struct {
+	pass *wire.Pass
+	err  error
+}
+
+// redeem asks the near servers first. One refusal is not the last word: that
+// server may not have heard of a new user yet, or may not reach the issuer.
+func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) ([]byte, error) {
+	metas := from.Grid.Metas()
+	near, _ := from.Grid.SiteIndex(from.Site)
+	answers := make(chan answer, len(metas))
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var failure error
+	for asked, answered := 0, 0; answered < len(metas); {
+		if asked < len(metas) {
+			server := metas[(2*near+asked)%len(metas)]
+			asked++
+			asking.Go(func() { answers <- ask(ctx, from, server, proof) })
+		}
+		select {
+		case a := <-answers:
+			if answered++; a.err == nil {
+				return a.pass.Certificate, nil
+			} else if !errors.Is(failure, wire.Unauthorized) {
+				failure = a.err
+			}
+		case <-time.After(stagger):
+			if asked == len(metas) && errors.Is(failure, wire.Unauthorized) {
+				return nil, failure
+			}
+		}
+	}
+	return nil, failure
+}
+
+func ask(ctx context.Context, from *transport.Dialer, server config.Node, proof *wire.Proof) answer {
+	channel, err := from.Dial(server)
+	if err != nil {
+		return answer{err: err}
+	}
+	defer channel.Close()
+	pass, err := wire.NewPassesClient(channel).Redeem(ctx, proof)
+	return answer{pass, transport.FromError(err)}
+}

@@ -1,0 +1,199 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// StampFile says whose a data folder is. It is the first file made there.
+	StampFile = "OWNER"
+	// stampCopy says the same, so that damage to one small file does not cost a whole disk.
+	stampCopy = "OWNER.copy"
+	// ProbeFile is what a node writes and reads back, to see that its disk works.
+	ProbeFile = "probe"
+
+	diskVersion = 1
+
+	// A process that was just killed holds its locks until the kernel has torn
+	// it down, and its replacement should not fail for that.
+	lockPatience = time.Second
+)
+
+var (
+	// ErrInUse says that another process has locked a folder.
+	ErrInUse = errors.New("in use by another process")
+	// ErrForeignDisk says that a data folder cannot be shown to be the node's own.
+	ErrForeignDisk = errors.New("not this node's disk")
+
+	errStampDamaged = fmt.Errorf("its %s file is damaged; empty the folder, and the node will catch up from the others", StampFile)
+)
+
+// ClaimDataDir takes a node's data folder for this process until the result is
+// closed. It makes and stamps a missing or empty folder, and refuses one that
+// is in use, is another node's, or holds files that twinfs did not put there.
+func ClaimDataDir(disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) {
+	lock, err := lockDir(disk, dir)
+	if errors.Is(err, ErrInUse) {
+		return nil, fmt.Errorf("data folder %s is %w; is %s already running?", dir, err, nodeName)
+	} else if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return nil, fmt.Errorf("data folder %s: %w; make it, owned by the user that this runs as (and under systemd, within ReadWritePaths)", dir, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	if err := checkStamp(disk, dir, stamp{gridID, nodeName}); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	return lock, nil
+}
+
+// LockDir makes a folder if it is missing, and locks it until the result is
+// closed or the process ends.
+func LockDir(dir string) (io.Closer, error) { return lockDir(vfs.Default, dir) }
+
+func lockDir(disk vfs.FS, dir string) (io.Closer, error) {
+	if err := durable.MkdirAllOn(disk, dir, 0o700); err != nil {
+		return nil, err
+	}
+	if info, err := disk.Stat(dir); err == nil && !info.IsDir() {
+		return nil, &fs.PathError{Op: "open", Path: dir, Err: syscall.ENOTDIR}
+	}
+	f, err := disk.OpenDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	if f.Fd() == vfs.InvalidFd {
+		return f, nil // it is in this process's memory, out of any other's reach
+	}
+	for deadline := time.Now().Add(lockPatience); ; time.Sleep(20 * time.Millisecond) {
+		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return dirLock{f}, nil
+		}
+		if err == syscall.EWOULDBLOCK {
+			err = ErrInUse
+		}
+		if err != ErrInUse || time.Now().After(deadline) {
+			f.Close()
+			return nil, err
+		}
+	}
+}
+
+type dirLock struct{ dir vfs.File }
+
+// Close unlocks first, since a child that has yet to finish its exec has a copy of the
+// descriptor, which would keep the lock.
+func (l dirLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN), l.dir.Close())
+}
+
+// CheckStamped reads either of a data folder's stamps, and says why it cannot, if it cannot.
+func CheckStamped(disk vfs.FS, dir string) (err error) {
+	for _, name := range []string{stampCopy, StampFile} {
+		if _, err = durable.ReadFile(disk, disk.PathJoin(dir, name)); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// checkStamp makes sure that the folder is the node's, and then that both its stamps say so.
+func checkStamp(disk vfs.FS, dir string, want stamp) error {
+	var lacking []string
+	var damage error
+	for _, name := range []string{StampFile, stampCopy} {
+		text, err := durable.ReadFile(disk, disk.PathJoin(dir, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			lacking = append(lacking, name)
+			continue
+		} else if err != nil {
+			return err
+		}
+		switch err := want.check(string(text)); {
+		case errors.Is(err, errStampDamaged):
+			lacking, damage = append(lacking, name), err
+		case err != nil:
+			return fmt.Errorf("%w: %w", ErrForeignDisk, err)
+		}
+	}
+	if len(lacking) == 2 {
+		if damage != nil {
+			return fmt.Errorf("%w: %w", ErrForeignDisk, damage)
+		}
+		if err := checkEmpty(disk, dir, want.node); err != nil {
+			return err
+		}
+	}
+	for _, name := range lacking {
+		if err := durable.Replace(disk, disk.PathJoin(dir, name), []byte(want.encode())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkEmpty(disk vfs.FS, dir, node string) error {
+	names, err := disk.List(dir)
+	for _, name := range names {
+		if name != "lost+found" && name != ProbeFile && !strings.HasPrefix(name, durable.TempPrefix) {
+			return fmt.Errorf("%w: it holds %q but no %s file; give %s an empty folder", ErrForeignDisk, name, StampFile, node)
+		}
+	}
+	return err
+}
+
+// check says why a stamp's text is not this stamp, if it is not.
+func (s stamp) check(text string) error {
+	got, err := decodeStamp(text)
+	switch {
+	case err != nil:
+		return err
+	case got.grid != s.grid:
+		return fmt.Errorf("it belongs to another grid (%s, not %s); give %s its own folder or an empty one", got.grid, s.grid, s.node)
+	case got.node != s.node:
+		return fmt.Errorf("it belongs to %s; give %s its own folder or an empty one", got.node, s.node)
+	}
+	return nil
+}
+
+type stamp struct{ grid, node string }
+
+const stampFormat = "twinfs disk %d\ngrid %s\nnode %s\n"
+
+func (s stamp) encode() string {
+	return withChecksum(fmt.Sprintf(stampFormat, diskVersion, s.grid, s.node))
+}
+
+func withChecksum(body string) string {
+	return fmt.Sprintf("%scrc32c %08x\n", body, wire.Checksum(0, []byte(body)))
+}
+
+// decodeStamp looks at the checksum first, since a flipped bit can pass for another format.
+func decodeStamp(text string) (stamp, error) {
+	var s stamp
+	if body := text[:max(strings.LastIndex(text, "crc32c "), 0)]; withChecksum(body) != text {
+		return s, errStampDamaged
+	}
+	var version int
+	n, err := fmt.Sscanf(text, stampFormat, &version, &s.grid, &s.node)
+	if n > 0 && version != diskVersion {
+		return s, fmt.Errorf("it has disk format %d, and this twinfs reads format %d; run the version that wrote it",
+			version, diskVersion)
+	}
+	if err != nil || s.encode() != text {
+		return s, errStampDamaged
+	}
+	return s, nil
+}

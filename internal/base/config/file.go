@@ -1,0 +1,123 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/twinfs/twinfs/internal/base/durable"
+)
+
+const fileVersion = 1
+
+const fileHeading = `# A twinfs grid. Every machine gets the same copy of this file. Relative paths
+# start at its folder. Do not reorder the sites or the metadata servers: their
+# order numbers them.
+
+`
+
+// document is the file's form of a Grid.
+type document struct {
+	Version  int            `toml:"version"`
+	ID       string         `toml:"id"`
+	Sites    []string       `toml:"sites"`
+	Link     string         `toml:"link,omitempty"`
+	Console  string         `toml:"console,omitempty"`
+	Tuning   map[string]any `toml:"tuning,omitempty"`
+	Nodes    []Node         `toml:"node"`
+	Gateways []Gateway      `toml:"gateway,omitempty"`
+	Issuers  []Issuer       `toml:"issuer,omitempty"`
+}
+
+// Load reads and checks a configuration file.
+func Load(path string) (*Grid, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("configuration %s: %w; `twinfs init` or `twinfs up` makes one", path, fs.ErrNotExist)
+	} else if err != nil {
+		return nil, fmt.Errorf("configuration: %w", err)
+	}
+	g, err := parse(text, filepath.Dir(path))
+	if err != nil {
+		return nil, fmt.Errorf("configuration %s: %w", path, err)
+	}
+	g.file, g.follower = filepath.Base(path), newFollower(g)
+	return g, nil
+}
+
+func parse(text []byte, dir string) (*Grid, error) {
+	var doc document
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&doc)
+	// Another version explains unknown keys, so it is reported first.
+	if doc.Version != fileVersion && (err == nil || doc.Version != 0) {
+		return nil, fmt.Errorf("it has format version %d, and this twinfs reads version %d", doc.Version, fileVersion)
+	}
+	if err != nil {
+		return nil, explain(err)
+	}
+	if len(doc.Sites) != 2 {
+		return nil, fmt.Errorf("a grid needs exactly 2 sites, and this has %d", len(doc.Sites))
+	}
+	g := &Grid{
+		ID: doc.ID, Sites: [2]string(doc.Sites), Nodes: doc.Nodes, Gateways: doc.Gateways, Issuers: doc.Issuers,
+		Link: doc.Link, Console: doc.Console, Tuning: DefaultTuning(), Dir: dir,
+	}
+	for _, key := range slices.Sorted(maps.Keys(doc.Tuning)) {
+		if err := g.Tuning.Set(key, fmt.Sprint(doc.Tuning[key])); err != nil {
+			return nil, err
+		}
+	}
+	for i, n := range g.Nodes {
+		if n.Data != "" && !filepath.IsAbs(n.Data) {
+			g.Nodes[i].Data = filepath.Join(dir, n.Data)
+		}
+	}
+	return g, g.Validate()
+}
+
+// explain puts a decoder's error on one line, with its place in the file.
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := &unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q; check its spelling", line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// Save checks the grid and writes it to its Path.
+func (g *Grid) Save() error {
+	if err := g.Validate(); err != nil {
+		return err
+	}
+	doc := document{
+		Version: fileVersion, ID: g.ID, Sites: g.Sites[:], Nodes: slices.Clone(g.Nodes), Gateways: g.Gateways, Issuers: g.Issuers,
+		Link: g.Link, Console: g.Console, Tuning: g.Tuning.overrides(),
+	}
+	for i, n := range doc.Nodes {
+		if rel, err := filepath.Rel(g.Dir, n.Data); err == nil && filepath.IsLocal(rel) {
+			doc.Nodes[i].Data = rel
+		}
+	}
+	text, err := toml.Marshal(doc)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(g.Path(), append([]byte(fileHeading), text...), 0o644)
+}

@@ -1,0 +1,203 @@
+// Package audit keeps a server's record of administrative acts and of refusals, as
+// lines of JSON in two files.
+//
+// Invariants:
+//   - Recording never waits for the disk, and never fails its caller.
+//   - Each of its two files, with the one before it, takes at most twice fileBytes.
+//   - Refusals are rationed for each peer and kept apart from acts, so nobody can
+//     push an act out of the record by being refused.
+//   - What is left out is counted, in the record and in a metric.
+//
+// No lock is held while another is taken.
+package audit
+
+import (
+	"context"
+	"encoding/json"
+	"hash/maphash"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/twinfs/twinfs/internal/base/monitor"
+)
+
+// The record's files, in a node's data folder. When one is full it takes the suffix
+// ".old", in place of the one before.
+const (
+	ActsFile     = "audit.log"
+	RefusalsFile = "refusals.log"
+)
+
+const (
+	fileBytes  = 16 << 20
+	fieldBytes = 1 << 10
+	actQueue   = 16384
+
+	// Peers share this many rations, by the hash of their names.
+	rations     = 64
+	rationRate  = 1 // a second
+	rationBurst = 20
+)
+
+var entries = monitor.New.NewCounterVec(prometheus.CounterOpts{
+	Name: "twinfs_audit_events_total", Help: "Administrative acts and refusals, and whether the audit log took them.",
+}, []string{"event", "outcome"})
+
+// An Entry is one line of the record.
+type Entry struct {
+	Time  time.Time `json:"time"`
+	Who   string    `json:"who"` // a credential's holder or, without one, an address
+	What  string    `json:"what"`
+	Error string    `json:"error,omitempty"`
+	// Skipped is how many entries were left out since the line before.
+	Skipped uint64 `json:"skipped,omitempty"`
+}
+
+// A book is one of the files.
+type book struct {
+	fs          vfs.FS
+	event, path string
+	queue       chan Entry
+	skipped     atomic.Uint64
+}
+
+type record struct {
+	acts, refusals *book
+	seed           maphash.Seed
+	rations        [rations]*rate.Limiter
+}
+
+var current atomic.Pointer[record]
+
+// Start keeps the process's record in dir until stop is called. It touches dir only
+// when there is something to write.
+func Start(fs vfs.FS, dir string, log *slog.Logger) (stop func()) {
+	r := &record{
+		acts:     &book{fs: fs, event: "act", path: filepath.Join(dir, ActsFile), queue: make(chan Entry, actQueue)},
+		refusals: &book{fs: fs, event: "refusal", path: filepath.Join(dir, RefusalsFile), queue: make(chan Entry, rations*rationBurst)},
+		seed:     maphash.MakeSeed(),
+	}
+	for i := range r.rations {
+		r.rations[i] = rate.NewLimiter(rationRate, rationBurst)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var writers sync.WaitGroup
+	writers.Go(func() { r.acts.keep(ctx, log) })
+	writers.Go(func() { r.refusals.keep(ctx, log) })
+	current.Store(r)
+	return func() {
+		current.Store(nil)
+		cancel()
+		writers.Wait()
+	}
+}
+
+// Act records something that an administrator did, or with err, tried to do.
+func Act(who, what string, err error) {
+	if r := current.Load(); r != nil {
+		r.acts.add(who, what, err)
+	}
+}
+
+// Refusal records that a peer was not allowed something. It calls what only if the
+// entry is kept.
+func Refusal(who string, what func() string, why error) {
+	switch r := current.Load(); {
+	case r == nil:
+	case r.rations[maphash.String(r.seed, who)%rations].Allow():
+		r.refusals.add(who, what(), why)
+	default:
+		r.refusals.skip(1)
+	}
+}
+
+func clip(text string) string { return text[:min(len(text), fieldBytes)] }
+
+func (b *book) add(who, what string, err error) {
+	e := Entry{Time: time.Now().UTC(), Who: clip(who), What: clip(what)}
+	if err != nil {
+		e.Error = clip(err.Error())
+	}
+	select {
+	case b.queue <- e:
+	default:
+		b.skip(1)
+	}
+}
+
+func (b *book) skip(n int) {
+	b.skipped.Add(uint64(n))
+	entries.WithLabelValues(b.event, "skipped").Add(float64(n))
+}
+
+func (b *book) keep(ctx context.Context, log *slog.Logger) {
+	for failing := false; ctx.Err() == nil || len(b.queue) > 0; {
+		select {
+		case first := <-b.queue:
+			err := b.write(first)
+			if err != nil && !failing {
+				log.Error("cannot write the audit log", "error", err)
+			}
+			failing = err != nil
+		case <-ctx.Done():
+		}
+	}
+}
+
+// write appends an entry and those that are waiting behind it.
+func (b *book) write(first Entry) error {
+	const batch = 256
+	first.Skipped = b.skipped.Swap(0)
+	var lines []byte
+	count := 0
+	for e := first; ; e = <-b.queue {
+		line, _ := json.Marshal(e) // an Entry always can be
+		lines = append(append(lines, line...), '\n')
+		if count++; count == batch || len(b.queue) == 0 {
+			break
+		}
+	}
+	if err := appendTo(b.fs, b.path, lines); err != nil {
+		b.skipped.Add(first.Skipped)
+		b.skip(count)
+		return err
+	}
+	entries.WithLabelValues(b.event, "recorded").Add(float64(count))
+	return nil
+}
+
+// appendTo opens the file each time, so an operator may move it away at any moment.
+func appendTo(fs vfs.FS, path string, lines []byte) error {
+	if info, err := fs.Stat(path); err == nil && info.Size()+int64(len(lines)) > fileBytes {
+		if err := fs.Rename(path, path+".old"); err != nil {
+			return err
+		}
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		// A vfs.FS takes no mode, and an operator may have made the folder readable to all.
+		if err := syscall.Fchmod(int(fd), 0o600); err != nil {
+			return err
+		}
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if _, err := file.WriteAt(lines, info.Size()); err != nil {
+		return err
+	}
+	return file.Sync()
+}

@@ -1,0 +1,90 @@
+package files
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// renewAfter is well within a grant's life. It is timed by the client's own
+// clock, which need not agree with the one that grants expire by.
+const renewAfter = 2 * time.Minute
+
+// An access is a handle's right to its file: who opened it, and the grant that
+// stands in for the permission check from then on.
+type access struct {
+	router *metaclient.Router
+	caller *wire.Caller
+	read   bool
+
+	mu    sync.Mutex
+	file  *wire.Ref // nil until it exists
+	grant *wire.Grant
+	got   time.Time
+}
+
+// newAccess returns an access that has yet to be bound.
+func newAccess(router *metaclient.Router, caller *wire.Caller, read bool) *access {
+	return &access{router: router, caller: caller, read: read}
+}
+
+// bind takes the file and its grant from the reply that opened it.
+func (p *access) bind(opened *wire.Reply) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now()
+}
+
+func (p *access) ref() *wire.Ref {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.file
+}
+
+// held returns the grant, expired or not. That is enough for a metadata server.
+func (p *access) held() *wire.Grant {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.grant
+}
+
+// fresh returns a grant for the stores. If it cannot be renewed the old one is
+// tried, as it may still be good.
+func (p *access) fresh(ctx context.Context) *wire.Grant {
+	p.mu.Lock()
+	due := time.Since(p.got) > renewAfter
+	if due {
+		p.got = time.Now() // one caller renews; the others need not wait for it
+	}
+	p.mu.Unlock()
+	if due {
+		_, _ = p.look(ctx, 0)
+	}
+	return p.held()
+}
+
+// forSession returns a grant for a session's uploads. The file may have been
+// opened before that session was.
+func (p *access) forSession(ctx context.Context, s *metaclient.Session) *wire.Grant {
+	if p.held().GetSession() != s.ID() {
+		_, _ = p.look(ctx, 0) // a store will refuse the old grant, and say why
+	}
+	return p.fresh(ctx)
+}
+
+// look fetches the newest layout from an offset on, and renews the grant.
+func (p *access) look(ctx context.Context, from int64) (sighting, error) {
+	asked := time.Now()
+	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from)}
+	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})
+	if err != nil {
+		return sighting{}, err
+	}
+	p.mu.Lock()
+	p.grant, p.got = reply.Grant, time.Now()
+	p.mu.Unlock()
+	return sightingOf(reply, from).askedAt(asked), nil
+}

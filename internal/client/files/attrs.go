@@ -1,0 +1,75 @@
+package files
+
+import (
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Overlay returns a server's attributes as this client must show them: with its
+// unsaved work, and no older than its view. If they are newer than the view, the
+// next read brings that up to date. Attributes that the
+// Engine itself has returned may be passed in again.
+func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
+	v := e.find(a.GetIno())
+	if v == nil {
+		return a
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.base.attr == nil || a.Unsaved && a.Generation > v.base.generation() {
+		return a
+	}
+	if !a.Unsaved {
+		v.adoptAttr(a)
+	}
+	if a.Generation <= v.base.generation() {
+		a = v.base.attr
+	}
+	return v.show(a)
+}
+
+// OpenGeneration returns the generation of the inode's shared view, if it has one.
+func (e *Engine) OpenGeneration(ino uint64) (generation uint64, open bool) {
+	v := e.find(ino)
+	if v == nil {
+		return 0, false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.base.attr.GetGeneration(), v.base.attr != nil
+}
+
+// show returns committed attributes with the drafts applied.
+func (v *view) show(committed *wire.Attr) *wire.Attr {
+	if v.saving == nil && v.open == nil {
+		return committed
+	}
+	a := committed.CloneVT()
+	a.Unsaved = true
+	size := v.unsaved().size(int64(a.Size))
+	if d := v.saving; d != nil && d.sent && a.Generation > v.base.generation() && !d.truncates() {
+		// The draft's appends may be in the committed size already.
+		size = max(v.size(), int64(a.Size))
+		if v.open != nil && v.open.truncates() {
+			size = v.size()
+		}
+	}
+	a.Size = uint64(size)
+	for _, d := range [...]*draft{v.saving, v.open} {
+		if d != nil {
+			d.show(a)
+		}
+	}
+	a.Stored = min(a.Stored, a.Size)
+	return a
+}
+
+func (d *draft) show(a *wire.Attr) {
+	// An estimate, erring high: tools take a file with no blocks for one big hole.
+	for _, l := range d.logs {
+		size, _ := l.state()
+		a.Stored += uint64(size)
+	}
+	if !d.written.IsZero() {
+		a.Mtime, a.Ctime = d.written.UnixNano(), d.written.UnixNano()
+	}
+}

@@ -1,0 +1,220 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Flags say how a file is opened.
+type Flags struct {
+	Read, Write, Execute bool
+	Truncate             bool // committed before the open returns
+	Exclusive            bool // for Create
+	// Private gives the handle a view of its own. That stays at one generation,
+	// under the handle's own writes, until it saves, refreshes or takes a lock.
+	Private bool
+	// Replace, for a private handle, starts it with an empty file. Others see the old
+	// contents until its first save, which takes the place of whatever is there then.
+	Replace bool
+	Stale   bool // the look-up that found the file possibly was
+}
+
+func (f Flags) writes() bool { return f.Write || f.Truncate || f.Replace }
+
+// NewFile describes a regular file to be made.
+type NewFile struct {
+	Dir         *wire.Ref
+	Name        []byte
+	Mode, Umask uint32 // permission bits
+}
+
+// Handle is one opening of a regular file. It is safe for concurrent use.
+type Handle struct {
+	view    *view
+	access  *access
+	flags   Flags
+	created bool
+	streak  streak
+	written atomic.Int64 // bytes, ever
+
+	// Guarded by view.mu.
+	doubts   uint64 // the view's count when it was opened
+	last     *draft // the newest that has work of this handle's
+	failed   error  // why it can never save again
+	reported bool   // a flush has returned that
+	closed   bool
+}
+
+var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
+
+// Open opens a regular file, and brings its shared view up to date.
+func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, f Flags) (*Handle, error) {
+	write := f.writes()
+	// Joining the view first keeps it alive, so that a save which ends while the
+	// reply is on its way cannot be missing from both.
+	v := e.acquire(file.GetIno(), f.Private)
+	asked := time.Now()
+	open := &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}
+	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
+	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
+		if readOnly := e.router.Writable(); readOnly != nil {
+			err = readOnly
+		}
+	}
+	if err == nil && reply.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
+		err = wire.IsDirectory
+	}
+	if err != nil {
+		e.release(v)
+		return nil, err
+	}
+	return v.join(ctx, caller, reply, asked, f)
+}
+
+// OpenAs is Open for reading, with a reply that the caller already has: it was
+// asked for at the given time, and this client has saved nothing to the file since.
+func (e *Engine) OpenAs(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
+	if e.find(opened.Attr.GetIno()) != nil { // it may have unsaved work, or be saving
+		return e.Open(ctx, caller, opened.Attr.Ref(), f)
+	}
+	return e.acquire(opened.Attr.GetIno(), f.Private).join(ctx, caller, opened, asked, f)
+}
+
+// Create opens the named file, making it if there is none.
+func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
+	create := &wire.Create{
+		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
+		Exclusive: f.Exclusive, Read: f.Read, Write: f.writes(),
+	}
+	asked := time.Now()
+	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: create}})
+	if err != nil {
+		return nil, err
+	}
+	return e.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, asked, f)
+}
+
+// join makes a handle from the reply that opened the file. The handle takes
+// over the caller's use of the view.
+func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
+	if e := v.engine; opened.Stale && !f.writes() && v.isBeyondReach(opened.Attr) {
+		e.release(v)
+		v = e.acquire(opened.Attr.GetIno(), true)
+	}
+	h := &Handle{view: v, access: newAccess(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
+	h.access.bind(opened)
+	v.mu.Lock()
+	h.doubts = v.doubts
+	v.mu.Unlock()
+	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
+	if err == nil && f.writes() {
+		err = h.beginWriting()
+	}
+	switch {
+	case err != nil:
+	case f.Replace:
+		err = h.edit(ctx, nil, truncation(0))
+	case f.Truncate && !h.created:
+		err = h.Truncate(ctx, 0)
+	}
+	if err != nil {
+		h.Discard()
+		return nil, err
+	}
+	return h, nil
+}
+
+// isBeyondReach reports whether the view has moved past what a site that is cut off
+// can serve. That site learned of the view's generation, but never got its contents.
+func (v *view) isBeyondReach(served *wire.Attr) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.base.generation() > served.GetGeneration() && v.base.sites != wire.BothSites
+}
+
+func (h *Handle) beginWriting() error {
+	v := h.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.checkLocks(); err != nil {
+		return err
+	}
+	v.writers = append(v.writers, h)
+	return nil
+}
+
+func (h *Handle) failure() error {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.failed
+}
+
+// Created reports whether opening the handle made the file.
+func (h *Handle) Created() bool { return h.created }
+
+// Attr returns the view's attributes, with its unsaved work.
+func (h *Handle) Attr() *wire.Attr {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.show(h.view.base.attr)
+}
+
+// Stale reports whether anything that the handle has shown may be older than the last
+// close. Once that is so, it stays so.
+func (h *Handle) Stale() bool {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.flags.Stale || h.view.doubts > h.doubts
+}
+
+// Sites returns the sites that hold the view's generation.
+func (h *Handle) Sites() wire.Sites {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.base.sites
+}
+
+// Moves counts the times that the view's bytes have changed other than by its
+// own handles' writes. A cache of those bytes is void when the count rises.
+func (h *Handle) Moves() uint64 {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	return h.view.moves
+}
+
+// Close saves the handle's work, drops its locks and releases it, even on failure.
+func (h *Handle) Close(ctx context.Context) error {
+	defer h.Discard()
+	locks := h.leaveLocks()
+	err := h.Flush(ctx)
+	for owner, held := range locks {
+		if unlocked := h.unlock(ctx, held, owner.everything()); err == nil {
+			err = unlocked
+		}
+	}
+	return err
+}
+
+// Discard releases the handle without saving. Its work is dropped, unless
+// another handle of the view saves it. Its locks are dropped in the background.
+func (h *Handle) Discard() {
+	v := h.view
+	v.mu.Lock()
+	closed := h.closed
+	h.closed = true
+	v.writers = slices.DeleteFunc(v.writers, func(w *Handle) bool { return w == h })
+	v.mu.Unlock()
+	if closed {
+		return
+	}
+	for owner, held := range h.leaveLocks() {
+		h.startUnlock(held, owner.everything(), false)
+	}
+	v.engine.release(v)
+}

@@ -1,0 +1,352 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// maxDirtyPages bounds the bytes that have been written back and not merged, over all files.
+	maxDirtyPages = 32 << 20
+	// maxTwins bounds the disk that one file's twins take. Beyond it the kernel is asked to
+	// drop its pages, and they start afresh.
+	maxTwins = 2 << 30
+
+	firstMergePause = 2 * time.Millisecond
+	lastMergePause  = 200 * time.Millisecond
+)
+
+// Pages saves what programs store through shared mappings of one file.
+//
+// The kernel writes back whole pages, though other machines may since have saved other
+// bytes of them. So Pages keeps a twin of each page as the kernel was given it, and only
+// the bytes that differ count as written. Those can be every other byte, which is too
+// fine for extents. So they are merged into the newest generation here, and saved on
+// condition that nobody has changed that range meanwhile.
+//
+// See journal/mapped-pages.md.
+type Pages struct {
+	engine    *Engine
+	dropPages func() // has the kernel write back and forget all its pages
+	pending   atomic.Bool
+
+	mu       sync.Mutex // held through a merge, which every page that is read may depend on
+	twins    *twins
+	retiring *twins // those of the pages that are being dropped
+	broken   error  // why some page has no twin
+	dirty    map[int64]*dirtyPage
+	writer   *Handle // the last to write a page back
+}
+
+// A dirtyPage has been written back. The two slices have the same length.
+type dirtyPage struct {
+	twin, stored []byte
+}
+
+// NewPages returns the Pages of a file that is open for writing.
+func (e *Engine) NewPages(dropPages func()) *Pages {
+	return &Pages{engine: e, dropPages: dropPages, twins: newTwins(e.scratch), dirty: map[int64]*dirtyPage{}}
+}
+
+// Close drops the twins. Call it once nothing can be written back, after a last Save.
+func (p *Pages) Close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.twins.close()
+	p.clearDirty()
+}
+
+// Read is ReadAt for pages that the kernel will keep.
+func (p *Pages) Read(ctx context.Context, h *Handle, pages []byte, off int64) (int, error) {
+	if p.isDirty(off, off+int64(len(pages))) {
+		if err := p.Save(ctx); err != nil {
+			return 0, err
+		}
+	}
+	n, err := h.ReadAt(ctx, pages, off)
+	if err == nil {
+		clear(pages[n:]) // as the kernel does
+		p.Wrote(pages, off)
+	}
+	return n, err
+}
+
+func (p *Pages) isDirty(from, to int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for at := from - from%pageSize; at < to && len(p.dirty) > 0; at += pageSize {
+		if p.dirty[at] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// Wrote notes bytes that the kernel has in its pages, and that the file has too.
+func (p *Pages) Wrote(data []byte, off int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.keepTwins(data, off)
+}
+
+func (p *Pages) keepTwins(data []byte, off int64) {
+	if err := errors.Join(p.twins.write(data, off), p.retiring.update(data, off)); err != nil && p.broken == nil {
+		p.broken = spoolError(err)
+	}
+	if p.twins.size < maxTwins || p.retiring != nil {
+		return
+	}
+	p.retiring, p.twins = p.twins, newTwins(p.engine.scratch)
+	p.engine.spawn(func() {
+		p.dropPages()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.retiring.close()
+		p.retiring = nil
+	})
+}
+
+// WriteBack takes whole pages, of which the last may end with the file.
+func (p *Pages) WriteBack(ctx context.Context, h *Handle, pages []byte, off int64) error {
+	if err := p.takePages(h, pages, off); err != nil || p.engine.dirtyPages.Load() < maxDirtyPages {
+		return err
+	}
+	return p.Save(ctx)
+}
+
+func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.broken != nil {
+		return p.broken
+	}
+	at := off
+	for stored := range slices.Chunk(pages, int(pageSize)) {
+		page := p.dirty[at]
+		if page == nil {
+			twin, err := p.twinOf(at, stored)
+			if err != nil {
+				return spoolError(err)
+			}
+			page = &dirtyPage{twin: twin, stored: bytes.Clone(twin)}
+			p.dirty[at] = page
+			p.engine.dirtyPages.Add(pageSize)
+		}
+		page.update(stored)
+		at += pageSize
+	}
+	p.writer = h
+	p.pending.Store(true)
+	p.keepTwins(pages, off)
+	return nil
+}
+
+// twinOf returns a page's twin. If it has none, every byte is to count as written.
+func (p *Pages) twinOf(at int64, stored []byte) ([]byte, error) {
+	twin := make([]byte, pageSize)
+	for _, t := range [...]*twins{p.twins, p.retiring} {
+		if t.has(at) {
+			return twin, t.read(twin, at)
+		}
+	}
+	for i, b := range stored {
+		twin[i] = ^b
+	}
+	return twin, nil
+}
+
+// update takes the page's newest bytes. One that has been changed stays so, even if it has
+// been changed back: another machine may have saved something else there before that.
+func (d *dirtyPage) update(stored []byte) {
+	for i, b := range stored {
+		if d.stored[i] != b {
+			d.stored[i], d.twin[i] = b, ^b
+		}
+	}
+}
+
+// changed returns the range from the page's first changed byte to its last.
+func (d *dirtyPage) changed() (from, to int64) {
+	to = pageSize
+	for from < to && d.stored[from] == d.twin[from] {
+		from++
+	}
+	for from < to && d.stored[to-1] == d.twin[to-1] {
+		to--
+	}
+	return from, to
+}
+
+func (p *Pages) clearDirty() {
+	p.engine.dirtyPages.Add(-pageSize * int64(len(p.dirty)))
+	clear(p.dirty)
+	p.writer = nil
+	p.pending.Store(false)
+}
+
+// Save saves all that has been written back. It must come before anything else that reads
+// or changes the file, and costs nothing if there is none. If ctx ends, the save goes on.
+// If it fails, so do the file's writers. A nil Pages has nothing to save.
+func (p *Pages) Save(ctx context.Context) error {
+	if p == nil || !p.pending.Load() {
+		return nil
+	}
+	var err error
+	done := make(chan struct{})
+	p.engine.spawn(func() {
+		defer close(done)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if h := p.writer; h != nil {
+			if err = p.merge(p.engine.ctx, h); err != nil {
+				h.view.failWriters(err)
+			}
+			p.clearDirty()
+		}
+	})
+	if interrupted := await(ctx, done); interrupted != nil {
+		return interrupted
+	}
+	return err
+}
+
+// merge goes on for as long as it loses races, since each is won by someone.
+func (p *Pages) merge(ctx context.Context, h *Handle) error {
+	spans := p.spans()
+	if len(spans) == 0 {
+		return nil
+	}
+	if err := h.Save(ctx); err != nil { // these writes came earlier
+		return err
+	}
+	for pause := firstMergePause; len(spans) > 0; {
+		rest, err := p.tryMerge(ctx, h, spans)
+		switch {
+		case err == nil:
+			spans = rest
+		case !errors.Is(err, wire.Changed):
+			return err
+		case !wait.Sleep(ctx, rand.N(pause)):
+			return interrupted(ctx)
+		default:
+			pause = min(2*pause, lastMergePause)
+		}
+	}
+	return nil
+}
+
+// A span is a range of adjacent dirty pages, from the first changed byte to the last.
+type span struct{ from, to int64 }
+
+func (p *Pages) spans() (spans []span) {
+	for _, at := range slices.Sorted(maps.Keys(p.dirty)) {
+		from, to := p.dirty[at].changed()
+		switch last := len(spans) - 1; {
+		case from == to:
+		case last >= 0 && spans[last].to > at-pageSize:
+			spans[last].to = at + to
+		default:
+			spans = append(spans, span{at + from, at + to})
+		}
+	}
+	return spans
+}
+
+// tryMerge saves as many of the spans as one save can, and returns the rest. It works in a
+// private view, which stays at the generation that it has read.
+func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
+	w := &Handle{view: p.engine.acquire(h.view.ino, true), access: h.access, flags: Flags{Write: true, Private: true}}
+	defer w.Discard()
+	if err := w.Refresh(ctx); err != nil {
+		return nil, err
+	}
+	spans, rest = w.view.firstSave(spans)
+	return rest, p.mergeInto(ctx, h, w, spans)
+}
+
+// firstSave splits spans where they would replace too many extents.
+func (v *view) firstSave(spans []span) (first, rest []span) {
+	room := wire.MaxFingerprinted / 2 // an earlier write of the save may split an extent
+	for i, s := range spans {
+		pieces, _, _ := v.locate(s.from, s.to-s.from)
+		if len(pieces) > room {
+			cut := pieces[room].off
+			return append(spans[:i:i], span{s.from, cut}), append([]span{{cut, s.to}}, spans[i+1:]...)
+		}
+		room -= len(pieces)
+	}
+	return spans, nil
+}
+
+func (p *Pages) mergeInto(ctx context.Context, h, w *Handle, spans []span) error {
+	before := w.Attr().Generation
+	merged := make([][]byte, len(spans))
+	reads, reading := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelFetches)
+	for i, s := range spans {
+		reads.Go(func() error {
+			data := make([]byte, s.to-s.from)
+			n, err := w.ReadAt(reading, data, s.from)
+			merged[i] = p.overlay(data[:n], s.from) // what lies beyond a truncation is gone
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for i, s := range spans {
+		if err := w.WriteAt(ctx, merged[i], s.from); err != nil {
+			return err
+		}
+	}
+	w.view.mu.Lock()
+	if d := w.view.open; d != nil {
+		d.guarded = true
+	}
+	w.view.mu.Unlock()
+	if err := w.Flush(ctx); err != nil || h.view.takeOwnSave(before, w) {
+		return err
+	}
+	return h.Refresh(ctx)
+}
+
+// overlay puts the changed bytes into data, which is the file from off on.
+func (p *Pages) overlay(data []byte, off int64) []byte {
+	for done := int64(0); done < int64(len(data)); {
+		within := (off + done) % pageSize
+		page, part := p.dirty[off+done-within], data[done:min(done+pageSize-within, int64(len(data)))]
+		for i := range part {
+			if b := page.stored[within+int64(i)]; b != page.twin[within+int64(i)] {
+				part[i] = b
+			}
+		}
+		done += int64(len(part))
+	}
+	return data
+}
+
+// takeOwnSave moves the view to what a merge has saved, if nobody else's save came before
+// or after it. That is not counted as a move, since the kernel's pages have those bytes.
+func (v *view) takeOwnSave(before uint64, saver *Handle) bool {
+	attr, sites := saver.Attr(), saver.Sites()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.saving != nil || v.base.generation() != before || attr.Generation != before+1 {
+		return false
+	}
+	v.adopt(sighting{attr: attr})
+	v.base.sites = sites
+	return true
+}

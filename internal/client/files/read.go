@@ -1,0 +1,198 @@
+package files
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	maxFetch        = 2 << 20 // bytes in one request to a store
+	parallelFetches = 64      // for one read
+	maxRelocations  = 3       // of one range of a read
+)
+
+// ReadAt fills p from the view at an offset. It returns fewer bytes only at the
+// end of the file, and that is no error. All come from one state of the view.
+func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
+	if off < 0 {
+		return 0, wire.Errorf(wire.Invalid, "a negative offset")
+	}
+	if !h.access.read {
+		return 0, wire.Errorf(wire.AccessDenied, "the file is not open for reading")
+	}
+	relocations := map[int64]int{}
+	for range maxChases {
+		pieces, end, err := h.locate(ctx, off, int64(len(p)))
+		if err != nil || end <= off {
+			return 0, err
+		}
+		h.readAhead(off, end)
+		err = h.gather(ctx, p[:end-off], off, pieces)
+		lost, ok := errors.AsType[*lostPiece](err)
+		switch {
+		case err == nil:
+			return int(end - off), nil
+		case !ok:
+			return 0, err
+		case lost.error == errFreed: // saved meanwhile, so the base has it now
+			continue
+		}
+		if relocations[lost.off]++; relocations[lost.off] > maxRelocations {
+			return 0, lost.error
+		}
+		expired := errors.Is(err, wire.Unauthorized)
+		if err := h.relocate(ctx, lost.off); err != nil {
+			return 0, err
+		}
+		if !expired && h.stillAt(lost.piece) {
+			return 0, lost.error
+		}
+	}
+	return 0, errChangingTooFast
+}
+
+// lostPiece is the failure of a piece that may by now be found elsewhere.
+type lostPiece struct {
+	piece
+	error
+}
+
+func (l *lostPiece) Unwrap() error { return l.error }
+
+// stillAt reports whether the view knows of no other place for a piece.
+func (h *Handle) stillAt(p piece) bool {
+	pieces, _, gap := h.view.locate(p.off, 1)
+	return gap < 0 && len(pieces) == 1 && pieces[0].log == p.log && pieces[0].blob.EqualVT(p.blob)
+}
+
+// locate returns the pieces of a range, and where the range ends within the
+// file. If a page of the layout is missing, gap is an offset in it; else -1.
+func (v *view) locate(off, length int64) (pieces []piece, end, gap int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	unsaved := v.unsaved()
+	end, gap = unsaved.size(v.base.size()), -1
+	if length < end-off {
+		end = off + length
+	}
+	if off < end {
+		pieces = unsaved.over(v.base.locator(&gap), v.base.size())(nil, off, end)
+	}
+	return pieces, end, gap
+}
+
+// locate is view.locate, with whatever has to be fetched first.
+func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
+	v := h.view
+	v.mu.Lock()
+	// The view's own save, as yet unanswered, is nothing to catch up with.
+	behind := !v.private && v.newest > v.base.generation() && (v.saving == nil || !v.saving.sent)
+	v.mu.Unlock()
+	if behind {
+		if err := h.Refresh(ctx); err != nil {
+			return nil, 0, err
+		}
+	}
+	for chases, last := 0, int64(-1); chases < maxChases; {
+		pieces, end, gap := v.locate(off, length)
+		if gap < 0 {
+			return pieces, end, nil
+		}
+		if gap <= last {
+			chases++
+		}
+		last = gap
+		if err := h.relocate(ctx, gap); err != nil {
+			return nil, 0, err
+		}
+	}
+	return nil, 0, errChangingTooFast
+}
+
+// gather fills p, which is the file from off on, from the pieces.
+func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece) error {
+	var remote []piece
+	next := off
+	for _, x := range pieces {
+		clear(p[next-off : x.off-off])
+		next = x.end()
+		if x.log == nil {
+			for ; x.length > maxFetch; x = x.clip(x.off+maxFetch, next) {
+				remote = append(remote, x.clip(x.off, x.off+maxFetch))
+			}
+			remote = append(remote, x)
+		} else if err := x.log.read(p[x.off-off:next-off], x.at); err == errFreed {
+			remote = append(remote, x)
+		} else if err != nil {
+			return err
+		}
+	}
+	clear(p[next-off:])
+	if len(remote) == 1 {
+		return h.fetch(ctx, p[remote[0].off-off:remote[0].end()-off], remote[0], true)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFetches)
+	dense := h.view.engine.recent.density(remote)
+	for _, x := range remote {
+		group.Go(func() error { return h.fetch(ctx, p[x.off-off:x.end()-off], x, dense(x)) })
+	}
+	return group.Wait()
+}
+
+// fetch fills p from a piece that is on the stores. Nearby says whether the
+// bytes around it are likely to be wanted too.
+func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) error {
+	blob := x.blob
+	if x.log != nil {
+		if blob = x.log.stored(ctx); blob == nil {
+			return &lostPiece{x, errFreed}
+		}
+	}
+	err := h.readBlob(ctx, blob, p, x.at, nearby)
+	if errors.Is(err, wire.Damaged) || errors.Is(err, wire.Unreachable) || errors.Is(err, wire.Unauthorized) {
+		return &lostPiece{x, err}
+	}
+	return err
+}
+
+// SeekData returns the first offset from off on that is not in a hole, or -1 if there is none.
+func (h *Handle) SeekData(ctx context.Context, off int64) (int64, error) {
+	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
+		pieces, end, err := h.locate(ctx, off, window)
+		switch {
+		case err != nil || end <= off:
+			return -1, err
+		case len(pieces) > 0:
+			return pieces[0].off, nil
+		}
+		off = end
+	}
+	return -1, nil
+}
+
+// SeekHole returns the first offset from off on that is in a hole or at the end
+// of the file, or -1 if off is not within the file.
+func (h *Handle) SeekHole(ctx context.Context, off int64) (int64, error) {
+	hole := int64(-1)
+	for window := int64(64 << 10); off >= 0; window = min(2*window, 1<<61) {
+		pieces, end, err := h.locate(ctx, off, window)
+		if err != nil || end <= off {
+			return hole, err
+		}
+		for _, p := range pieces {
+			if p.off > off {
+				break
+			}
+			off = p.end()
+		}
+		if hole = off; off < end {
+			break
+		}
+	}
+	return hole, nil
+}

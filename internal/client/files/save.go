@@ -1,0 +1,316 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// maxRounds bounds how often one save is amended and sent again.
+const maxRounds = 8
+
+// Flush is close(2). It returns nil once all that this handle has written is
+// safe, whoever's save took it along, and costs nothing if that is so already.
+// If ctx ends, the save goes on. That of a private handle is dropped if the handle
+// is released before the commit has been sent.
+func (h *Handle) Flush(ctx context.Context) error {
+	v := h.view
+	v.mu.Lock()
+	v.forfeitLocks()
+	d, err := h.last, h.failed
+	if err == nil && d != nil {
+		v.want(d)
+	}
+	v.mu.Unlock()
+	if err == nil {
+		err = d.outcome(ctx)
+	}
+	if err != nil {
+		v.mu.Lock()
+		h.reported = h.failed != nil
+		v.mu.Unlock()
+	}
+	return err
+}
+
+// Save is like Flush, but for the work of every handle of the view.
+func (h *Handle) Save(ctx context.Context) error {
+	if err := h.view.sync(ctx); err != nil {
+		return cmp.Or(h.Flush(ctx), err)
+	}
+	return h.Flush(ctx)
+}
+
+// Sync is fsync(2). It saves, and brings the view up to date with others' saves, since
+// that is how MPI programs pass data between machines.
+func (h *Handle) Sync(ctx context.Context) error {
+	v := h.view
+	v.mu.Lock()
+	unsaved := v.open != nil
+	v.mu.Unlock()
+	if err := h.Save(ctx); err != nil || unsaved { // a save's answer is the newest generation
+		return err
+	}
+	return h.Refresh(ctx)
+}
+
+// SaveBeforeChange saves what this client has written to a file, ahead of a change to its
+// names or attributes. It fails if written bytes have been lost and their writer has yet
+// to hear of it: a rename would then publish half a file.
+func (e *Engine) SaveBeforeChange(ctx context.Context, ino uint64) error {
+	v := e.find(ino)
+	if v == nil {
+		return nil
+	}
+	if err := v.sync(ctx); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, h := range v.writers {
+		if h.failed != nil && !h.reported {
+			return h.failed
+		}
+	}
+	return nil
+}
+
+func (v *view) sync(ctx context.Context) error {
+	v.mu.Lock()
+	d := cmp.Or(v.open, v.saving) // if the earlier one fails, so does the later
+	if d != nil {
+		v.want(d)
+	}
+	v.mu.Unlock()
+	return d.outcome(ctx)
+}
+
+func (d *draft) outcome(ctx context.Context) error {
+	if d == nil {
+		return nil
+	}
+	if !isClosed(d.done) {
+		if err := await(ctx, d.done); err != nil {
+			return err
+		}
+	}
+	return d.err
+}
+
+// want asks for a draft to be saved, if it is still open.
+func (v *view) want(d *draft) {
+	if d != v.open {
+		return
+	}
+	d.wanted = true
+	if !v.saverRuns && v.engine.retain(v) {
+		v.saverRuns = true
+		v.engine.spawn(v.saveDrafts)
+	}
+}
+
+// saveDrafts saves drafts in turn for as long as they are wanted. Callers that
+// arrive during one save share the next.
+func (v *view) saveDrafts() {
+	defer v.engine.release(v)
+	for s := v.freeze(); s != nil; s = v.freeze() {
+		reply, err := s.commit(v.engine.ctx)
+		v.conclude(s, reply, err)
+	}
+}
+
+// save is a draft on its way to being committed.
+type save struct {
+	view   *view
+	draft  *draft
+	author *Handle
+	edits  []*wire.Edit
+	logs   []*log // that the edits use
+
+	inline  bool // the logs' bytes rode in the last request
+	refused bool // the primary had no room for them
+}
+
+// freeze takes the open draft for saving, or returns nil if it is not wanted.
+func (v *view) freeze() *save {
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	d := v.open
+	if d == nil || !d.wanted {
+		v.saverRuns = false
+		return nil
+	}
+	v.saving, v.open = d, nil
+	close(d.frozen)
+	for _, l := range d.logs {
+		l.seal(false)
+	}
+	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1]}
+	s.edits, s.logs = d.layers.edits()
+	if d.guarded {
+		v.base.guard(s.edits)
+	}
+	return s
+}
+
+// conclude replaces the draft that was being saved with its outcome.
+func (v *view) conclude(s *save, reply *wire.Reply, err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.saving = nil
+	if err != nil {
+		if !errors.Is(err, wire.Changed) {
+			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
+		}
+		v.moves++
+		v.failOpen(err)
+	} else {
+		s.draft.made = reply.Made
+		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.edits) == 0 {
+			v.moves++
+		}
+		if v.creation != nil {
+			v.creation = nil
+			s.author.access.bind(reply)
+		}
+		v.adopt(sightingOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
+	}
+	s.draft.finish(err)
+}
+
+// commit brings the logs to the stores and the edits to the primary. A round
+// that ends in one of the errors handled here has changed nothing.
+func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
+	for round := range maxRounds {
+		var uploads []*upload
+		reply, uploads, err = s.round(ctx)
+		switch {
+		case errors.Is(err, wire.SessionExpired):
+		case errors.Is(err, wire.NeedsCopy) && s.inline:
+			s.refused = true
+		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
+			// The pause also lets news of a change of mode arrive.
+			if !wait.Sleep(ctx, 10*time.Millisecond<<round) {
+				return nil, interrupted(ctx)
+			}
+			if errors.Is(err, wire.NeedsCopy) {
+				s.topUp(uploads)
+			}
+		default:
+			return reply, err
+		}
+	}
+	return nil, err
+}
+
+func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
+	v, e := s.view, s.view.engine
+	if err := e.router.Writable(); err != nil {
+		return nil, nil, err
+	}
+	session, err := e.router.Session(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	uploads, err := s.bring(ctx, session)
+	if err != nil {
+		return nil, nil, err
+	}
+	req, err := s.request(session, uploads)
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := e.router.Do(ctx, req)
+	if err != nil {
+		v.mu.Lock()
+		s.draft.sent = false
+		v.mu.Unlock()
+	}
+	return reply, uploads, err
+}
+
+// bring makes the logs ready to be committed under the given session. Unless they
+// can ride in the request, it waits until they are on the stores.
+func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*upload, error) {
+	v, e := s.view, s.view.engine
+	v.mu.Lock()
+	v.numberFor(session)
+	t := v.target(s.author)
+	v.mu.Unlock()
+
+	s.inline = false
+	if len(s.logs) == 1 && !s.refused {
+		if small := s.logs[0].offer(session, e.router.InlineLimit()); small != nil {
+			s.inline = true
+			return []*upload{{result: small}}, nil
+		}
+	}
+	uploads := make([]*upload, len(s.logs))
+	for i, l := range s.logs {
+		uploads[i] = e.uploading(l, t)
+	}
+	for _, u := range uploads {
+		if err := e.finished(ctx, u); err != nil {
+			return nil, err
+		}
+		if u.session != session {
+			return nil, wire.SessionExpired
+		}
+	}
+	return uploads, nil
+}
+
+// request builds the commit. It is bound to the session, so that the primary
+// refuses it if locks have been lost that the client does not yet know of.
+func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Request, error) {
+	v, d := s.view, s.draft
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.forfeitLocks()
+	switch {
+	case d.lost, v.private && v.engine.CheckLocks(v.ino) != nil:
+		return nil, errLocksLost
+	case v.private && s.author.closed: // its caller gave up, and may have saved something newer since
+		return nil, errDiscarded
+	}
+	d.sent = true
+	// Any other view can fetch the layout when it comes to read.
+	pinned := v.private && s.author.flags.Read
+	body := &wire.Save{Edits: s.edits, Brief: !pinned}
+	for _, u := range uploads {
+		body.Uploads = append(body.Uploads, u.result)
+	}
+	req := &wire.Request{Session: session.ID(), Caller: s.author.access.caller, Expect: d.expect}
+	if v.creation != nil {
+		req.Op = &wire.Request_Create{Create: v.creation.request(v.ino, body)}
+	} else {
+		body.File, body.Grant = s.author.access.ref(), s.author.access.held()
+		req.Op = &wire.Request_Save{Save: body}
+	}
+	return req, nil
+}
+
+// topUp starts more copies of the uploads that were made for another mode. If
+// none was, a store has lost one of them, and there is no telling which.
+func (s *save) topUp(uploads []*upload) {
+	v, e := s.view, s.view.engine
+	v.mu.Lock()
+	t := v.target(s.author)
+	v.mu.Unlock()
+	sites := e.router.Sites()
+	outdated := func(u *upload) bool { return u.sites != sites }
+	some := slices.ContainsFunc(uploads, outdated)
+	for i, u := range uploads {
+		if !some || outdated(u) {
+			e.topUp(s.logs[i], t, u)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package files
+
+import (
+	"context"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// AttrUpdate is truncate, chmod, chown and utimes, in any combination.
+type AttrUpdate struct {
+	Change *wire.AttrChange
+	Size   *uint64
+	Handle *Handle // through which the call was made, if that is known
+}
+
+// SetAttr changes an inode's attributes, whether it is open or not, and returns once that
+// is committed.
+func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Ref, u AttrUpdate) (*wire.Attr, error) {
+	change := &wire.AttrChange{}
+	if u.Change != nil {
+		change = u.Change.CloneVT()
+	}
+	if u.Size != nil {
+		attr, err := e.resize(ctx, caller, file, u.Handle, int64(*u.Size))
+		change.MtimeNow = false // resizing does that
+		if err != nil || change.SizeVT() == 0 {
+			return attr, err
+		}
+	}
+	// A save sets the file's times and may clear its set-ID bits, so it must not come after.
+	if err := e.SaveBeforeChange(ctx, file.GetIno()); err != nil {
+		return nil, err
+	}
+	set := &wire.SetAttr{File: file, Change: change}
+	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
+	if err != nil {
+		return nil, err
+	}
+	return e.Overlay(reply.Attr), nil
+}
+
+func (e *Engine) resize(ctx context.Context, caller *wire.Caller, file *wire.Ref, h *Handle, size int64) (*wire.Attr, error) {
+	if h == nil {
+		var err error
+		if h, err = e.Open(ctx, caller, file, Flags{Write: true}); err != nil {
+			return nil, err
+		}
+		defer h.Discard()
+	}
+	if err := h.Truncate(ctx, size); err != nil {
+		return nil, err
+	}
+	return h.Attr(), nil
+}

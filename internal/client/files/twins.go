@@ -1,0 +1,82 @@
+package files
+
+import (
+	"io"
+	"os"
+
+	"github.com/twinfs/twinfs/internal/client/files/spool"
+)
+
+var pageSize = int64(os.Getpagesize())
+
+// pagesPerWord is how many pages one entry of twins.known speaks for.
+const pagesPerWord = 64
+
+// twins holds copies of some of a file's pages, at their own offsets in a sparse file on
+// this machine. A nil twins has none.
+type twins struct {
+	create func() (spool.File, error)
+	file   spool.File       // nil until it is needed
+	known  map[int64]uint64 // a bit for each page that it has
+	size   int64
+	closed bool
+}
+
+func newTwins(create func() (spool.File, error)) *twins {
+	return &twins{create: create, known: map[int64]uint64{}}
+}
+
+func bitOf(at int64) (word int64, bit uint64) {
+	return at / pageSize / pagesPerWord, 1 << (at / pageSize % pagesPerWord)
+}
+
+func (t *twins) has(at int64) bool {
+	word, bit := bitOf(at)
+	return t != nil && t.known[word]&bit != 0
+}
+
+// write changes the twins in a range, and adds those of the pages that it covers whole.
+func (t *twins) write(data []byte, off int64) (err error) {
+	if t.closed {
+		return nil
+	}
+	if t.file == nil {
+		if t.file, err = t.create(); err != nil {
+			return err
+		}
+	}
+	if err := t.update(data, off); err != nil {
+		return err
+	}
+	first := (off + pageSize - 1) / pageSize * pageSize
+	for at := first; at+pageSize <= off+int64(len(data)); at += pageSize {
+		if word, bit := bitOf(at); t.known[word]&bit == 0 {
+			t.known[word] |= bit
+			t.size += pageSize
+		}
+	}
+	return nil
+}
+
+// update changes the twins in a range, and adds none.
+func (t *twins) update(data []byte, off int64) error {
+	if t == nil || t.file == nil {
+		return nil
+	}
+	_, err := t.file.WriteAt(data, off)
+	return err
+}
+
+func (t *twins) read(page []byte, at int64) error {
+	if _, err := t.file.ReadAt(page, at); err != io.EOF {
+		return err
+	}
+	return io.ErrUnexpectedEOF
+}
+
+func (t *twins) close() {
+	if t.file != nil {
+		t.file.Close()
+	}
+	t.file, t.known, t.closed = nil, nil, true
+}

@@ -1,0 +1,206 @@
+package files
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// view is a file as some handles see it. All of a mount's handles of one inode
+// share a view; a private one has a single handle, and moves only when asked.
+type view struct {
+	engine  *Engine
+	private bool
+
+	writing  sync.Mutex // held through each edit, so that a save cannot split one
+	ordering sync.Mutex // keeps lock requests in the order of their bookkeeping
+
+	mu        sync.Mutex
+	ino       uint64    // changes only while creation is set
+	creation  *creation // of a Put, until its save has made the file
+	base      base
+	newest    uint64 // a later generation than the base's that has been seen to exist
+	moves     uint64
+	doubts    uint64 // how many possibly stale answers it has been given
+	saving    *draft
+	open      *draft
+	saverRuns bool // a goroutine is saving drafts
+	writers   []*Handle
+	locks     map[lockOwner]*heldLock
+}
+
+// unsaved returns the edits that lie on the base.
+func (v *view) unsaved() stack {
+	switch {
+	case v.saving == nil && v.open == nil:
+		return nil
+	case v.saving == nil:
+		return v.open.layers
+	case v.open == nil:
+		return v.saving.layers
+	}
+	return slices.Concat(v.saving.layers, v.open.layers)
+}
+
+func (v *view) size() int64 { return v.unsaved().size(v.base.size()) }
+
+// sighting is a server's account of the file.
+type sighting struct {
+	attr   *wire.Attr
+	layout *wire.Layout
+	from   int64
+	asked  time.Time // if known
+	stale  bool
+}
+
+func sightingOf(reply *wire.Reply, from int64) sighting {
+	return sighting{attr: reply.Attr, layout: reply.Layout, from: from, stale: reply.Stale}
+}
+
+func (s sighting) askedAt(t time.Time) sighting {
+	s.asked = t
+	return s
+}
+
+// catchUp brings the view up to a sighting that has just arrived.
+func (v *view) catchUp(ctx context.Context, s sighting) error {
+	v.mu.Lock()
+	if d := v.saving; d != nil && d.sent && s.attr.GetGeneration() > v.base.generation() {
+		// The sighting may include the draft, and only the draft's own reply can tell.
+		v.mu.Unlock()
+		if err := await(ctx, d.done); err != nil {
+			return err
+		}
+		v.mu.Lock()
+	}
+	defer v.mu.Unlock()
+	if s.stale {
+		v.doubts++
+	}
+	before := v.base.attr
+	v.adopt(s)
+	if before != nil && before.Generation != v.base.generation() {
+		v.moves++
+	}
+	return nil
+}
+
+// adopt takes from a sighting whatever is not older than the base.
+func (v *view) adopt(s sighting) {
+	b := &v.base
+	generation := s.attr.GetGeneration()
+	// A current answer to a later question cannot be older, unless an operator has
+	// promoted a stale site, or the base was never committed. Then it is from a history
+	// that was given up.
+	doubted := generation < b.generation() || generation == b.generation() && b.unsure && !v.private
+	rewound := !s.stale && s.asked.After(b.adopted) && doubted
+	if rewound {
+		v.moves++
+	}
+	switch {
+	case b.attr == nil || generation > b.generation() || rewound:
+		*b = base{attr: s.attr, held: b.held, adopted: time.Now(), unsure: s.stale}
+	case generation < b.generation():
+		return
+	default:
+		v.adoptAttr(s.attr)
+		if s.layout.GetVersion() < b.held {
+			return
+		}
+		if s.layout.GetVersion() > b.held && !v.private {
+			b.pages = nil // so that the old blobs are no longer held
+		}
+	}
+	if s.layout != nil {
+		b.add(s.from, s.layout)
+	}
+}
+
+// adoptAttr takes attributes that came without a layout.
+func (v *view) adoptAttr(a *wire.Attr) {
+	switch {
+	case a.Generation > v.base.generation():
+		v.newest = max(v.newest, a.Generation)
+	case a.Generation == v.base.generation(): // ctime is no guide: clocks may step
+		v.base.attr = a
+	}
+}
+
+// Refresh brings the view up to the last close on any machine.
+func (h *Handle) Refresh(ctx context.Context) error {
+	v := h.view
+	v.mu.Lock()
+	newest := v.newest
+	v.mu.Unlock()
+	s, err := h.access.look(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if err := h.moveTo(ctx, s); err != nil {
+		return err
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.newest == newest {
+		v.newest = 0 // even if a stale server could not show it: do not ask at every read
+	}
+	return nil
+}
+
+// maxChases bounds how often a call starts again because the file changed under it.
+const maxChases = 64
+
+var errChangingTooFast = wire.Errorf(wire.Unreachable, "the file changes faster than its layout can be fetched")
+
+// moveTo is catchUp, and for a private reader also fetches the whole layout:
+// servers keep only the newest, so later would be too late.
+func (h *Handle) moveTo(ctx context.Context, s sighting) error {
+	v := h.view
+	for chases := 0; chases < maxChases; {
+		if err := v.catchUp(ctx, s); err != nil || !v.private || !h.access.read {
+			return err
+		}
+		v.mu.Lock()
+		gap, found := v.base.firstGap()
+		v.mu.Unlock()
+		if !found {
+			return nil
+		}
+		last := s
+		var err error
+		if s, err = h.access.look(ctx, gap); err != nil {
+			return err
+		}
+		if s.attr.GetGeneration() != last.attr.GetGeneration() || gap == last.from {
+			chases++
+		}
+	}
+	return errChangingTooFast
+}
+
+// relocate asks again where the bytes from an offset on are. A private view keeps
+// its generation, and a shared one moves to the newest.
+func (h *Handle) relocate(ctx context.Context, from int64) error {
+	s, err := h.access.look(ctx, from)
+	if err != nil {
+		return err
+	}
+	v := h.view
+	if !v.private {
+		return v.catchUp(ctx, s)
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if s.attr.GetGeneration() == v.base.generation() {
+		v.adopt(s)
+		return nil
+	}
+	if _, known := v.base.pageAt(from); !known {
+		return wire.Errorf(wire.Gone, "generation %d has been replaced", v.base.generation())
+	}
+	v.base.learnCopies(s.layout)
+	return nil
+}

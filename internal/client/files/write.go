@@ -1,0 +1,259 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// WriteAt writes all of p at an offset, or none of it. It waits while the
+// stores are too far behind.
+func (h *Handle) WriteAt(ctx context.Context, p []byte, off int64) error {
+	if err := checkRange(off, int64(len(p))); err != nil || len(p) == 0 {
+		return err
+	}
+	return h.edit(ctx, p, func(d *draft, pieces []piece) {
+		at := off
+		for _, p := range pieces {
+			p.off = at
+			d.top(false).put(p)
+			at = p.end()
+		}
+	})
+}
+
+// Append writes p at the end of the file as it will be when the write is saved.
+func (h *Handle) Append(ctx context.Context, p []byte) error {
+	h.view.mu.Lock()
+	size := h.view.size()
+	h.view.mu.Unlock()
+	if err := checkRange(size, int64(len(p))); err != nil || len(p) == 0 {
+		return err
+	}
+	return h.edit(ctx, p, func(d *draft, pieces []piece) {
+		for _, p := range pieces {
+			d.top(true).append(p)
+		}
+	})
+}
+
+// Truncate sets the size, and saves. Left for a later save, it would erase what other
+// machines had saved meanwhile.
+func (h *Handle) Truncate(ctx context.Context, size int64) error {
+	if err := checkRange(size, 0); err != nil {
+		return err
+	}
+	return h.editAndSave(ctx, truncation(size))
+}
+
+// Allocate is fallocate(2), and saves. It makes a range a hole if zero is set, and makes
+// the file long enough to have the range if extend is.
+func (h *Handle) Allocate(ctx context.Context, off, length int64, zero, extend bool) error {
+	if err := checkRange(off, length); err != nil || length == 0 || !zero && !extend {
+		return err
+	}
+	return h.editAndSave(ctx, func(d *draft, _ []piece) {
+		if zero {
+			d.top(false).put(piece{off: off, length: length})
+		}
+		if extend {
+			d.top(false).extend(off + length)
+		}
+	})
+}
+
+func truncation(size int64) func(*draft, []piece) {
+	return func(d *draft, _ []piece) {
+		if size == keepAll {
+			d.top(false).extend(size)
+		} else {
+			d.top(false).truncate(size)
+		}
+	}
+}
+
+func (h *Handle) editAndSave(ctx context.Context, record func(*draft, []piece)) error {
+	if err := h.edit(ctx, nil, record); err != nil {
+		return err
+	}
+	return h.Flush(ctx)
+}
+
+func checkRange(off, length int64) error {
+	switch {
+	case off < 0 || length < 0:
+		return wire.Errorf(wire.Invalid, "a negative offset or length")
+	case length > math.MaxInt64-off:
+		return wire.TooLarge
+	}
+	return nil
+}
+
+// edit logs data, and then lets record add the edit to the open draft.
+func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []piece)) error {
+	if !h.flags.writes() {
+		return wire.Errorf(wire.AccessDenied, "the file is not open for writing")
+	}
+	if err := h.view.engine.router.Writable(); err != nil {
+		return err
+	}
+	if err := h.checkQuota(ctx, len(data)); err != nil {
+		return err
+	}
+	for emptied := false; ; {
+		if err := h.awaitRoom(ctx); err != nil {
+			return err
+		}
+		err := h.tryEdit(data, record)
+		switch {
+		case err == errDraftFull:
+		case errors.Is(err, wire.NoSpace) && !emptied:
+			emptied = true
+			if err := h.emptySpool(ctx); err != nil {
+				return err
+			}
+		default:
+			return err
+		}
+	}
+}
+
+var errDraftFull = errors.New("other writers filled the draft first")
+
+func (h *Handle) tryEdit(data []byte, record func(*draft, []piece)) error {
+	v := h.view
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := h.refusal(); err != nil {
+		return err
+	}
+	d := v.draftFor(h)
+	if d.full(v.engine.limits) {
+		return errDraftFull
+	}
+	pieces := make([]piece, 0, 1)
+	for len(data) > 0 {
+		n := min(int64(len(data)), v.engine.limits.blob)
+		l, t := v.logFor(d, n), v.target(h)
+		v.mu.Unlock()
+		p, err := l.append(data[:n])
+		v.engine.uploadEarly(l, t)
+		v.mu.Lock()
+		if v.open != d {
+			return d.err
+		}
+		if err != nil {
+			return err
+		}
+		pieces, data = append(pieces, p), data[n:]
+	}
+	record(d, pieces)
+	return nil
+}
+
+// refusal returns why the handle takes no more edits, if it does not.
+func (h *Handle) refusal() error {
+	if h.closed {
+		return errHandleClosed
+	}
+	return h.failed
+}
+
+func (v *view) target(h *Handle) target {
+	if v.creation != nil {
+		return target{ino: v.ino, user: h.access.caller.GetUid()}
+	}
+	return target{ino: v.ino, access: h.access}
+}
+
+// logFor returns a log of the draft's with room for n more bytes.
+func (v *view) logFor(d *draft, n int64) *log {
+	e := v.engine
+	if len(d.logs) > 0 {
+		l := d.logs[len(d.logs)-1]
+		size, sealed := l.state()
+		crowded := size > e.limits.lead && e.space.spooled.Load() > spoolLimit
+		if !sealed && !crowded && size+n <= e.limits.blob {
+			return l
+		}
+		l.seal(true)
+	}
+	l := &log{space: e.space}
+	d.logs = append(d.logs, l)
+	return l
+}
+
+// awaitRoom is the back-pressure on writers. It waits for a full draft to be
+// taken for saving, and for the stores to keep up with the logs.
+func (h *Handle) awaitRoom(ctx context.Context) error {
+	v, e := h.view, h.view.engine
+	v.mu.Lock()
+	d := v.open
+	if err := h.refusal(); err != nil || d == nil {
+		v.mu.Unlock()
+		return err
+	}
+	if d.full(e.limits) {
+		v.want(d)
+		v.mu.Unlock()
+		return await(ctx, d.frozen)
+	}
+	logs, t := d.logs, v.target(h)
+	v.mu.Unlock()
+
+	n := len(logs)
+	if n == 0 {
+		return nil
+	}
+	err := e.keepPace(ctx, logs[n-1], t)
+	// The tail of one log may overlap with the start of the next, but no more.
+	if size, _ := logs[n-1].state(); err == nil && n > 1 && size > e.limits.lead/2 {
+		err = e.finished(ctx, e.uploading(logs[n-2], t))
+	}
+	return h.uploadFailed(ctx, d, err)
+}
+
+// emptySpool frees the disk space of the open draft by finishing its uploads.
+func (h *Handle) emptySpool(ctx context.Context) error {
+	v, e := h.view, h.view.engine
+	v.writing.Lock()
+	v.mu.Lock()
+	d, t := v.open, v.target(h)
+	var logs []*log
+	if d != nil {
+		logs = d.logs
+	}
+	for _, l := range logs {
+		l.seal(true)
+	}
+	v.mu.Unlock()
+	v.writing.Unlock()
+	for _, l := range logs {
+		if size, _ := l.state(); size > 0 {
+			if err := e.finished(ctx, e.uploading(l, t)); err != nil {
+				return h.uploadFailed(ctx, d, err)
+			}
+		}
+	}
+	return nil
+}
+
+// uploadFailed fails a draft whose upload a writer has waited for in vain. If
+// the draft has been taken for saving meanwhile, that will judge it.
+func (h *Handle) uploadFailed(ctx context.Context, d *draft, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	v := h.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.open != d {
+		return nil
+	}
+	v.failOpen(err)
+	return err
+}

@@ -1,0 +1,230 @@
+// Package idmap translates between a machine's user and group numbers and the
+// grid's, for a mount.
+//
+// It is a convenience and no defence: the servers decide whom a credential may act
+// for. A Map is safe for concurrent use, and never blocks.
+package idmap
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Nobody stands for a user or group that has no number on the other side.
+const Nobody = 65534
+
+const refreshEvery = 10 * time.Second
+
+// An Asker sends requests to the metadata servers.
+type Asker interface {
+	Do(context.Context, *wire.Request) (*wire.Reply, error)
+}
+
+// A Map is one credential's translation. An administrator's changes nothing. A
+// user's swaps the process's numbers with the user's. A centre's is the table that
+// the grid keeps for it.
+type Map struct {
+	asker  Asker
+	role   auth.Role
+	tables atomic.Pointer[tables]
+}
+
+type tables struct{ users, groups table }
+
+// A table translates one kind of number.
+type table struct {
+	toGrid, toLocal direction
+}
+
+type direction struct {
+	pairs map[uint32]uint32
+	open  bool // a number that is not listed stands for itself
+}
+
+func newTable(open bool) table {
+	return table{direction{map[uint32]uint32{}, open}, direction{map[uint32]uint32{}, open}}
+}
+
+func (t table) pair(local, grid uint32) { t.toGrid.pairs[local], t.toLocal.pairs[grid] = grid, local }
+
+func (d direction) find(id uint32) (uint32, bool) {
+	if other, ok := d.pairs[id]; ok {
+		return other, true
+	}
+	return id, d.open
+}
+
+func (d direction) or(id, otherwise uint32) uint32 {
+	if other, ok := d.find(id); ok {
+		return other
+	}
+	return otherwise
+}
+
+// Load fetches the map for a credential of the given role.
+func Load(ctx context.Context, asker Asker, role auth.Role) (*Map, error) {
+	m := &Map{asker: asker, role: role}
+	if err := m.refresh(ctx); err != nil {
+		return nil, fmt.Errorf("fetching the map of users and groups: %w", err)
+	}
+	return m, nil
+}
+
+// Run keeps the map up to date until ctx ends. While the grid cannot be asked, the
+// last map stays in use.
+func (m *Map) Run(ctx context.Context, log *slog.Logger) {
+	if m.role == auth.RoleAdmin {
+		return
+	}
+	ticker := time.NewTicker(refreshEvery)
+	defer ticker.Stop()
+	failing := false
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		err := m.refresh(ctx)
+		if err != nil && !failing && ctx.Err() == nil {
+			log.Warn("cannot refresh the map of users and groups", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (m *Map) refresh(ctx context.Context) (err error) {
+	open := m.role != auth.RoleCentre
+	t := &tables{newTable(open), newTable(open)}
+	switch m.role {
+	case auth.RoleUser:
+		err = m.fetchUser(ctx, t)
+	case auth.RoleCentre:
+		err = m.fetchCentre(ctx, t)
+	}
+	if err == nil {
+		m.tables.Store(t)
+	}
+	return err
+}
+
+func (m *Map) query(ctx context.Context, q *wire.AccountQuery) (*wire.AccountReply, error) {
+	reply, err := m.asker.Do(ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: q}})
+	return reply.GetAccount(), err
+}
+
+func (m *Map) fetchUser(ctx context.Context, t *tables) error {
+	reply, err := m.query(ctx, &wire.AccountQuery{Table: wire.AccountQuery_SELF})
+	for _, user := range reply.GetUsers() {
+		uid, gid := uint32(os.Getuid()), uint32(os.Getgid())
+		// A swap, so that no other user's files seem to be the process's own.
+		t.users.pair(user.Uid, uid)
+		t.users.pair(uid, user.Uid)
+		t.groups.pair(user.Gid, gid)
+		t.groups.pair(gid, user.Gid)
+	}
+	return err
+}
+
+func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
+	for _, same := range []uint32{0, Nobody} { // it is the servers that squash root
+		t.users.pair(same, same)
+		t.groups.pair(same, same)
+	}
+	var from []byte
+	for {
+		page, err := m.query(ctx, &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, From: from})
+		for _, mapping := range page.GetMappings() {
+			if mapping.Group {
+				t.groups.pair(mapping.Local, mapping.Grid)
+			} else {
+				t.users.pair(mapping.Local, mapping.Grid)
+			}
+		}
+		if from = page.GetNext(); err != nil || len(from) == 0 {
+			return err
+		}
+	}
+}
+
+// NeedsGroups reports whether the servers take a caller's groups from the mount.
+// If not, they take them from the grid's own table.
+func (m *Map) NeedsGroups() bool { return m.role == auth.RoleAdmin }
+
+// Caller translates a local process's identity.
+func (m *Map) Caller(uid, gid uint32, groups []uint32) *wire.Caller {
+	if m.NeedsGroups() {
+		return &wire.Caller{Uid: uid, Gid: gid, Groups: groups}
+	}
+	t := m.tables.Load()
+	return &wire.Caller{Uid: t.users.toGrid.or(uid, Nobody), Gid: t.groups.toGrid.or(gid, Nobody)}
+}
+
+// LocalUID translates a file's owner for stat.
+func (m *Map) LocalUID(grid uint32) uint32 { return m.tables.Load().users.toLocal.or(grid, Nobody) }
+
+// LocalGID translates a file's group for stat.
+func (m *Map) LocalGID(grid uint32) uint32 { return m.tables.Load().groups.toLocal.or(grid, Nobody) }
+
+// GridUID translates an owner for chown.
+func (m *Map) GridUID(local uint32) (uint32, error) { return m.tables.Load().users.grid(local) }
+
+// GridGID translates a group for chown.
+func (m *Map) GridGID(local uint32) (uint32, error) { return m.tables.Load().groups.grid(local) }
+
+func (t table) grid(local uint32) (uint32, error) {
+	id, ok := t.toGrid.find(local)
+	if !ok {
+		return Nobody, wire.Errorf(wire.Invalid, "the grid does not know this centre's number %d", local)
+	}
+	return id, nil
+}
+
+// XattrToGrid translates the numbers in an ACL that is being set. Other
+// attributes pass unchanged.
+func (m *Map) XattrToGrid(name string, value []byte) ([]byte, error) {
+	return m.translateACL(name, value, table.grid)
+}
+
+// XattrToLocal translates the numbers in an ACL that is being read. As in a user
+// namespace, an entry for a stranger gets the number -1, so that writing the list
+// back fails rather than giving the stranger's rights to someone else.
+func (m *Map) XattrToLocal(name string, value []byte) []byte {
+	value, _ = m.translateACL(name, value, func(t table, id uint32) (uint32, error) {
+		return t.toLocal.or(id, acl.NoID), nil
+	})
+	return value
+}
+
+func (m *Map) translateACL(name string, value []byte, translate func(table, uint32) (uint32, error)) ([]byte, error) {
+	if m.role == auth.RoleAdmin || name != acl.AccessXattr && name != acl.DefaultXattr {
+		return value, nil
+	}
+	list, err := acl.Parse(value)
+	if list == nil {
+		return value, err
+	}
+	t := m.tables.Load()
+	for i, entry := range list {
+		switch entry.Tag {
+		case acl.User:
+			list[i].ID, err = translate(t.users, entry.ID)
+		case acl.Group:
+			list[i].ID, err = translate(t.groups, entry.ID)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(list, acl.Compare)
+	return list.Xattr(), nil
+}

@@ -1,0 +1,96 @@
+package metaclient
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Call is a request on its way.
+type Call struct {
+	router  *Router
+	req     *wire.Request
+	class   wire.Class
+	only    *line // the one server that may answer, if it matters
+	current bool  // no stale answer will do, as a change is to rest on it
+	session uint64
+	cost    int64 // of a change, in the Router's window
+	started time.Time
+	done    chan struct{}
+
+	// Guarded by Router.mu, and constant once done is closed.
+	id       uint64
+	at       *line // where an attempt is in flight
+	doubt    bool  // an earlier attempt may have taken effect
+	finished bool
+	reply    *wire.Reply
+	err      error
+}
+
+func (r *Router) newCall(req *wire.Request) *Call {
+	return &Call{router: r, req: req, class: req.Class(), session: req.Session, started: time.Now(), done: make(chan struct{})}
+}
+
+func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()) }
+
+// Wait returns what Do would. If ctx ends first, a change that has been sent
+// carries on without its caller, and the error is Unknown.
+func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
+	select {
+	case <-c.done:
+		return c.reply, c.err
+	case <-ctx.Done():
+	}
+	r := c.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !c.finished {
+		if c.mayHaveHappened() {
+			return nil, wire.Errorf(wire.Unknown, "stopped waiting for a change in flight: %v", ctx.Err())
+		}
+		r.finish(c, nil, gaveUp(ctx))
+	}
+	return c.reply, c.err
+}
+
+func gaveUp(ctx context.Context) error {
+	return wire.Errorf(wire.KindOf(ctx.Err()), "stopped waiting for the metadata servers: %v", ctx.Err())
+}
+
+// mayHaveHappened reports whether failing the call now would leave its caller
+// in doubt. A spare session is no cause for doubt: it expires by itself.
+func (c *Call) mayHaveHappened() bool {
+	return c.class == wire.Change && (c.doubt || c.at != nil) && c.req.GetOpenSession() == nil
+}
+
+// attempt returns the request as it is to be sent this time.
+func (c *Call) attempt() *wire.Request {
+	return &wire.Request{
+		Id: c.id, Session: c.session, Secret: c.router.secrets[c.session], Retry: c.doubt,
+		Caller: c.req.Caller, Expect: c.req.Expect, Op: c.req.Op,
+	}
+}
+
+// complete gives the call its result. Once the call is queued, use Router.finish.
+func (c *Call) complete(reply *wire.Reply, err error) {
+	c.finished, c.reply, c.err = true, reply, err
+	close(c.done)
+}
+
+// finish takes a queued call out of the Router. Queues drop it when they next run.
+func (r *Router) finish(c *Call, reply *wire.Reply, err error) {
+	if c.at != nil {
+		c.at.release(c)
+	}
+	if c.class == wire.Change {
+		r.changes.retire(c)
+		if c == r.opening {
+			r.opened(reply, err)
+		} else {
+			r.window.Release(c.caller(), c.cost)
+		}
+	}
+	c.complete(reply, err)
+}

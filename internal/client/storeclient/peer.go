@@ -1,0 +1,371 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Time is counted in ticks and not by the clock, so that a pause of this process
+// is not held against a store.
+const (
+	tick        = 100 * time.Millisecond
+	quietTicks  = 2   // of silence from a store that is in use, before it is pinged
+	spareTicks  = 5   // of silence, before it is also pinged on a connection with no data
+	checkTicks  = 20  // between pings in any case, since a store's disk can hang alone
+	silentTicks = 15  // of silence, before it is given up
+	shunTicks   = 20  // for which a store that refused a copy is the last choice
+	dozeTicks   = 100 // between looks at peers that are all at rest
+	idleTicks   = 600 // without use, before its connections are closed
+)
+
+const (
+	wideConns = 2
+	wideAfter = 32 // large reads from a store, before more connections are worth making
+	wideLoad  = 4  // operations in progress, likewise
+)
+
+type peerKey struct {
+	id      uint32
+	address string
+}
+
+// A peer is the connections to one store, and what is known of its health.
+type peer struct {
+	client      *Client
+	name        string
+	far         bool
+	conns       []*grpc.ClientConn
+	quick, bulk wire.StoreClient
+	// spare connects only when a ping is overdue. On a slow link that ping may just
+	// be waiting behind our own data.
+	spare wire.StoreClient
+	// wide connects only when there are many large transfers at once. One connection is
+	// decrypted by one processor.
+	wide [wideConns]*grpc.ClientConn
+
+	reads   atomic.Uint32 // large ones, ever
+	uploads atomic.Uint32 // likewise, beside other work
+	load    atomic.Int32  // operations in progress
+	heard   atomic.Bool   // since the last tick
+
+	mu      sync.Mutex
+	alive   lifetime // ends, and is replaced, when the store is given up
+	lanes   [2]*lane // on quick, and on bulk
+	failing bool     // until it answers a ping
+	pinging [2]bool  // on quick, and on spare
+	closed  bool
+
+	silent, sincePing, idle, shunned int // in ticks
+}
+
+// acquire returns a store's peer with its load raised, which keeps it open.
+func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.peers == nil {
+		return nil, errClosed
+	}
+	key := peerKey{store.Id, store.Address}
+	p := c.peers[key]
+	if p == nil {
+		var err error
+		if p, err = c.newPeer(store); err != nil {
+			return nil, err
+		}
+		c.peers[key] = p
+	}
+	if p.load.Add(1); c.dozing {
+		c.dozing = false
+		c.roused.Ring()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = 0
+	return p, nil
+}
+
+func (p *peer) release() { p.load.Add(-1) }
+
+func (c *Client) newPeer(store *wire.StoreInfo) (*peer, error) {
+	sites := c.opts.Dialer.Grid.Sites
+	if int(store.Site) >= len(sites) {
+		return nil, wire.Errorf(wire.Invalid, "%s is at no known site", store.Name)
+	}
+	node := config.Node{Name: store.Name, Role: config.RoleStore, Site: sites[store.Site], Address: store.Address}
+	p := &peer{client: c, name: store.Name, far: int(store.Site) != c.site}
+	p.alive = newLifetime(c.ctx)
+	for _, client := range []*wire.StoreClient{&p.quick, &p.bulk, &p.spare} {
+		class := transport.SmallContents
+		if client == &p.bulk {
+			class = transport.BulkContents
+		}
+		conn, err := c.opts.Dialer.For(class).Resting(p.atRest).Dial(node)
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		p.conns, *client = append(p.conns, conn), wire.NewStoreClient(conn)
+	}
+	for i := range p.wide {
+		conn, err := c.opts.Dialer.For(transport.BulkContents).Resting(p.atRest).Dial(node)
+		if err != nil {
+			p.close()
+			return nil, err
+		}
+		p.conns, p.wide[i] = append(p.conns, conn), conn
+	}
+	return p, nil
+}
+
+// forRead returns the connection for a large read, which never waits for a wide one.
+func (p *peer) forRead() wire.StoreClient {
+	turn := p.reads.Add(1) % (wideConns + 1)
+	if turn == wideConns || p.reads.Load() < wideAfter {
+		return p.bulk
+	}
+	conn := p.wide[turn]
+	if conn.GetState() != connectivity.Ready {
+		if p.load.Load() >= wideLoad {
+			conn.Connect()
+		}
+		return p.bulk
+	}
+	return wire.NewStoreClient(conn)
+}
+
+// forUpload returns the connection for a large upload. Those that cross the link
+// together are spread out, since each lost packet slows all that share its connection.
+func (p *peer) forUpload() wire.StoreClient {
+	if !p.far || p.load.Load() == 1 {
+		return p.bulk
+	}
+	turn := p.uploads.Add(1) % (wideConns + 1)
+	if turn == wideConns || p.wide[turn].GetState() == connectivity.TransientFailure {
+		return p.bulk
+	}
+	return wire.NewStoreClient(p.wide[turn])
+}
+
+func (p *peer) atRest() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.load.Load() == 0 && !p.failing
+}
+
+func (p *peer) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.alive.end(errClosed)
+	p.mu.Unlock()
+	for _, conn := range p.conns {
+		_ = conn.Close() // it fails only if closed twice
+	}
+}
+
+type health struct {
+	failing, shunned bool
+	load             int
+}
+
+func (c *Client) health(store *wire.StoreInfo) health {
+	c.mu.Lock()
+	p := c.peers[peerKey{store.Id, store.Address}]
+	c.mu.Unlock()
+	if p == nil {
+		return health{}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return health{p.failing, p.shunned > 0, int(p.load.Load())}
+}
+
+// shun makes a store the last choice for new copies for a while.
+func (c *Client) shun(store *wire.StoreInfo) {
+	c.storeList.want()
+	if p, err := c.acquire(store); err == nil {
+		defer p.release()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.shunned = shunTicks
+	}
+}
+
+// watch is the client's clock.
+func (c *Client) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for dozed := 0; ; {
+		select {
+		case <-ticker.C:
+		case <-c.ctx.Done():
+			return
+		}
+		var sites wire.Sites
+		if c.opts.Sites != nil {
+			sites = c.opts.Sites()
+		}
+		if sites == wire.BothSites {
+			c.siteLeft.Store(nil)
+		} else if sites != 0 && c.siteLeft.Load() == nil {
+			c.siteLeft.Store(new(time.Now()))
+		}
+		var unused []*peer
+		c.mu.Lock()
+		for site, l := range c.required {
+			if l.end != nil && sites != 0 && !sites.Has(site) {
+				l.end(errSiteDropped)
+				c.required[site] = lifetime{}
+			}
+		}
+		doze := c.opts.Sites == nil // which can only be polled
+		for key, p := range c.peers {
+			idle, settled := p.tick(dozed)
+			if doze = doze && settled; idle >= idleTicks {
+				unused = append(unused, p)
+				delete(c.peers, key)
+			}
+		}
+		c.dozing = doze
+		c.mu.Unlock()
+		for _, p := range unused {
+			p.close()
+		}
+		if dozed = 0; doze {
+			ticker.Stop()
+			dozed = c.doze()
+			ticker.Reset(tick)
+		}
+	}
+}
+
+// doze waits for a peer to be used, and returns how many ticks that skipped.
+func (c *Client) doze() int {
+	began := time.Now()
+	select {
+	case <-c.roused:
+	case <-time.After(dozeTicks * tick):
+	case <-c.ctx.Done():
+	}
+	return int(time.Since(began) / tick)
+}
+
+// tick returns for how many ticks the peer has been unused, and whether further ones
+// would only add to that.
+func (p *peer) tick(dozed int) (idle int, settled bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	busy := p.load.Load() > 0
+	p.shunned = max(p.shunned-1, 0)
+	p.sincePing += 1 + dozed
+	if p.idle += 1 + dozed; busy {
+		p.idle = 0
+	}
+	if p.silent++; p.heard.Swap(false) || !busy {
+		p.silent = 0
+	}
+	if p.silent >= silentTicks {
+		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
+	}
+	if p.silent >= quietTicks || busy && p.sincePing >= checkTicks || p.failing && p.sincePing >= quietTicks {
+		p.startPingLocked(p.quick, &p.pinging[0])
+	}
+	if p.silent >= spareTicks {
+		p.startPingLocked(p.spare, &p.pinging[1])
+	}
+	return p.idle, !busy && !p.failing && p.shunned == 0
+}
+
+func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
+	if !*pinging {
+		*pinging, p.sincePing = true, 0
+		alive := p.alive
+		p.client.tasks.Go(func() { p.ping(alive, via, pinging) })
+	}
+}
+
+// ping has no deadline of its own. It ends when the store is given up, or when the
+// transport closes a silent connection.
+func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) {
+	_, err := via.Ping(alive, &wire.StorePing{})
+	err = transport.FromError(err)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*pinging = false
+	switch {
+	case alive.Err() != nil:
+	case err == nil:
+		p.failing = false
+		p.heard.Store(true)
+	case wire.KindOf(err) == wire.Damaged: // the store's own word that its disk hangs
+		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s: %v", p.name, err))
+	}
+}
+
+// giveUpLocked fails every operation in progress.
+func (p *peer) giveUpLocked(cause error) {
+	p.alive.end(cause)
+	p.alive, p.silent = newLifetime(p.client.ctx), 0
+	p.lanes = [2]*lane{}
+	p.failLocked(cause)
+}
+
+func (p *peer) failLocked(cause error) {
+	if !p.failing {
+		p.client.opts.Log.Debug("a store is out of reach", "store", p.name, "error", cause)
+		p.client.storeList.want()
+		p.client.roused.Ring()
+	}
+	p.failing = true
+}
+
+// outcome turns the result of a call made under ctx into a wire error, and notes
+// what it shows of the store's health.
+func (p *peer) outcome(ctx context.Context, err error) error {
+	switch err = transport.FromError(err); {
+	case err == nil:
+		p.heard.Store(true)
+	case ctx.Err() != nil:
+		return ended(ctx)
+	case errors.Is(err, wire.Unreachable):
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.failLocked(err)
+	}
+	return err
+}
+
+// An operation is one call or stream. As a context, it ends when its caller gives
+// up or its store is given up.
+type operation struct {
+	context.Context
+	peer   *peer
+	cancel context.CancelFunc
+}
+
+func (c *Client) begin(ctx context.Context, store *wire.StoreInfo) (*operation, error) {
+	p, err := c.acquire(store)
+	if err != nil {
+		return nil, err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ctx, cancel := p.alive.within(ctx)
+	return &operation{ctx, p, cancel}, nil
+}
+
+func (op *operation) outcome(err error) error { return op.peer.outcome(op, err) }
+
+func (op *operation) end() {
+	op.cancel()
+	op.peer.release()
+}

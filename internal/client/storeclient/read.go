@@ -1,0 +1,229 @@
+package storeclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// readPatienceDivisor gives the share of Options.Patience for which a read waits
+// for a store that is still listed as up, as one is during a quick restart.
+const readPatienceDivisor = 4
+
+// A Range is some bytes of a blob, and the authority to read them.
+type Range struct {
+	Grant          *wire.Grant // a server needs none
+	Ino            uint64
+	Blob           *wire.Blob
+	Offset, Length int64
+	Repair         bool // nobody's save or read waits for it
+}
+
+// ReadAt fills p with verified bytes of the blob, from the nearest copy that can
+// give them. It fails with Damaged if every copy is damaged or missing.
+func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob *wire.Blob, p []byte, offset int64) error {
+	r := &reading{Range: Range{Grant: grant, Ino: ino, Blob: blob, Offset: offset, Length: int64(len(p))}, client: c}
+	r.take = func(data []byte) error {
+		p = p[copy(p, data):]
+		return nil
+	}
+	var spent time.Duration
+	for {
+		began := time.Now()
+		err := r.round(ctx)
+		spent += min(time.Since(began), maxAttemptCharge) + maxRetryPause
+		if !errors.Is(err, wire.Unreachable) || !r.hopeful || spent > c.opts.Patience/readPatienceDivisor {
+			return err
+		}
+		if err := c.pause(ctx, maxRetryPause); err != nil {
+			return err
+		}
+	}
+}
+
+// Copy writes a range to w in order, without waiting for a failed store. An error
+// from w is returned as it is.
+func (c *Client) Copy(ctx context.Context, w io.Writer, from Range) error {
+	r := &reading{Range: from, client: c}
+	r.take = func(data []byte) error {
+		_, err := w.Write(data)
+		return err
+	}
+	return r.round(ctx)
+}
+
+// A reading is a Range that shrinks as bytes are taken, so that when one copy fails
+// the next goes on from there.
+type reading struct {
+	Range
+	client  *Client
+	take    func([]byte) error
+	hopeful bool // a store that failed is still listed as up, or one is not listed yet
+	allBad  bool // every copy was damaged or missing
+}
+
+// round tries each copy. If all are damaged, it may be in different blocks, so it
+// goes on a block at a time until it is past the part that failed.
+func (r *reading) round(ctx context.Context) error {
+	for {
+		err := r.tryEach(ctx)
+		if !r.allBad || len(r.Blob.Copies) < 2 || r.Offset%wire.ChecksumBlock+r.Length <= wire.ChecksumBlock {
+			return err
+		}
+		end := r.Offset + r.Length
+		for past := min(end, r.Offset+PartSize); r.Offset < past; {
+			r.Length = min(end-r.Offset, wire.ChecksumBlock-r.Offset%wire.ChecksumBlock)
+			err := r.tryEach(ctx)
+			if r.Length = end - r.Offset; err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// tryEach tries each copy once.
+func (r *reading) tryEach(ctx context.Context) error {
+	r.allBad = false
+	size := int64(r.Blob.GetSize())
+	switch {
+	case r.Offset < 0 || r.Length < 0 || r.Offset > size || r.Length > size-r.Offset:
+		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", r.Length, r.Offset, size)
+	case r.Length == 0:
+		return nil
+	case int64(len(r.Blob.Inline)) == size:
+		if wire.Checksum(0, r.Blob.Inline) != r.Blob.Checksum {
+			return wire.Errorf(wire.Damaged, "inline contents of inode %d fail their checksum", r.Ino)
+		}
+		return r.take(r.Blob.Inline[r.Offset:][:r.Length])
+	}
+	holders, err := r.holders(ctx)
+	if err != nil {
+		return err
+	}
+	failure := wire.Errorf(wire.Unreachable, "no known store holds the contents of inode %d", r.Ino)
+	bad := 0
+	r.hopeful = len(holders) < len(r.Blob.Copies)
+	for _, h := range holders {
+		err := r.from(ctx, h)
+		if final, ok := err.(finalError); ok {
+			return final.error
+		}
+		switch {
+		case err == nil || r.Length == 0:
+			return nil
+		case ctx.Err() != nil:
+			return ended(ctx)
+		case errors.Is(err, wire.Damaged), errors.Is(err, wire.NotFound):
+			r.client.reports.add(&wire.ReportCopy{Ino: r.Ino, Blob: r.Blob.Id, Copy: h.copy})
+			if bad++; bad == len(r.Blob.Copies) {
+				r.allBad = true
+				failure = wire.Errorf(wire.Damaged, "no copy is good: %s: %v", h.store.Name, err)
+			}
+		case errors.Is(err, wire.Unauthorized):
+			failure = err
+		case !errors.Is(failure, wire.Unauthorized):
+			r.hopeful = r.hopeful || h.store.State == wire.StoreInfo_UP || h.store.State == wire.StoreInfo_DRAINING
+			failure = wire.Errorf(wire.Unreachable, "the contents of inode %d: %s: %v", r.Ino, h.store.Name, err)
+		}
+	}
+	return failure
+}
+
+type holder struct {
+	copy  *wire.Copy
+	store *wire.StoreInfo
+	cost  int
+}
+
+// holders returns the blob's copies in the order that they should be tried.
+func (r *reading) holders(ctx context.Context) ([]holder, error) {
+	const far, down, failing = 1 << 20, 1 << 21, 1 << 22
+	c := r.client
+	ids := make([]uint32, len(r.Blob.Copies))
+	for i, held := range r.Blob.Copies {
+		ids[i] = held.GetStore()
+	}
+	l, err := c.listing(ctx, ids...)
+	if err != nil {
+		return nil, err
+	}
+	holders, doubted := make([]holder, 0, len(ids)), c.doubted(l)
+	for i, id := range ids {
+		store := l.byID[id]
+		if store == nil {
+			continue
+		}
+		health := c.health(store)
+		h := holder{r.Blob.Copies[i], store, health.load}
+		if int(store.Site) != c.site {
+			h.cost += far
+		}
+		if store.State == wire.StoreInfo_DOWN || store.State == wire.StoreInfo_GONE || doubted.Has(int(store.Site)) {
+			h.cost += down
+		}
+		if health.failing {
+			h.cost += failing
+		}
+		holders = append(holders, h)
+	}
+	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(a.cost, b.cost) })
+	return holders, nil
+}
+
+func (r *reading) from(ctx context.Context, h holder) error {
+	req := &wire.ReadCopy{
+		Grant:  r.Grant,
+		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
+		Offset: uint64(r.Offset), Length: uint64(r.Length),
+		Repair: r.Repair, Far: int(h.store.Site) != r.client.site,
+	}
+	if r.Length <= SmallBlob {
+		reply, err := r.client.call(ctx, h.store, &wire.StoreRequest{Read: req})
+		if err = cmp.Or(err, reply.GetFailure().Err()); err != nil {
+			return err
+		}
+		if int64(len(reply.Chunk.GetData())) != r.Length {
+			return wire.Errorf(wire.Damaged, "a reply of the wrong length")
+		}
+		return r.accept(reply.Chunk)
+	}
+
+	op, err := r.client.begin(ctx, h.store)
+	if err != nil {
+		return err
+	}
+	defer op.end()
+	chunks, err := op.peer.forRead().Read(op, req)
+	var chunk reusedChunk
+	defer chunk.release()
+	for err == nil {
+		if err = chunks.RecvMsg(&chunk); err == nil {
+			op.peer.heard.Store(true)
+			if err := r.accept(&chunk.Chunk); err != nil {
+				return err
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return wire.Errorf(wire.Internal, "the stream ended") // which matters only if bytes are left
+	}
+	return op.outcome(err)
+}
+
+func (r *reading) accept(chunk *wire.Chunk) error {
+	n := int64(len(chunk.Data))
+	whole := n == int64(r.Blob.Size)
+	if n > r.Length || wire.Checksum(0, chunk.Data) != chunk.Checksum || whole && chunk.Checksum != r.Blob.Checksum {
+		return wire.Errorf(wire.Damaged, "a reply fails its checksum")
+	}
+	if err := r.take(chunk.Data); err != nil {
+		return finalError{err}
+	}
+	r.Offset, r.Length = r.Offset+n, r.Length-n
+	return nil
+}

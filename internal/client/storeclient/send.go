@@ -1,0 +1,221 @@
+package storeclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// stillHereEvery is how often a paused upload tells its store that it is not abandoned.
+const stillHereEvery = 10 * time.Second
+
+// put sends the whole of a small source in one request.
+func (u *uploader) put(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
+	if u.small == nil {
+		data := make([]byte, u.size)
+		if err := readSource(u.Source, data, 0); err != nil {
+			return nil, err
+		}
+		u.small = &wire.Chunk{Data: data, Checksum: wire.Checksum(0, data)}
+	}
+	reply, err := u.client.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: header, Chunk: u.small}})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.UploadReply{Receipt: reply.Receipt, Forwarded: reply.Forwarded}, reply.Failure.Err()
+}
+
+// stream sends the source from its start, following it as it grows.
+func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*wire.UploadReply, error) {
+	if err := u.awaitSource(ctx, 0); err != nil {
+		return nil, sourceFailure(ctx, err)
+	}
+	header.Growing = !u.final
+	endTurn, err := u.client.takeTurn(ctx, header)
+	if err != nil {
+		return nil, err
+	}
+	defer endTurn()
+	s, err := u.client.openStream(ctx, to, header)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	var sent int64
+	var sum uint32
+	for last := false; !last; {
+		if err := u.awaitPart(s.op, sent); err != nil {
+			return nil, err
+		}
+		buffer := parts.Get().(*[PartSize]byte)
+		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, PartSize)]}
+		if err = readSource(u.Source, part.Data, sent); err == nil {
+			sent, sum = sent+int64(len(part.Data)), wire.Checksum(sum, part.Data)
+			if last = u.final && sent == u.size; last {
+				part.Last, part.Size, part.Checksum = true, uint64(sent), sum
+			}
+			err = s.Send(part)
+		}
+		parts.Put(buffer)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.finish()
+}
+
+// takeTurn counts a large upload against its user. One that is growing does not wait.
+func (c *Client) takeTurn(ctx context.Context, h *wire.UploadHeader) (end func(), err error) {
+	who := limits.User(cmp.Or(h.User, h.Grant.GetUid()))
+	if h.Growing {
+		if !c.growing.TryAcquire(who, 1) {
+			return nil, wire.Errorf(wire.OverLimit, "%v is writing many large files at once", who)
+		}
+		return func() { c.growing.Release(who, 1) }, nil
+	}
+	if c.whole.Acquire(ctx, who, 1) != nil {
+		return nil, ended(ctx)
+	}
+	return func() { c.whole.Release(who, 1) }, nil
+}
+
+// awaitPart waits until there is something to send, or it is time to send nothing.
+func (u *uploader) awaitPart(ctx context.Context, sent int64) error {
+	if u.final || u.size-sent >= PartSize {
+		return nil
+	}
+	brief, cancel := context.WithTimeout(ctx, stillHereEvery)
+	defer cancel()
+	err := u.awaitSource(brief, sent)
+	if err == nil || brief.Err() != nil && ctx.Err() == nil {
+		return nil
+	}
+	return sourceFailure(ctx, err)
+}
+
+func sourceFailure(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ended(ctx)
+	}
+	return sourceError{err}
+}
+
+// A Stream is one large upload to one store. It must be closed.
+type Stream struct {
+	op    *operation
+	flow  pace.Flow
+	parts wire.Store_UploadClient
+
+	sent, allowed uint64
+}
+
+func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wire.UploadHeader) (*Stream, error) {
+	op, err := c.begin(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stream{op: op, flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
+	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
+		err = op.outcome(err)
+	} else {
+		err = s.Send(&wire.UploadPart{Header: header})
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Send passes on one part, and blocks while the store or the link is behind.
+func (s *Stream) Send(part *wire.UploadPart) error {
+	for len(part.Data) > 0 && s.sent >= s.allowed {
+		if _, err := s.receive(); err != nil {
+			return err
+		}
+	}
+	if s.op.peer.far && len(part.Data) > 0 {
+		return s.sendPaced(part)
+	}
+	return s.send(part)
+}
+
+func (s *Stream) send(part *wire.UploadPart) error {
+	s.sent += uint64(len(part.Data))
+	err := s.parts.Send(part)
+	if errors.Is(err, io.EOF) { // the store has ended the stream, and its replies say why
+		_, err = s.finish()
+		return cmp.Or(err, wire.Errorf(wire.Internal, "%s answered before the upload's end", s.op.peer.name))
+	} else if err != nil {
+		return s.op.outcome(err)
+	}
+	return nil
+}
+
+func (s *Stream) receive() (*wire.UploadReply, error) {
+	reply, err := s.parts.Recv()
+	if errors.Is(err, io.EOF) {
+		err = wire.Errorf(wire.Internal, "%s ended an upload with no outcome", s.op.peer.name)
+	}
+	s.allowed = max(s.allowed, reply.GetAllow())
+	return reply, s.op.outcome(err)
+}
+
+func (s *Stream) finish() (*wire.UploadReply, error) {
+	for {
+		if reply, err := s.receive(); err != nil || reply.Receipt != nil {
+			return reply, err
+		}
+	}
+}
+
+// Receipt waits for the store's answer to the last part.
+func (s *Stream) Receipt() (*wire.Receipt, error) {
+	reply, err := s.finish()
+	return reply.GetReceipt(), err
+}
+
+// Close abandons the upload, unless it has ended.
+func (s *Stream) Close() {
+	s.op.peer.client.opts.Pacer.End(s.flow)
+	s.op.end()
+}
+
+func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
+	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User}
+}
+
+// ForwardStream is for a store: it starts the second hop of a large upload.
+func (c *Client) ForwardStream(ctx context.Context, header *wire.UploadHeader) (*Stream, error) {
+	to, err := c.forwardee(ctx, header.GetForward())
+	if err != nil {
+		return nil, err
+	}
+	s, err := c.openStream(ctx, to, forwardedHeader(header))
+	if err == nil {
+		s.allowed = FirstWindow // waiting to be told would cost a round trip of the link
+	}
+	return s, err
+}
+
+// ForwardPut is for a store: it makes the second hop of a small upload.
+func (c *Client) ForwardPut(ctx context.Context, put *wire.PutBlob) (*wire.Receipt, error) {
+	to, err := c.forwardee(ctx, put.Header.GetForward())
+	if err != nil {
+		return nil, err
+	}
+	if err := c.pacePut(ctx, to, put); err != nil {
+		return nil, err
+	}
+	reply, err := c.call(ctx, to, &wire.StoreRequest{Put: &wire.PutBlob{Header: forwardedHeader(put.Header), Chunk: put.Chunk}})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Receipt, reply.Failure.Err()
+}

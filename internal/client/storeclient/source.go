@@ -1,0 +1,24 @@
+package storeclient
+
+import (
+	"context"
+	"io"
+)
+
+// A Source is a blob's bytes, which may still be growing. Bytes below a size that
+// it has reported never change.
+type Source interface {
+	io.ReaderAt
+	// Wait blocks until the source is longer than have, or is final.
+	Wait(ctx context.Context, have int64) (size int64, final bool, err error)
+}
+
+// A sourceError is the source's fault, so no other store would do better.
+type sourceError struct{ error }
+
+func readSource(s Source, p []byte, offset int64) error {
+	if n, err := s.ReadAt(p, offset); n < len(p) {
+		return sourceError{err}
+	}
+	return nil
+}

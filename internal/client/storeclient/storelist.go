@@ -1,0 +1,185 @@
+package storeclient
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// A listing is refreshed when it is used after this age. The age grows with the
+	// grid, which has more clients to ask.
+	minListingAge      = 2 * time.Second
+	maxListingAge      = 15 * time.Second
+	listingAgePerStore = 60 * time.Millisecond
+
+	// stillListed is how long after a site has left the roster its stores may yet be
+	// listed as up.
+	stillListed = 5 * time.Second
+
+	listingGap     = 50 * time.Millisecond
+	listingTimeout = 10 * time.Second
+)
+
+// A listing is the grid's stores at one moment. It never changes.
+type listing struct {
+	byID             map[uint32]*wire.StoreInfo
+	bySite           [2][]*wire.StoreInfo // those that may take new copies, in order of number
+	fetched, staleAt time.Time
+}
+
+// partners returns the window of a site's stores to which a store forwards. Windows
+// are evenly spaced, so that every store has as many that forward to it.
+func (l *listing) partners(of *wire.StoreInfo, site int) int {
+	own := l.bySite[of.Site]
+	rank, _ := slices.BinarySearchFunc(own, of.Id, func(s *wire.StoreInfo, id uint32) int { return cmp.Compare(s.Id, id) })
+	return rank * len(l.bySite[site]) / max(len(own), 1)
+}
+
+// A storeList keeps the latest listing. An old one stays in use for as long as no
+// newer can be had.
+type storeList struct {
+	list    func(context.Context) ([]*wire.StoreInfo, error)
+	current atomic.Pointer[listing]
+	wanted  wait.Bell
+
+	mu   sync.Mutex
+	next *refresh // the one that has not begun yet
+}
+
+type refresh struct {
+	done chan struct{}
+	err  error
+}
+
+func newStoreList(list func(context.Context) ([]*wire.StoreInfo, error)) *storeList {
+	return &storeList{list: list, wanted: wait.NewBell(), next: &refresh{done: make(chan struct{})}}
+}
+
+func (sl *storeList) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		select {
+		case <-sl.wanted:
+		case <-ctx.Done():
+			return
+		}
+		sl.mu.Lock()
+		r := sl.next
+		sl.next = &refresh{done: make(chan struct{})}
+		sl.mu.Unlock()
+		r.err = sl.fetch(ctx)
+		close(r.done)
+		wait.Sleep(ctx, listingGap+time.Duration(sl.size())*time.Millisecond)
+	}
+}
+
+func (sl *storeList) size() int {
+	if l := sl.current.Load(); l != nil {
+		return len(l.byID)
+	}
+	return 0
+}
+
+func (sl *storeList) fetch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	stores, err := sl.list(ctx)
+	if err != nil {
+		return wire.Errorf(wire.Unreachable, "the stores cannot be listed: %v", err)
+	}
+	l := &listing{
+		byID:    make(map[uint32]*wire.StoreInfo, len(stores)),
+		fetched: time.Now(),
+		staleAt: time.Now().Add(min(max(minListingAge, time.Duration(len(stores))*listingAgePerStore), maxListingAge)),
+	}
+	for _, s := range stores {
+		if int(s.Site) >= len(l.bySite) {
+			continue
+		}
+		l.byID[s.Id] = s
+		if s.State == wire.StoreInfo_UP || s.State == wire.StoreInfo_DOWN {
+			l.bySite[s.Site] = append(l.bySite[s.Site], s)
+		}
+	}
+	sl.current.Store(l)
+	return nil
+}
+
+// want asks for a refresh, without waiting for it.
+func (sl *storeList) want() {
+	sl.wanted.Ring()
+}
+
+// listing returns the cached listing, unless there is none or it lacks all of the
+// given stores. Then it waits for a new one, which may lack them too.
+func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error) {
+	sl := c.storeList
+	l := sl.current.Load()
+	known := 0
+	for _, id := range stores {
+		if l != nil && l.byID[id] != nil {
+			known++
+		}
+	}
+	if l != nil && (known > 0 || len(stores) == 0) {
+		if known < len(stores) || time.Now().After(l.staleAt) {
+			sl.want()
+		}
+		return l, nil
+	}
+	sl.mu.Lock()
+	r := sl.next
+	sl.mu.Unlock()
+	sl.want()
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+		return nil, ended(ctx)
+	case <-c.ctx.Done():
+		return nil, errClosed
+	}
+	if l := sl.current.Load(); l != nil {
+		return l, nil
+	}
+	return nil, r.err
+}
+
+// doubted returns a site that has left the roster too lately for a listing to show
+// what became of its stores. To find out from each would take a time-out apiece.
+func (c *Client) doubted(l *listing) wire.Sites {
+	if c.opts.Sites == nil {
+		return 0
+	}
+	sites, left := c.opts.Sites(), c.siteLeft.Load()
+	if sites.Count() != 1 || left != nil && l.fetched.Sub(*left) > stillListed {
+		return 0
+	}
+	if time.Since(l.fetched) > minListingAge {
+		c.storeList.want()
+	}
+	return wire.BothSites &^ sites
+}
+
+// forwardee returns the store that a copy is to be passed on to. Only a store that
+// the metadata servers list will do, and one that is known to be failing is
+// refused at once, so that the uploader can choose again.
+func (c *Client) forwardee(ctx context.Context, id uint32) (*wire.StoreInfo, error) {
+	l, err := c.listing(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	store := l.byID[id]
+	if store == nil {
+		return nil, wire.Errorf(wire.Unreachable, "there is no store %d", id)
+	}
+	if c.health(store).failing {
+		return nil, wire.Errorf(wire.Unreachable, "%s does not answer", store.Name)
+	}
+	return store, nil
+}

@@ -1,0 +1,334 @@
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	minRetryPause = 2 * time.Millisecond
+	maxRetryPause = 100 * time.Millisecond
+	turnPause     = 200 * time.Millisecond
+	// maxAttemptCharge is the most patience that one failed attempt uses up: a long
+	// one was making progress for most of its time.
+	maxAttemptCharge = 2 * time.Second
+)
+
+var errSiteDropped = wire.Errorf(wire.Unreachable, "saves no longer need that site")
+
+// An Upload is a blob to be saved.
+type Upload struct {
+	Ino uint64
+	ID  *wire.BlobID
+	// Grant is asked at each attempt for the freshest write grant.
+	Grant  func() *wire.Grant
+	Source Source
+	// User is whose file it is, for when the grant is a shared session's.
+	User uint32
+	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
+	// is then sent until it is final, so its writer must not wait for that to begin.
+	Postponed func()
+}
+
+// Upload returns once the source is final, and the blob has the copies that the
+// required sites call for. It sends a source as it grows, once that is too large
+// for one request. It fails with NoSpace if a needed site is full, and with
+// Unreachable when it runs out of patience.
+func (c *Client) Upload(ctx context.Context, u Upload) (*wire.Upload, error) {
+	return (&uploader{Upload: u, client: c}).run(ctx)
+}
+
+// TopUp adds the copies that an upload lacks, after NeedsCopy. It copies from store
+// to store where it can, and u.Source may be nil. If the upload seems to lack
+// none, then some receipt is no longer good, and all are replaced.
+func (c *Client) TopUp(ctx context.Context, u Upload, have *wire.Upload) (*wire.Upload, error) {
+	up := &uploader{Upload: u, client: c, receipts: slices.Clone(have.Receipts), donors: slices.Clone(have.Receipts)}
+	up.size, up.final = int64(have.Size), true
+	l, err := c.listing(ctx, up.holders()...)
+	if err != nil {
+		return nil, err
+	}
+	sites := c.opts.Sites()
+	// A store at a site that has just left would keep the save waiting until it was given up.
+	stays := func(r *wire.Receipt) bool {
+		s := l.byID[r.GetCopy().GetStore()]
+		return s != nil && sites.Has(int(s.Site))
+	}
+	if i := slices.IndexFunc(up.donors, stays); i > 0 {
+		up.donors[0], up.donors[i] = up.donors[i], up.donors[0]
+	}
+	if sites != 0 && len(up.missing(l, sites)) == 0 {
+		if up.receipts = nil; u.Source != nil {
+			up.donors = nil
+		}
+	}
+	return up.run(ctx)
+}
+
+// BlobOf returns the blob that an upload made, so that it can be read.
+func BlobOf(u *wire.Upload) *wire.Blob {
+	blob := &wire.Blob{Id: u.Id, Size: u.Size, Checksum: u.Checksum, Inline: u.Inline}
+	for _, r := range u.Receipts {
+		blob.Copies = append(blob.Copies, r.Copy)
+	}
+	return blob
+}
+
+// An uploader gathers receipts for one blob. Before each attempt it works out
+// afresh what is missing, and so it follows a change of the required sites.
+type uploader struct {
+	Upload
+	client *Client
+
+	size  int64 // of the source, so far
+	final bool
+	small *wire.Chunk // the whole of a small source
+
+	receipts []*wire.Receipt
+	donors   []*wire.Receipt // copies that another store could be made to fetch
+	full     [2][]uint32     // at each site, the stores that had no room
+}
+
+// A finalError ends an upload, where others lead to another attempt.
+type finalError struct{ error }
+
+func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
+	if err := u.awaitSource(ctx, SmallBlob); err != nil {
+		return nil, err
+	}
+	var spent time.Duration
+	for {
+		began, had := time.Now(), len(u.receipts)
+		done, err := u.attempt(ctx)
+		if done {
+			r := u.receipts[0]
+			u.client.uploaded(u.size)
+			return &wire.Upload{Id: u.ID, Size: r.Size, Checksum: r.Checksum, Receipts: u.receipts}, nil
+		}
+		if final, ok := err.(finalError); ok {
+			return nil, final.error
+		}
+		if err == nil || len(u.receipts) > had {
+			continue
+		}
+		pause := min(max(spent/8, minRetryPause), maxRetryPause)
+		switch overLimit := errors.Is(err, wire.OverLimit); {
+		case overLimit && !u.final:
+			// Turns for whole blobs come by themselves. Those that growing ones hold may
+			// never be given up, if their program is waiting for this one.
+			if err := u.postpone(ctx); err != nil {
+				return nil, err
+			}
+			continue
+		case overLimit:
+			pause = turnPause/2 + rand.N(turnPause)
+		default:
+			if spent += min(time.Since(began), maxAttemptCharge) + pause; spent > u.client.opts.Patience {
+				return nil, u.exhausted(err)
+			}
+		}
+		if err := u.client.pause(ctx, pause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// postpone waits until the source is final.
+func (u *uploader) postpone(ctx context.Context) error {
+	if u.Postponed != nil {
+		u.Postponed()
+	}
+	return u.awaitSource(ctx, wire.MaxBlob)
+}
+
+func (u *uploader) exhausted(last error) error {
+	kind := wire.Unreachable
+	if len(u.full[0])+len(u.full[1]) > 0 {
+		kind = wire.NoSpace
+	}
+	var where string
+	if l, sites := u.client.storeList.current.Load(), u.client.opts.Sites(); l != nil && sites != 0 {
+		if missing := u.missing(l, sites); len(missing) > 0 {
+			where = " at " + u.client.opts.Dialer.Grid.Sites[missing[0]]
+		}
+	}
+	return wire.Errorf(kind, "the contents of inode %d could not be stored%s: %s; `twinfs status` says what to do",
+		u.Ino, where, wire.FailureOf(last).Detail)
+}
+
+// awaitSource waits until the source is final or is longer than have.
+func (u *uploader) awaitSource(ctx context.Context, have int64) (err error) {
+	if u.final {
+		return nil
+	}
+	size, final, err := u.Source.Wait(ctx, have)
+	if err != nil {
+		return err
+	}
+	if u.size, u.final = size, final; size > wire.MaxBlob {
+		return wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
+	}
+	return nil
+}
+
+func (u *uploader) holders() []uint32 {
+	ids := make([]uint32, len(u.receipts))
+	for i, r := range u.receipts {
+		ids[i] = r.GetCopy().GetStore()
+	}
+	return ids
+}
+
+// missing returns the site of each copy that is still needed, nearest first.
+func (u *uploader) missing(l *listing, sites wire.Sites) (missing []int) {
+	for _, site := range []int{u.client.site, 1 - u.client.site} {
+		if !sites.Has(site) {
+			continue
+		}
+		need := 2 / sites.Count()
+		for _, id := range u.holders() {
+			if s := l.byID[id]; s != nil && int(s.Site) == site && s.State != wire.StoreInfo_GONE {
+				need--
+			}
+		}
+		for range need {
+			missing = append(missing, site)
+		}
+	}
+	return missing
+}
+
+// attempt tries once to make one or both of the missing copies.
+func (u *uploader) attempt(ctx context.Context) (done bool, err error) {
+	c := u.client
+	l, err := c.listing(ctx)
+	if err != nil {
+		return false, err
+	}
+	sites := c.opts.Sites() & wire.BothSites
+	if sites == 0 {
+		return false, wire.Errorf(wire.Unreachable, "it is not known which sites a save must reach")
+	}
+	missing := u.missing(l, sites)
+	if len(missing) == 0 {
+		return true, nil
+	}
+	first, err := u.pick(l, missing[0], c.ownWindow(), u.holders())
+	if err != nil {
+		return false, err
+	}
+	if missing[0] == c.site && u.seemsLarge() {
+		first = leastBusy(ctx, u.rivals(l, first), c.uploadsAt)
+	}
+	ctx, cancel := c.whileRequired(ctx, missing[0])
+	defer cancel()
+	if len(u.donors) > 0 {
+		return false, u.fetch(ctx, first)
+	}
+	if u.Source == nil {
+		return false, finalError{wire.Errorf(wire.Unreachable, "every copy of an upload to inode %d is lost", u.Ino)}
+	}
+	var second *wire.StoreInfo
+	if len(missing) > 1 {
+		// With no second store to be had just now, one copy is still progress.
+		second, err = u.pick(l, missing[1], l.partners(first, missing[1]), append(u.holders(), first.Id))
+		if errors.As(err, new(finalError)) {
+			return false, err
+		}
+	}
+	return false, u.send(ctx, first, second)
+}
+
+func (u *uploader) pick(l *listing, site, window int, not []uint32) (*wire.StoreInfo, error) {
+	store, err := u.client.pick(l, placement{site: site, size: u.size, window: window, not: not, refused: u.full[site]})
+	if errors.Is(err, wire.NoSpace) {
+		return nil, finalError{err}
+	}
+	return store, err
+}
+
+// whileRequired returns a context that ends if saves stop needing the site.
+func (c *Client) whileRequired(ctx context.Context, site int) (context.Context, context.CancelFunc) {
+	c.mu.Lock()
+	if c.required[site].end == nil {
+		c.required[site] = newLifetime(c.ctx)
+	}
+	required := c.required[site]
+	c.mu.Unlock()
+	return required.within(ctx)
+}
+
+// send uploads from the source to first, which forwards to second if there is one.
+func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) error {
+	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User}
+	if second != nil {
+		header.Forward = &second.Id
+	}
+	send := u.stream
+	if u.final && u.size <= SmallBlob {
+		send = u.put
+	}
+	reply, err := send(ctx, first, header)
+	if source, ok := err.(sourceError); ok {
+		return finalError(source)
+	}
+	err = u.note(first, reply.GetReceipt(), err)
+	if forwarded := reply.GetForwarded(); forwarded != nil && second != nil {
+		if err := u.note(second, forwarded.Receipt, forwarded.Failure.Err()); errors.As(err, new(finalError)) {
+			return err
+		}
+	}
+	return err
+}
+
+// fetch has a store copy the blob from another.
+func (u *uploader) fetch(ctx context.Context, to *wire.StoreInfo) error {
+	op, err := u.client.begin(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer op.end()
+	donor := u.donors[0]
+	placed, err := op.peer.quick.TopUp(op, &wire.TopUpRequest{Grant: u.Grant(), From: donor})
+	if err = op.outcome(err); placed.GetFailure() == nil {
+		return u.note(to, placed.GetReceipt(), err)
+	}
+	err = placed.Failure.Err()
+	u.donors = u.donors[1:]
+	if errors.Is(err, wire.Damaged) {
+		u.receipts = slices.DeleteFunc(u.receipts, func(r *wire.Receipt) bool { return r == donor })
+	} else if u.Source == nil {
+		u.donors = append(u.donors, donor)
+	}
+	return err
+}
+
+// note records what became of the blob at one store.
+func (u *uploader) note(store *wire.StoreInfo, r *wire.Receipt, err error) error {
+	if err == nil && (r == nil || r.Copy.GetStore() != store.Id) {
+		err = wire.Errorf(wire.Internal, "%s gave no receipt in its own name", store.Name)
+	}
+	if err == nil {
+		if len(u.receipts) > 0 && (r.Size != u.receipts[0].Size || r.Checksum != u.receipts[0].Checksum) {
+			return finalError{wire.Errorf(wire.Damaged, "the contents of inode %d changed while they were being stored", u.Ino)}
+		}
+		u.receipts, u.donors = append(u.receipts, r), append(u.donors, r)
+		return nil
+	}
+	switch wire.KindOf(err) {
+	case wire.Unauthorized, wire.TooLarge:
+		return finalError{err}
+	case wire.Interrupted, wire.OverLimit:
+		return err
+	case wire.NoSpace:
+		u.full[store.Site] = append(u.full[store.Site], store.Id)
+	}
+	u.client.opts.Log.Debug("a store did not take a copy", "store", store.Name, "error", err)
+	u.client.shun(store)
+	return err
+}

@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+)
+
+// A disk that hangs must cost a short pause, and disks that are all busy must cost
+// no failover. At first the two look alike: one server has not synced a record, and
+// the writers are waiting for it. So the primary then numbers empty records. If the
+// others keep syncing those promptly, the fault is that one server's.
+const (
+	// stall is how long a server that still answers may take to sync a record
+	// which another has synced.
+	stall = 8 * time.Second
+	// hang takes its place for a server that is slow alone, and that its site can spare.
+	hang = roster.Lease
+	// prompt is how soon a server that is not slow syncs a record.
+	prompt = 500 * time.Millisecond
+	// calm is how long after several servers were slow together none counts as alone.
+	calm = 5 * time.Second
+	// LetGo is how long a successor waits before it drops a primary whose disk hung.
+	// Whatever it has promised to clients under its lease must end sooner.
+	LetGo = 300 * time.Millisecond
+)
+
+// diskWatch is what a primary knows of slow disks.
+type diskWatch struct {
+	laggard   roster.Seats // the one server that is slow alone, if any
+	busyUntil time.Duration
+}
+
+func (p *primary) syncedAt(seat roster.Seat) uint64 {
+	if seat == p.Seat {
+		return p.journal.Synced()
+	}
+	return p.peers[seat].synced
+}
+
+// watchDisks finds the laggard, and keeps the other disks at work to be sure of it.
+func (p *primary) watchDisks(now time.Duration) {
+	p.laggard = 0
+	if p.phase != serving {
+		return
+	}
+	p.tryStalledDisks(now)
+	var slow roster.Seats
+	var seat roster.Seat
+	for s := range p.waitFor.All() {
+		if p.waited(now, p.syncedAt(s)) > prompt {
+			slow, seat = slow.With(s), s
+		}
+	}
+	if slow.Count() > 1 {
+		p.busyUntil = now + calm
+	}
+	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(seat^1) {
+		return
+	}
+	if f := p.peers[seat]; seat != p.Seat && f.last.GetSeq() <= f.synced {
+		return // the record has not reached it, so this is no news of its disk
+	}
+	p.laggard = slow
+	if !p.drafting && p.waited(now, p.lastSeq()-1) >= roster.Beat && p.waited(now, p.syncedAt(seat)) < stall {
+		p.number(now, nil)
+		p.stream(now)
+	}
+}
+
+// tryStalledDisks gives an idle grid a record to sync when some server suspects its own
+// disk. If that does hang, it is then found out as above, and not at a writer's expense.
+func (p *primary) tryStalledDisks(now time.Duration) {
+	stalled := p.journal.DiskStalled()
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		stalled = stalled || p.peers[seat].stalled
+	}
+	if stalled && len(p.window) == 0 && !p.drafting && now >= p.nextBeat {
+		p.number(now, nil)
+		p.stream(now)
+	}
+}
+
+// hangs reports whether a server's disk alone has held up commits for too long.
+func (p *primary) hangs(now time.Duration, seat roster.Seat) bool {
+	return p.laggard.Has(seat) && p.waited(now, p.syncedAt(seat)) > hang
+}
+
+func (p *primary) ownDiskStalls(now time.Duration) bool {
+	own := p.journal.Synced()
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		if p.peers[seat].synced <= own {
+			return false
+		}
+	}
+	return p.waited(now, own) > stall || p.hangs(now, p.Seat)
+}
+
+// stillHung reports whether the record that made this server resign is not synced yet.
+// It says so as it resigns, since writing the next roster will silence it.
+func (r *Replica) stillHung() bool {
+	return r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
+}
+
+// resignedHung reports whether a follower has said that its disk hangs. The successor
+// then need not wait to find out for itself.
+func (p *primary) resignedHung(now time.Duration, f *follower) bool {
+	return now-f.since > LetGo && p.voter.Gossip(f.seat).GetJournal().GetHung()
+}
+
+// A server whose disk is nearly full steps aside if the grid can spare it, and nobody
+// notices. If it cannot be spared it stays, and changes that take space are refused. A full
+// disk thus never costs a site, and files can always be deleted.
+
+func (p *primary) isFull(seat roster.Seat) bool {
+	if seat == p.Seat {
+		return p.journal.NearlyFull()
+	}
+	return p.peers[seat].full
+}
+
+// sound reports whether a server is in sync, and gives no reason but space to think
+// that it will not stay so.
+func (p *primary) sound(now time.Duration, seat roster.Seat) bool {
+	if !p.staysAt(seat) || p.excluded(seat) {
+		return false
+	}
+	f := p.peers[seat]
+	return seat == p.Seat || f.last != nil && !f.leaving && p.ailment(now, f) == ""
+}
+
+// sparedAsFull reports whether a server is full, and both sites would be in sync without
+// it. The primary also needs its standby to be willing to take over.
+func (p *primary) sparedAsFull(now time.Duration, seat roster.Seat) bool {
+	neighbour := seat ^ 1
+	if !p.isFull(seat) || p.isFull(neighbour) || !p.sound(now, neighbour) {
+		return false
+	}
+	if seat == p.Seat && !p.voter.Gossip(neighbour).GetJournal().GetWilling() {
+		return false
+	}
+	for far := range roster.AtSite(1 - seat.Site()).All() {
+		if p.sound(now, far) {
+			return true
+		}
+	}
+	return false
+}
+
+// full reports whether a server that must stay is running out of disk. One that has been
+// dropped is awaited a little longer, but only for its read lease.
+func (p *primary) full(now time.Duration) bool {
+	for seat := range roster.InSync(p.Roster()).All() {
+		if p.isFull(seat) && !p.sparedAsFull(now, seat) {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldIfFull hands over to the standby, which will then drop this server.
+func (p *primary) yieldIfFull(now time.Duration) {
+	if p.phase == serving && p.sparedAsFull(now, p.Seat) {
+		p.Log.Warn("handing over, as this server's disk is full")
+		p.resign(now, roster.Seats(0).With(p.Seat^1))
+	}
+}

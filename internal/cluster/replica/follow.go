@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// reunion is how long a server that a primary has reached again, after a silence,
+// gives no flagged answers. It is racing through old states, whose contents may
+// have been deleted, and its clients are about to reach that primary too.
+const reunion = time.Second
+
+// following is a follower's state under one primary.
+type following struct {
+	epoch   uint64
+	primary roster.Seat
+	round   uint64
+
+	matched uint64 // the journal is the primary's through here
+	acked   uint64
+
+	leaseEnd time.Duration
+	revoked  bool
+
+	heard, reunionEnd time.Duration
+
+	restoring bool // it outlasts the epoch
+}
+
+// heed notes that a primary has spoken, and reports whether it is one to follow.
+func (r *Replica) heed(now time.Duration, from roster.Seat, m *wire.Append) bool {
+	f := &r.following
+	if lastEpoch, _ := r.journal.Last(); m.Epoch < max(f.epoch, lastEpoch, r.Roster().Epoch) {
+		return false
+	}
+	if m.Epoch/forcedEpochs > r.Roster().Epoch/forcedEpochs {
+		return false // it may have been forced: until the roster says, givenUp cannot tell what to keep
+	}
+	if r.primary != nil {
+		r.primary.stepDown(now, "a later primary has spoken")
+	}
+	if m.Epoch > f.epoch {
+		*f = following{epoch: m.Epoch, primary: from, restoring: f.restoring}
+	}
+	if f.heard == 0 || now-f.heard > roster.Lease {
+		f.reunionEnd = now + reunion
+	}
+	f.round, f.heard = m.Round, now
+	if m.Revoke || r.candidacy.retired {
+		f.revoked, f.leaseEnd = true, 0
+	}
+	return true
+}
+
+// follow takes in an Append.
+func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
+	if !r.heed(now, from, m) {
+		return
+	}
+	f := &r.following
+	prev := m.Prev.GetSeq()
+	switch {
+	case f.restoring:
+		return
+	case r.journal.Whole() && Ambiguous(r.Roster(), r.Seat.Site(), r.last().Epoch):
+		// Comparing it with the primary's could take it for a prefix, and splice the two. One
+		// that is not whole was emptied since, and is being filled with the chosen history.
+		r.err = ErrDiverged
+		return
+	case m.Diverged:
+		// The word may be old, so see for ourselves that a commit is at stake.
+		if r.journal.Committed() > max(prev, f.matched) {
+			r.diverge()
+			return
+		}
+		r.ack(now, true)
+		return
+	case prev > r.lastSeq() || r.epochAt(prev) != m.Prev.GetEpoch():
+		r.ack(now, true)
+		return
+	}
+	if !r.accept(prev, m.Records) {
+		return
+	}
+	// Until it has heard of a site's drop, it would take these commits to be at both.
+	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() && r.voter.Latest().Version >= m.SingleSiteIn {
+		r.journal.Commit(commit)
+	}
+	switch {
+	case m.Restore && r.journal.Committed() > prev:
+		r.ack(now, true) // it has been done, and the primary has not heard
+		return
+	case m.Restore && r.givenUp(prev+1):
+		r.err = ErrDiverged
+		return
+	case m.Restore:
+		f.restoring, f.leaseEnd = true, 0
+		r.Log.Info("too far behind for the journal; fetching the state", "from", r.Names[from], "since", prev)
+		r.host.Restore(from)
+		return
+	}
+	if retain := min(m.Retain, r.journal.Committed()); retain > r.journal.Retained() {
+		r.journal.Retain(retain)
+	}
+	if m.Level {
+		r.vouched = true
+		r.setWhole()
+	}
+	if m.LeaseNanos > 0 && !f.revoked {
+		f.leaseEnd = max(f.leaseEnd, time.Duration(m.LeaseFrom)+roster.Shorten(time.Duration(m.LeaseNanos)))
+	}
+	if m.Beat {
+		r.ack(now, false)
+	} else {
+		r.ackProgress(now)
+	}
+}
+
+// accept adds the records that follow prev, cutting any that conflict with them.
+func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
+	for i, record := range records {
+		if record.GetSeq() != prev+1+uint64(i) {
+			return false
+		}
+	}
+	end := prev + uint64(len(records))
+	for len(records) > 0 && records[0].Seq <= r.lastSeq() && r.epochAt(records[0].Seq) == records[0].Epoch {
+		records = records[1:]
+	}
+	if len(records) > 0 {
+		switch first := records[0].Seq; {
+		case first <= r.journal.Committed() || r.givenUp(first):
+			r.diverge()
+			return false
+		case first <= r.lastSeq():
+			r.Log.Info("cutting records that were never committed", "from", first, "through", r.lastSeq())
+			r.err = r.journal.Cut(first - 1)
+		}
+		if r.err != nil {
+			return false
+		}
+		r.journal.Append(records)
+	}
+	r.following.matched = max(r.following.matched, end)
+	return true
+}
+
+// diverge deals with a journal that has commits which the primary's lacks. If an operator
+// has given them up, it is set aside. Otherwise the primary's disks may be the old ones,
+// and the grid stops until an operator says which history to keep.
+func (r *Replica) diverge() {
+	committed, epoch := r.Roster(), r.last().Epoch
+	if epoch < max(committed.ForcedEpoch, committed.Choice.GetEpoch()) {
+		r.err = ErrDiverged
+	} else {
+		r.voter.ReportConflict(max(epoch, r.following.epoch))
+	}
+}
+
+// givenUp reports whether the journal has a record that a forced promotion left
+// behind. It may have been committed, though a crash has lost the mark that said so.
+// So it is set aside, and not cut. That holds at the promoted site too, which an
+// earlier promotion may have given up.
+func (r *Replica) givenUp(seq uint64) bool {
+	return seq <= r.lastSeq() && r.epochAt(seq) < r.Roster().ForcedEpoch
+}
+
+// Restored ends a Host's Restore, whether it worked or not.
+func (r *Replica) Restored(now time.Duration) {
+	f := &r.following
+	f.restoring = false
+	// An import drops the uncommitted tail, and brings only commits.
+	f.matched = min(f.matched, r.journal.Committed())
+	r.ack(now, true)
+}
+
+func (r *Replica) ackProgress(now time.Duration) {
+	if f := &r.following; !f.restoring && min(f.matched, r.journal.Synced()) > f.acked {
+		r.ack(now, false)
+	}
+}
+
+func (r *Replica) ack(now time.Duration, refused bool) {
+	f := &r.following
+	f.acked = min(f.matched, r.journal.Synced())
+	ack := &wire.Ack{
+		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
+		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused, NearlyFull: r.journal.NearlyFull(),
+		DiskStalled: r.journal.DiskStalled(),
+	}
+	if refused {
+		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()
+	}
+	r.send(f.primary, &wire.PeerMessage{Ack: ack})
+}

@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// rest is how long a dropped server stays out, so that one on a flapping path
+// cannot hold up saves all the time.
+const rest = time.Second
+
+// membership is where a follower is on its way into or out of the roster.
+type membership struct {
+	joining   bool
+	joinAt    uint64 // the last record that was numbered without it
+	leaving   bool   // it gets no more read leases
+	restUntil time.Duration
+}
+
+// fault says why a follower should be dropped, or is empty if it should not.
+func (p *primary) fault(now time.Duration, f *follower) string {
+	if p.dispensable(now, f.seat) && !p.excluded(p.Seat) {
+		return "is left out at an operator's wish"
+	}
+	if p.sparedAsFull(now, f.seat) {
+		return cmp.Or(p.ailment(now, f), "has a full disk")
+	}
+	return p.ailment(now, f)
+}
+
+// ailment says why a follower is holding up commits, or is empty if it is not.
+func (p *primary) ailment(now time.Duration, f *follower) string {
+	switch {
+	case !p.voter.Heard(now, f.seat):
+		return "fell silent"
+	case f.revoked && p.phase != resigning && p.staysAt(f.seat^1):
+		return "is shutting down"
+	case f.lacks:
+		return "came back with an old or empty disk"
+	case !f.matched && now-f.since > roster.Lease:
+		return "is not taking the journal"
+	case p.hangs(now, f.seat) || p.resignedHung(now, f) && p.staysAt(f.seat^1):
+		return "has a disk that hangs"
+	case f.synced < p.journal.Synced() && p.waited(now, f.synced) > stall && now-f.since > stall:
+		return "is too slow"
+	}
+	return ""
+}
+
+// staysAt reports whether a server is in sync and means to remain. A site's last
+// server is not dropped on its word alone, since the whole grid may be stopping.
+func (p *primary) staysAt(seat roster.Seat) bool {
+	return roster.InSync(p.Roster()).Has(seat) && (seat == p.Seat || !p.peers[seat].revoked)
+}
+
+// faulty returns the awaited followers that have a fault.
+func (p *primary) faulty(now time.Duration) roster.Seats {
+	var seats roster.Seats
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		if p.fault(now, p.peers[seat]) != "" {
+			seats = seats.With(seat)
+		}
+	}
+	return seats
+}
+
+// writable reports whether a change could be committed, at worst after a drop.
+func (p *primary) writable(now time.Duration) bool {
+	return p.phase == serving && now < p.voter.LeaseEnd() && p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
+}
+
+// mayShrinkTo reports whether the grid may go on with only these servers: on two
+// machines at least, and at a single site only with the witness.
+func (p *primary) mayShrinkTo(now time.Duration, seats roster.Seats) bool {
+	return seats.Count() >= 2 && (seats.Sites() == roster.InSync(p.Roster()).Sites() || p.voter.Heard(now, roster.Witness))
+}
+
+// reviewMembers moves followers into and out of the roster, one change at a time.
+func (p *primary) reviewMembers(now time.Duration) {
+	if p.phase == comparing || p.voter.Proposing() {
+		return
+	}
+	if latest := p.voter.Latest(); latest.Version != p.Roster().Version {
+		p.voter.Propose(now, latest) // nothing may be assumed until it is decided
+		return
+	}
+	inSync, faulty := roster.InSync(p.Roster()), p.faulty(now)
+	for seat := range p.others().All() {
+		f := p.peers[seat]
+		switch {
+		case inSync.Has(seat):
+			f.joining, f.leaving = false, false
+		case p.waitFor.Has(seat) && (!f.joining || faulty.Has(seat)):
+			if now >= f.leaseEnd {
+				p.waitFor = p.waitFor.Without(seat)
+				f.membership = membership{restUntil: now + rest}
+			}
+		case !p.waitFor.Has(seat) && p.mayJoin(now, f):
+			p.waitFor = p.waitFor.With(seat)
+			f.membership = membership{joining: true, joinAt: p.lastSeq()}
+			if p.drafting {
+				f.joinAt++
+			}
+		}
+	}
+	if p.phase != resigning && !p.proposeDrop(now, inSync, faulty&inSync) && !p.proposeWish(now) {
+		p.proposeJoin(now, inSync, faulty)
+	}
+}
+
+// mayJoin reports whether commits should start to wait for a follower. From then on every
+// writer goes at its pace, so it must cost them little.
+func (p *primary) mayJoin(now time.Duration, f *follower) bool {
+	switch {
+	case p.phase == resigning:
+		return false // the successor will decide
+	case f.revoked || !p.voter.Heard(now, f.seat) || p.sparedAsFull(now, f.seat):
+		return false // it would only have to be dropped again, with a pause for all
+	case now < f.restUntil:
+		return false // it was dropped a moment ago, and its path may be flapping
+	case !f.matched || f.synced < p.first:
+		return false // its journal is not yet known to be of this epoch's history
+	case f.next <= p.lastSeq() || f.inFlight >= flightBytes/2:
+		return false // the next commit would wait for all of its backlog
+	}
+	return p.waitFor.Sites().Has(f.seat.Site()) || p.wantsSiteOf(now, f.seat)
+}
+
+// wantsSiteOf reports whether saves should start to need a site that is out.
+func (p *primary) wantsSiteOf(now time.Duration, seat roster.Seat) bool {
+	if p.excluded(seat) {
+		// The operator wants it left out, but not at the price of a read-only grid.
+		return !p.mayShrinkTo(now, roster.InSync(p.Roster())&^p.faulty(now))
+	}
+	// A site without a store could not take its copy of any save. But if nothing
+	// can be committed, no store can register either.
+	return p.host.HasStore(seat.Site()) || !p.writable(now)
+}
+
+func (p *primary) proposeDrop(now time.Duration, inSync, faulty roster.Seats) bool {
+	if faulty == 0 || !p.mayShrinkTo(now, inSync&^faulty) {
+		return false
+	}
+	var reasons []string
+	for seat := range faulty.All() {
+		p.peers[seat].leaving = true
+		reasons = append(reasons, p.Names[seat]+" "+p.fault(now, p.peers[seat]))
+	}
+	p.proposeInSync(now, inSync&^faulty, strings.Join(reasons, ", and "))
+	return true
+}
+
+func (p *primary) proposeJoin(now time.Duration, inSync, faulty roster.Seats) {
+	commit := p.journal.Committed()
+	var ready roster.Seats
+	var names []string
+	for seat := range (p.waitFor &^ inSync &^ faulty).All() {
+		// Saves that were numbered as single-site end before the mode changes,
+		// unless they cannot end without the joiner taking another's place.
+		f := p.peers[seat]
+		if f.joining && f.whole && p.couldSucceed(seat) && f.synced >= max(commit, f.joinAt) && (commit >= f.joinAt || faulty&inSync != 0) {
+			ready = ready.With(seat)
+			names = append(names, p.Names[seat])
+		}
+	}
+	if ready != 0 {
+		p.proposeInSync(now, inSync|ready, strings.Join(names, " and ")+" caught up")
+	}
+}
+
+// couldSucceed reports whether a joiner knows that it is level. Were it listed
+// sooner, its site would count as up and yet be unable to take over. A primary
+// that is not serving yet can vouch for nobody, and may need the joiner to start.
+func (p *primary) couldSucceed(seat roster.Seat) bool {
+	return p.phase != serving || p.voter.Gossip(seat).GetJournal().GetVouched()
+}
+
+func (p *primary) proposeInSync(now time.Duration, seats roster.Seats, reason string) {
+	was, parted := roster.InSync(p.Roster()), p.Roster().Parted
+	switch {
+	case seats.Sites().Count() < was.Sites().Count():
+		reason, parted = fmt.Sprintf("%s: saves are single-site", reason), p.firstUnshared(was&roster.AtSite(1-p.Seat.Site()))
+	case seats.Sites().Count() > was.Sites().Count():
+		reason, parted = fmt.Sprintf("%s: saves are two-site again", reason), 0
+	}
+	p.voter.Propose(now, p.amend(p.Roster(), reason, func(next *wire.Roster) { next.InSync, next.Parted = uint32(seats), parted }))
+}
+
+// firstUnshared returns the first record that some in-sync followers may all lack.
+func (p *primary) firstUnshared(seats roster.Seats) uint64 {
+	for seat := range seats.All() {
+		if !p.peers[seat].lacks {
+			return p.journal.Committed() + 1
+		}
+	}
+	return 1
+}

@@ -1,0 +1,255 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// The window bounds what is numbered but not committed, and so how far the
+	// far journal can be behind.
+	windowBytes   = 16 << 20
+	windowRecords = 16384
+)
+
+type phase int
+
+const (
+	comparing phase = iota // making sure that no in-sync journal is newer
+	opening                // committing the epoch's first record, and so all before it
+	serving
+	resigning // waiting for the read leases to end
+)
+
+// primary is a replica's state for one epoch in office.
+type primary struct {
+	*Replica
+	epoch    uint64
+	phase    phase
+	since    time.Duration // when the phase began
+	leased   bool          // it has had the lease
+	heirs    roster.Seats
+	nextBeat time.Duration
+
+	first    uint64 // the sequence of the epoch's first record
+	window   []numbered
+	bytes    int  // in the window
+	drafting bool // the next record is between Begin and Propose
+	waitFor  roster.Seats
+	peers    [roster.Witness]*follower
+	wish     *wire.Sites // what an operator has asked to confine the grid to, until the roster says so
+	diskWatch
+}
+
+// numbered is a record of this epoch that is not committed.
+type numbered struct {
+	seq  uint64
+	size int
+	at   time.Duration
+}
+
+func (r *Replica) takeOffice(now time.Duration) {
+	committed := r.Roster()
+	r.candidacy.bid = nil
+	if r.candidacy.forceUntil != 0 {
+		r.endForce()
+	}
+	r.following = following{epoch: committed.Epoch, primary: r.Seat}
+	r.primary = &primary{Replica: r, epoch: committed.Epoch, since: now, waitFor: roster.InSync(committed)}
+	for seat := range r.primary.others().All() {
+		r.primary.peers[seat] = &follower{seat: seat, next: r.lastSeq() + 1, since: now}
+	}
+	r.Log.Info("elected primary", "epoch", committed.Epoch)
+	r.voter.Hold(now)
+}
+
+func (p *primary) others() roster.Seats { return roster.Servers.Without(p.Seat) }
+
+func (p *primary) review(now time.Duration) {
+	end := p.voter.LeaseEnd()
+	p.leased = p.leased || now < end
+	switch {
+	case p.voter.Latest().Epoch != p.epoch:
+		p.stepDown(now, "the roster has moved on")
+		return
+	case now >= end && (p.leased || now-p.since > roster.Lease):
+		p.stepDown(now, "a majority has not renewed the lease")
+		return
+	}
+	for seat := range p.others().All() {
+		p.peers[seat].meet(now, p.voter.BootOf(seat), p.lastSeq())
+	}
+	if p.phase == comparing && !p.compare(now) {
+		return
+	}
+	p.watchDisks(now)
+	p.reviewMembers(now)
+	p.advanceCommit(now)
+	if p.phase == serving && p.ownDiskStalls(now) {
+		p.Log.Warn("this server's disk is holding up commits")
+		p.candidacy.restUntil = now + 2*stall
+		p.candidacy.hungOn = p.journal.Synced() + 1
+		p.resign(now, 0)
+	}
+	p.yieldIfFull(now)
+	if p.yieldIfExcluded(now); p.primary != p {
+		return
+	}
+	if now >= p.nextBeat {
+		p.beat(now)
+	}
+	p.finishResigning(now)
+}
+
+// compare opens the epoch once it is clear that this journal has every commit.
+// It reports whether the server is still primary.
+func (p *primary) compare(now time.Duration) bool {
+	if !p.vouched && p.waitFor.Count() > 1 {
+		// The candidate compared journals by gossip, but the old primary may have
+		// committed since. These answers come from followers that are fenced.
+		awaited := false
+		newer, compared := p.compareJournals(p.waitFor, func(seat roster.Seat) *wire.JournalState {
+			if f := p.peers[seat]; f.last != nil {
+				return &wire.JournalState{Last: f.last, Whole: f.whole}
+			}
+			awaited = awaited || p.voter.Heard(now, seat)
+			return nil
+		})
+		late := now-p.since > roster.Lease
+		if newer != "" || !compared && late || p.last().Compare(p.voter.HighWater()) < 0 {
+			p.stepDown(now, "this journal cannot be shown to be the newest")
+			return false
+		}
+		if !compared || awaited && !late {
+			return true
+		}
+	}
+	changes, err := p.host.OpenEpoch(p.Roster())
+	if err != nil {
+		p.err = err
+		return false
+	}
+	p.phase, p.since = opening, now
+	p.first = p.number(now, changes)
+	p.stream(now)
+	return true
+}
+
+// ErrWindowFull means that the next record must wait for a commit.
+var ErrWindowFull = errors.New("the journal's window is full")
+
+// Begin reserves the next record of an epoch, and returns the sites that the
+// saves in it must reach. It fails with ErrWindowFull or wire.WrongServer. If it
+// succeeds, Propose must follow.
+func (r *Replica) Begin(now time.Duration, epoch uint64) (wire.Sites, error) {
+	p := r.primary
+	switch {
+	case p == nil || p.epoch != epoch || r.Err() != nil || !p.writable(now):
+		return 0, wire.WrongServer
+	case p.bytes >= windowBytes || len(p.window) >= windowRecords:
+		return 0, ErrWindowFull
+	}
+	p.drafting = true
+	return p.waitFor.Sites(), nil
+}
+
+// Propose numbers the record that Begin reserved, and starts to sync and send it.
+// With no changes it numbers nothing, and returns zero. It fails with
+// wire.WrongServer if the epoch has ended meanwhile.
+func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq uint64, err error) {
+	p := r.primary
+	if p == nil || r.Office() != epoch {
+		return 0, wire.WrongServer
+	}
+	p.drafting = false
+	if len(changes) == 0 {
+		for seat := range p.others().All() {
+			p.peers[seat].joinAt = min(p.peers[seat].joinAt, p.lastSeq())
+		}
+		return 0, nil
+	}
+	seq = p.number(now, changes)
+	p.stream(now)
+	return seq, nil
+}
+
+func (p *primary) number(now time.Duration, changes []byte) uint64 {
+	seq := p.lastSeq() + 1
+	p.journal.Append([]*wire.Record{{Epoch: p.epoch, Seq: seq, Changes: changes}})
+	p.window = append(p.window, numbered{seq: seq, size: len(changes), at: now})
+	p.bytes += len(changes)
+	return seq
+}
+
+// advanceCommit commits what every awaited server has synced.
+func (p *primary) advanceCommit(now time.Duration) {
+	commit := p.journal.Synced()
+	for seat := range p.waitFor.Without(p.Seat).All() {
+		commit = min(commit, p.peers[seat].synced)
+	}
+	if p.phase == comparing || commit < p.first || commit <= p.journal.Committed() {
+		return
+	}
+	p.journal.Commit(commit)
+	p.voter.RaiseHighWater(&wire.Position{Epoch: p.epoch, Seq: commit})
+	for len(p.window) > 0 && p.window[0].seq <= commit {
+		p.bytes -= p.window[0].size
+		p.window = p.window[1:]
+	}
+	if p.phase == opening {
+		p.phase, p.since, p.vouched = serving, now, true
+		p.Log.Info("serving as primary", "epoch", p.epoch, "seq", commit)
+		p.beat(now) // the read leases
+	}
+	p.stream(now)
+}
+
+// waited returns how long the record after seq has waited to be committed.
+func (p *primary) waited(now time.Duration, seq uint64) time.Duration {
+	if len(p.window) == 0 || seq >= p.window[len(p.window)-1].seq {
+		return 0
+	}
+	return now - p.window[max(seq+1, p.window[0].seq)-p.window[0].seq].at
+}
+
+// resign starts an orderly end to the epoch.
+func (p *primary) resign(now time.Duration, heirs roster.Seats) {
+	switch p.phase {
+	case comparing, opening:
+		p.stepDown(now, "it was asked to")
+	case serving:
+		p.phase, p.since, p.heirs = resigning, now, heirs
+		p.beat(now)
+		p.finishResigning(now)
+	}
+}
+
+func (p *primary) finishResigning(now time.Duration) {
+	if p.primary == p && p.phase == resigning && !p.readLeased(now) {
+		p.stepDown(now, "it has handed over")
+	}
+}
+
+// readLeased reports whether any follower may still be answering reads.
+func (p *primary) readLeased(now time.Duration) bool {
+	for seat := range p.others().All() {
+		if now < p.peers[seat].leaseEnd {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *primary) stepDown(now time.Duration, why string) {
+	p.Log.Info("no longer primary", "epoch", p.epoch, "why", why)
+	p.primary = nil
+	p.candidacy.vacantSince = 0
+	if p.readLeased(now) {
+		p.voter.Lapse()
+	} else {
+		p.voter.Release(now, p.heirs)
+	}
+}

@@ -1,0 +1,135 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// promise is a voter's share of a write lease.
+type promise struct {
+	to    Seat
+	epoch uint64
+	ask   int64 // when the primary asked, by its clock
+	until time.Duration
+}
+
+// A tenure is the primary's side of the lease.
+type tenure struct {
+	epoch      uint64 // zero unless it wants the lease
+	released   uint64
+	successors Seats
+}
+
+// Hold starts asking for the lease of the committed roster, which must have been
+// this very process's proposal: a restarted primary needs a new epoch.
+func (v *Voter) Hold(now time.Duration) {
+	v.tenure = tenure{epoch: v.Committed().Epoch}
+	for seat := range v.peers {
+		v.peers[seat].granted = 0
+	}
+	v.tellAll()
+	v.advance(now)
+}
+
+// Release gives up the lease, so that nobody has to wait for it to run out. The
+// caller must have stopped using it, and every lease under it must have ended.
+func (v *Voter) Release(now time.Duration, successors Seats) {
+	v.tenure = tenure{released: v.tenure.epoch, successors: successors}
+	v.motion = nil
+	if v.promise.to == v.Seat {
+		v.promise.until = 0
+	}
+	v.tellAll()
+	v.advance(now)
+}
+
+// Lapse stops asking for the lease, and leaves it to run out.
+func (v *Voter) Lapse() { v.tenure, v.motion = tenure{}, nil }
+
+// LeaseEnd returns when this voter's write lease ends: zero if it has none. The
+// lease runs from when it was asked for, so no delay can stretch it.
+func (v *Voter) LeaseEnd() time.Duration {
+	if !v.backs(v.Seat, v.tenure.epoch) {
+		return 0
+	}
+	var granted [Voters]time.Duration
+	for seat := range v.peers {
+		granted[seat] = v.peers[seat].granted
+	}
+	slices.Sort(granted[:])
+	if asked := granted[Voters-majority]; asked > 0 {
+		return asked + Shorten(Lease)
+	}
+	return 0
+}
+
+// Promised reports whether this voter is bound to a primary.
+func (v *Voter) Promised(now time.Duration) bool { return now < v.promise.until }
+
+// Vacant reports whether a majority could elect a primary now.
+func (v *Voter) Vacant(now time.Duration) bool {
+	if v.recovering || v.Promised(now) {
+		return false
+	}
+	free := 1
+	for seat := range everyone.Without(v.Seat).All() {
+		if g := v.peers[seat].gossip; v.Heard(now, seat) && !g.Recovering && !g.Promised {
+			free++
+		}
+	}
+	return free >= majority
+}
+
+// Successors returns the seats that the last primary asked to take over.
+func (v *Voter) Successors() Seats {
+	latest := v.Latest()
+	if v.tenure.released == latest.Epoch {
+		return v.tenure.successors
+	}
+	for seat := range Servers.All() {
+		if g := v.peers[seat].gossip; g != nil && g.Released == latest.Epoch {
+			return Seats(g.Successors)
+		}
+	}
+	return 0
+}
+
+// backs reports whether this voter would grant seat the lease for epoch. Once it
+// has logged a later epoch, committed or not, it will not. Nor will it during a conflict:
+// a primary would answer as if the other history had never been, and delete its contents.
+func (v *Voter) backs(seat Seat, epoch uint64) bool {
+	latest := v.Latest()
+	return !v.recovering && epoch != 0 && latest.Epoch == epoch && Seat(latest.Primary) == seat && v.Conflict() == nil
+}
+
+func (v *Voter) stepLease(now time.Duration, from Seat, g *wire.Gossip) {
+	p := &v.peers[from]
+	switch {
+	case v.backs(from, g.Asks):
+		v.promise = promise{to: from, epoch: g.Asks, ask: g.Sent, until: now + Lease}
+		v.motion = nil
+		p.due = true
+	case v.backs(from, g.Released) && v.Promised(now):
+		v.promise.until = 0
+		v.tellAll()
+	}
+	if asked := time.Duration(g.GrantedAsk); g.Grants != 0 && g.Grants == v.tenure.epoch && asked <= now {
+		p.granted = max(p.granted, asked)
+	}
+}
+
+// renewOwnPromise counts the primary as one of its own backers.
+func (v *Voter) renewOwnPromise(now time.Duration) {
+	if v.backs(v.Seat, v.tenure.epoch) {
+		v.promise = promise{to: v.Seat, epoch: v.tenure.epoch, until: now + Lease}
+		v.peers[v.Seat].granted = now
+	}
+}
+
+// heeds reports whether this voter may take part in what seat proposes: only if
+// it is bound to nobody, or seat is the primary and acts as such.
+func (v *Voter) heeds(now time.Duration, seat Seat, asks uint64) bool {
+	return !v.recovering && (!v.Promised(now) || v.backs(seat, asks))
+}

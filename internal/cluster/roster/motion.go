@@ -1,0 +1,150 @@
+package roster
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A motion is a roster that this voter is trying to commit. Each attempt is a
+// new election, so a voter that can speak but not hear never gets a proposal into
+// a log, where it would cast doubt on the servers that it drops.
+type motion struct {
+	roster   *wire.Roster
+	attempts int
+	retryAt  time.Duration
+	boots    [Voters]uint64 // of the voters that have answered this attempt
+}
+
+// Propose tries to commit next, as a compare-and-swap on the roster whose version
+// is one lower. The attempts go on until that version is decided, one way or the
+// other, or this voter becomes bound to another primary.
+func (v *Voter) Propose(now time.Duration, next *wire.Roster) {
+	v.motion = &motion{roster: next}
+	v.advance(now)
+}
+
+// Proposing reports whether a proposal is still being tried.
+func (v *Voter) Proposing() bool { return v.motion != nil }
+
+// Withdraw stops trying. The proposal may still be committed by another voter.
+func (v *Voter) Withdraw() { v.motion = nil }
+
+func (v *Voter) pursueMotion(now time.Duration) {
+	m := v.motion
+	if m == nil || v.err != nil {
+		return
+	}
+	if !v.heeds(now, v.Seat, v.tenure.epoch) {
+		v.motion = nil
+		return
+	}
+	if now >= m.retryAt {
+		// Rivals wait for different times, and longer each time, for a slow link.
+		m.retryAt = now + min(Lease, (2*Beat+time.Duration(v.Seat)*Beat/2)<<min(m.attempts/2, 3))
+		m.attempts++
+		m.boots = [Voters]uint64{}
+		v.raft = nil
+		v.drive(func(node *raft.RawNode) error { return node.Campaign() })
+	}
+	if v.raft != nil && v.raft.BasicStatus().RaftState == raft.StateLeader && v.Latest().Version+1 == m.roster.Version {
+		data, _ := m.roster.MarshalVT() // it cannot fail
+		v.drive(func(node *raft.RawNode) error { return node.Propose(data) })
+	}
+	if v.Committed().Version >= m.roster.Version {
+		v.motion = nil
+	}
+}
+
+func (v *Voter) stepRaft(now time.Duration, from Seat, g *wire.Gossip) {
+	for _, data := range g.Raft {
+		m := &raftpb.Message{}
+		if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(v.Seat) {
+			continue
+		}
+		var ok bool
+		switch m.GetType() {
+		case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp, raftpb.MsgSnap:
+			ok = v.heeds(now, from, g.Asks)
+		case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgAppResp:
+			ok = v.motion != nil && v.heeds(now, v.Seat, v.tenure.epoch) && v.counts(from, g)
+		}
+		if ok {
+			v.drive(func(node *raft.RawNode) error { return node.Step(m) })
+		}
+	}
+}
+
+// counts reports whether an answer may count toward the motion's majority.
+func (v *Voter) counts(from Seat, g *wire.Gossip) bool {
+	m := v.motion
+	answered := Seats(0).With(v.Seat).With(from)
+	for seat, boot := range m.boots {
+		if boot == 0 {
+			continue
+		}
+		if g.Boots[seat] != 0 && g.Boots[seat] != boot {
+			// One who answered has restarted, and may have forgotten its answer.
+			v.raft = nil
+			return false
+		}
+		answered = answered.With(Seat(seat))
+	}
+	for index := v.log.base.Index; index <= v.log.lastIndex() && !v.forcing; index++ {
+		if trio := home(v.log.rosterAt(index)); trio != 0 && (answered&^trio).Count() > 1 {
+			return false
+		}
+	}
+	if trio := home(m.roster); trio != 0 && (answered&^trio).Count() > 1 {
+		return false
+	}
+	m.boots[from] = v.peers[from].boot
+	return true
+}
+
+// Raft's own account of each election is noise beside the roster's events.
+var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// drive gives Raft one input, saves what comes of it, and queues its messages.
+func (v *Voter) drive(input func(*raft.RawNode) error) {
+	if v.raft == nil && v.err == nil {
+		v.raft, v.err = raft.NewRawNode(&raft.Config{
+			ID: raftID(v.Seat), Storage: &v.log, Applied: v.log.base.Index, Logger: quiet,
+			PreVote: true, DisableProposalForwarding: true,
+			ElectionTick: 2, HeartbeatTick: 1, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 16,
+		})
+	}
+	if v.err != nil || input(v.raft) != nil {
+		return // an input that Raft refuses is like one that was lost
+	}
+	for v.err == nil && v.raft.HasReady() {
+		rd := v.raft.Ready()
+		if v.err = v.log.record(rd); v.err != nil {
+			return
+		}
+		v.raft.Advance(rd)
+		if n := len(rd.CommittedEntries); n > 0 {
+			v.log.commit(rd.CommittedEntries[n-1].GetTerm(), rd.CommittedEntries[n-1].GetIndex())
+			v.tellAll()
+		}
+		if rd.MustSync || len(rd.CommittedEntries) > 0 || !raft.IsEmptySnap(rd.Snapshot) {
+			v.save()
+		}
+		for _, m := range rd.Messages {
+			data, err := proto.Marshal(m)
+			if err != nil {
+				v.err = fmt.Errorf("encode a Raft message: %w", err)
+				return
+			}
+			p := &v.peers[m.GetTo()-1]
+			p.raft, p.due = append(p.raft, data), true
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package seat
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	reportEvery = 250 * time.Millisecond
+	// reportLasts is how long a report is believed. A voter whose disk is sound sends none.
+	reportLasts = 1500 * time.Millisecond
+)
+
+// report tells one metadata server of the disk's fault for as long as there is one. It is
+// for people: no vote or lease depends on it, so it goes on when the voter does not.
+func (s *supervisor) report(ctx context.Context, dialer *transport.Dialer, to config.Node) {
+	for wait.Sleep(ctx, reportEvery) {
+		if s.fault() == nil {
+			continue
+		}
+		conn, err := dialer.For(transport.Roster).Dial(to)
+		if err != nil {
+			continue
+		}
+		for fault := s.fault(); fault != nil && ctx.Err() == nil; fault = s.fault() {
+			call, cancel := context.WithTimeout(ctx, reportLasts)
+			wire.NewPeerClient(conn).ReportDisk(call, fault) // if it is lost, the next will do
+			cancel()
+			wait.Sleep(ctx, reportEvery)
+		}
+		conn.Close()
+	}
+}
+
+// A diskReport is what another voter last said of its disk.
+type diskReport struct {
+	fault *wire.DiskFault
+	until time.Duration
+}
+
+func (in *inbox) ReportDisk(ctx context.Context, fault *wire.DiskFault) (*wire.PeerClosed, error) {
+	from, err := in.holder.SeatOf(ctx)
+	if err != nil {
+		return nil, transport.Error(err)
+	}
+	in.holder.reports[from].Store(&diskReport{wire.NewDiskFault(fault.Kind, fault.Reason), in.holder.Now() + reportLasts})
+	return &wire.PeerClosed{}, nil
+}
+
+// DiskFaults returns, by name, what is wrong with the voters' disks.
+func (h *Holder) DiskFaults() map[string]*wire.DiskFault {
+	faults := map[string]*wire.DiskFault{}
+	for seat, voter := range h.voters {
+		if report := h.reports[seat].Load(); report != nil && h.Now() < report.until {
+			faults[voter.Name] = report.fault
+		}
+	}
+	return faults
+}

@@ -1,0 +1,256 @@
+package roster
+
+import (
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A Host does a voter's I/O. It must not call back into the voter.
+type Host interface {
+	// Send may lose the message, and must not wait.
+	Send(to Seat, m *wire.PeerMessage)
+	// SaveRoster returns once the log is on disk.
+	SaveRoster(*wire.RosterLog) error
+}
+
+// Config is what a voter starts from.
+type Config struct {
+	Seat Seat
+	// Boot is random, not zero, and new at each start.
+	Boot uint64
+	// Saved is what the disk holds: nil if it is empty.
+	Saved *wire.RosterLog
+	// Journal describes this server's journal to the others. The witness has none.
+	Journal func() *wire.JournalState
+	Log     *slog.Logger
+}
+
+// A Voter is one seat's part in the roster. Its methods take the time on a
+// monotonic clock that is above zero, and are for one caller at a time.
+type Voter struct {
+	Config
+	host Host
+	err  error // the disk failed, and the voter has stopped for good
+
+	log  raftLog
+	raft *raft.RawNode // nil until needed, and whenever the log has changed under it
+
+	recovering bool
+	blank      bool
+	forcing    bool
+	conflict   *wire.Conflict // the last that it has heard of, which may have been settled
+
+	peers     [Voters]peer
+	highWater *wire.Position
+	nextBeat  time.Duration
+
+	promise promise
+	tenure  tenure
+	motion  *motion
+}
+
+// peer is what a voter knows of another.
+type peer struct {
+	// The last message that claimed to be from the seat, to be echoed.
+	echoBoot uint64
+	echoSent int64
+
+	// The process that has proved to hold the seat now.
+	boot     uint64
+	accepted time.Duration
+	reached  time.Duration // when the last message that it has echoed was sent
+	gossip   *wire.Gossip
+
+	granted time.Duration // when the last ask that it granted was sent
+	raft    [][]byte      // Raft messages to go out
+	due     bool          // gossip should go out without waiting for the beat
+}
+
+// New returns a voter that is recovering.
+func New(c Config, host Host, now time.Duration) (*Voter, error) {
+	v := &Voter{Config: c, host: host, log: foundingLog(), recovering: true, blank: c.Saved == nil}
+	// It may have promised the lease to someone just before it stopped.
+	v.promise = promise{to: nobody, until: now + Lease}
+	if c.Saved == nil {
+		return v, nil
+	}
+	var err error
+	v.log, err = logFrom(c.Saved)
+	v.conflict = c.Saved.Conflict
+	return v, err
+}
+
+// Err returns the disk error that stopped the voter, if one has.
+func (v *Voter) Err() error { return v.err }
+
+// Committed returns the newest roster that is known to be committed.
+func (v *Voter) Committed() *wire.Roster { return v.log.base.Roster }
+
+// Latest returns the newest roster in the log, which may never be committed.
+func (v *Voter) Latest() *wire.Roster { return v.log.rosterAt(v.log.lastIndex()) }
+
+// Recovering reports whether the voter's state may still be older than its word.
+func (v *Voter) Recovering() bool { return v.recovering }
+
+// Blank reports whether the voter started with an empty disk, and is still recovering.
+func (v *Voter) Blank() bool { return v.blank }
+
+// Heard reports whether messages have gone both ways with seat within a Lease.
+func (v *Voter) Heard(now time.Duration, seat Seat) bool {
+	p := &v.peers[seat]
+	return seat == v.Seat || p.gossip != nil && now-p.reached < Lease
+}
+
+// LastHeard returns when messages last went both ways with seat, or zero.
+func (v *Voter) LastHeard(seat Seat) time.Duration { return v.peers[seat].reached }
+
+// Gossip returns the last that seat said, or nil.
+func (v *Voter) Gossip(seat Seat) *wire.Gossip { return v.peers[seat].gossip }
+
+// Knows reports whether seat has said that it has the committed roster.
+func (v *Voter) Knows(seat Seat) bool { return v.peers[seat].gossip.GetBaseIndex() >= v.log.base.Index }
+
+// BootOf returns the name of the process that holds seat, or zero.
+func (v *Voter) BootOf(seat Seat) uint64 { return v.peers[seat].boot }
+
+// HighWater returns the newest journal commit that this voter has heard of. The
+// voters pass it round, so that a journal which ends before it is seen to be old.
+func (v *Voter) HighWater() *wire.Position { return v.highWater }
+
+// RaiseHighWater tells the voter of a commit.
+func (v *Voter) RaiseHighWater(commit *wire.Position) {
+	if commit.Compare(v.highWater) > 0 {
+		v.highWater = commit
+	}
+}
+
+// Tick tells the voter the time.
+func (v *Voter) Tick(now time.Duration) {
+	if v.err != nil {
+		return
+	}
+	if now >= v.nextBeat {
+		v.nextBeat = now + Beat
+		v.tellAll()
+	}
+	v.advance(now)
+}
+
+// Step takes in a peer's gossip.
+func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
+	from, g := Seat(m.From), m.Gossip
+	if v.err != nil || m.From >= Voters || from == v.Seat || g == nil || len(g.Boots) != Voters {
+		return
+	}
+	if v.admit(now, from, m) {
+		v.RaiseHighWater(g.HighWater)
+		v.compareHistories(g)
+		// Raft first: a proposal should arrive as one, to be acknowledged.
+		v.stepRaft(now, from, g)
+		v.learn(g)
+		v.stepLease(now, from, g)
+	}
+	v.advance(now)
+}
+
+// admit reports whether a message is the newest from the process that holds the
+// seat now. Boots are random and cannot be ordered. So a new process proves that
+// it is the later one by echoing something sent since the last was accepted.
+func (v *Voter) admit(now time.Duration, from Seat, m *wire.PeerMessage) bool {
+	p, g := &v.peers[from], m.Gossip
+	if m.Boot != p.echoBoot || g.Sent > p.echoSent {
+		p.due = p.due || m.Boot != p.echoBoot
+		p.echoBoot, p.echoSent = m.Boot, g.Sent
+	}
+	echo := time.Duration(g.Echo)
+	switch {
+	case m.ToBoot != v.Boot || echo > now:
+		return false
+	case m.Boot != p.boot:
+		if echo <= p.accepted {
+			return false
+		}
+		*p = peer{echoBoot: m.Boot, echoSent: g.Sent, boot: m.Boot, accepted: now, due: true}
+	case g.Sent < p.gossip.Sent:
+		return false
+	}
+	p.gossip, p.reached = g, max(p.reached, echo)
+	return true
+}
+
+// learn takes over whatever is newer in a peer's log.
+func (v *Voter) learn(g *wire.Gossip) {
+	changed := v.log.raiseTerm(g.Term)
+	if g.Log != nil {
+		if theirs, err := logFrom(g.Log); err == nil && v.log.adopt(theirs) {
+			changed = true
+		}
+	}
+	if changed {
+		v.raft = nil
+		if !v.recovering {
+			v.save()
+		}
+	}
+}
+
+func (v *Voter) save() {
+	if v.err == nil {
+		saved := v.log.message()
+		saved.Conflict = v.conflict
+		v.err = v.host.SaveRoster(saved)
+	}
+}
+
+// advance does whatever has become possible, then speaks.
+func (v *Voter) advance(now time.Duration) {
+	if v.recovering {
+		v.recover(now)
+	}
+	v.renewOwnPromise(now)
+	v.pursueMotion(now)
+	for seat := range everyone.Without(v.Seat).All() {
+		if p := &v.peers[seat]; p.due && v.err == nil {
+			v.host.Send(seat, &wire.PeerMessage{From: uint32(v.Seat), Boot: v.Boot, ToBoot: p.echoBoot, Gossip: v.gossipFor(now, seat)})
+			p.due, p.raft = false, nil
+		}
+	}
+}
+
+func (v *Voter) tellAll() {
+	for seat := range v.peers {
+		v.peers[seat].due = true
+	}
+}
+
+func (v *Voter) gossipFor(now time.Duration, to Seat) *wire.Gossip {
+	p := &v.peers[to]
+	g := &wire.Gossip{
+		Sent: int64(now), Echo: p.echoSent, Boots: make([]uint64, Voters),
+		Recovering: v.recovering, Blank: v.blank, Forcing: v.forcing,
+		Term: v.log.term, LastEntry: v.log.last(), BaseIndex: v.log.base.Index, Raft: p.raft,
+		Asks: v.tenure.epoch, Promised: v.Promised(now),
+		Released: v.tenure.released, Successors: uint32(v.tenure.successors),
+		HighWater: v.highWater, History: v.history(), Conflict: v.Conflict(),
+	}
+	for seat := range everyone.All() {
+		if v.Heard(now, seat) {
+			g.Boots[seat] = v.peers[seat].boot
+		}
+	}
+	g.Boots[v.Seat] = v.Boot
+	if v.Heard(now, to) && (p.gossip.LastEntry.Compare(g.LastEntry) < 0 || p.gossip.BaseIndex < g.BaseIndex) {
+		g.Log = v.log.message()
+	}
+	if v.promise.to == to {
+		g.Grants, g.GrantedAsk = v.promise.epoch, v.promise.ask
+	}
+	if v.Journal != nil {
+		g.Journal = v.Journal()
+	}
+	return g
+}

@@ -1,0 +1,95 @@
+// Package witness runs the third site's voter. It keeps the roster and backs the
+// write lease, and holds no part of the file system.
+//
+// It decides nothing itself: the rules are package roster's. One mutex guards the
+// voter.
+package witness
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/diskhealth"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// space is room for the roster's file, many times over.
+var space = diskhealth.Space{Reserve: 1 << 20, Ballast: 256 << 10}
+
+// Run serves until ctx ends. While its disk does not work, the witness stands aside.
+func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
+	return seat.Supervise(ctx, seat.Options{Grid: grid, Name: name, Role: config.RoleWitness, FS: fs, Space: space, Log: log}, serve)
+}
+
+func serve(ctx context.Context, holder *seat.Holder) error {
+	saved, err := holder.LoadRoster()
+	if err != nil {
+		return err
+	}
+	voter, err := roster.New(roster.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Log: holder.Log}, holder, holder.Now())
+	if err != nil {
+		return err
+	}
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	w := &witness{holder: holder, voter: voter, stop: stop}
+	defer holder.Watch(w)()
+	err = holder.Run(ctx, w.deliver, w.tick)
+	return errors.Join(voter.Err(), err)
+}
+
+type witness struct {
+	holder *seat.Holder
+	stop   context.CancelFunc
+
+	mu    sync.Mutex
+	voter *roster.Voter
+}
+
+func (w *witness) deliver(m *wire.PeerMessage) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.voter.Step(w.holder.Now(), m)
+}
+
+func (w *witness) tick() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.voter.Tick(w.holder.Now()); w.voter.Err() != nil {
+		w.stop()
+	}
+}
+
+// Ready implements monitor.Subject.
+func (w *witness) Ready() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.voter.Recovering() {
+		return errors.New("it has restarted, and does not vote until it has caught up")
+	}
+	return nil
+}
+
+// Figures implements monitor.Subject.
+func (w *witness) Figures(sheet monitor.Sheet) {
+	w.mu.Lock()
+	committed := w.voter.Committed()
+	var heard [roster.Witness]bool
+	for seat := range roster.Witness {
+		heard[seat] = w.voter.Heard(w.holder.Now(), seat)
+	}
+	w.mu.Unlock()
+	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(committed.GetEpoch()))
+	for seat, yes := range heard {
+		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", yes, "voter", w.holder.Names()[seat])
+	}
+}

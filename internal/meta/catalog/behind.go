@@ -1,0 +1,29 @@
+package catalog
+
+import (
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Behind reports whether a site missed saves, and still lacks contents that the other can
+// give it. Until it has them, it keeps the generations that they replace, in case it is cut off.
+func Behind(r kv.Reader, site int) (bool, error) {
+	k := reading(r)
+	return k.behind(site), k.close()
+}
+
+func (k *books) behind(site int) bool { return k.totals().behind.Has(site) }
+
+// keepsReplaced reports whether a store must keep every copy that a layout once had. Which
+// file replaces which cannot be told from inodes: a new one may have taken the old one's
+// name. A store that is short of space keeps none, or its site might never catch up.
+func (k *books) keepsReplaced(s *Store) bool {
+	return k.behind(s.Site) && !s.Full && s.Free >= min(s.Capacity/10, 4*wire.MaxBlob)
+}
+
+// ReadableAt reports whether whoever has this state can read the whole of a file
+// without leaving the given site. Inline bytes are part of the state.
+func ReadableAt(r kv.Reader, site int, ino uint64, c Contents) (bool, error) {
+	sites, err := Sites(r, Env{Sites: wire.BothSites}, ino, c)
+	return sites.Has(site), err
+}

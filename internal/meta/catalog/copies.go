@@ -1,0 +1,206 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// AddCopies records the copies that repair has made, and gives up those that
+// they make needless. A receipt that is of no use is passed over, and an inventory
+// will find its copy. It returns how many files are no longer short of a copy.
+func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err error) {
+	k := writing(tx)
+	// A file's receipts are taken together, so that it is read and written once.
+	receipts = slices.SortedStableFunc(slices.Values(receipts), func(a, b *wire.Receipt) int { return cmp.Compare(a.Ino, b.Ino) })
+	for len(receipts) > 0 {
+		f, _ := k.open(receipts[0].Ino)
+		owed, changed := f.short.owing > 0, false
+		for ; len(receipts) > 0 && receipts[0].Ino == f.ino; receipts = receipts[1:] {
+			r := receipts[0]
+			if b := f.blob(IDOf(r.Blob)); b != nil && b.matches(r) {
+				if c, ok := k.committable(r); ok {
+					f.addCopy(env, b, c)
+					changed = true
+				}
+			}
+		}
+		if changed {
+			f.flush()
+			mended += int(packBits(owed && f.short.owing == 0))
+		}
+	}
+	return mended, k.close()
+}
+
+func (f *file) addCopy(env Env, b *Blob, c Copy) {
+	f.change(b, func() {
+		if f.makeRoomOn(b, c.Store) {
+			b.Copies = append(b.Copies, c)
+			f.index(b, c)
+		}
+		f.tidy(env, b)
+	})
+}
+
+// makeRoomOn prepares a blob for a sound copy on a store, where two would count as
+// more than they are. One that is in doubt gives way. It fails if there is a better.
+func (f *file) makeRoomOn(b *Blob, store uint32) (ok bool) {
+	for i, c := range b.Copies {
+		if c.Store == store && !c.Damaged {
+			if f.available(c) {
+				return false
+			}
+			b.Copies[i].Damaged = true
+		}
+	}
+	return true
+}
+
+// takeBack puts a copy that was dead or unknown into its blob's record. Readers can
+// use it at once, since they check what they read, but it counts only after Prove.
+func (f *file) takeBack(b *Blob, c Copy) {
+	c.Damaged, c.Unproven = true, true
+	f.change(b, func() {
+		b.Copies = append(b.Copies, c)
+		f.index(b, c)
+	})
+	f.flush()
+}
+
+// A Reading is the outcome of a store's reading a copy from start to end.
+type Reading struct {
+	BlobName
+	Copy   Copy
+	Intact bool
+}
+
+// Prove records readings. A copy that was taken back counts from now if it is
+// intact, and any copy that is not stops counting.
+func Prove(tx kv.Txn, env Env, readings []Reading) error {
+	k := writing(tx)
+	for _, r := range readings {
+		if !r.Intact {
+			k.markDamaged(r.BlobName, r.Copy.Store, r.Copy.Serial)
+			continue
+		}
+		f, b := k.openBlob(r.BlobName)
+		if b == nil {
+			continue
+		}
+		if i := b.find(r.Copy.Store, r.Copy.Serial); i >= 0 && b.Copies[i].Unproven {
+			f.change(b, func() {
+				sound := f.makeRoomOn(b, r.Copy.Store)
+				b.Copies[i].Damaged, b.Copies[i].Unproven = !sound, false
+				f.tidy(env, b)
+			})
+			f.flush()
+		}
+	}
+	return k.close()
+}
+
+// Tidy gives up the blobs' needless copies and inline bytes, where that is safe.
+func Tidy(tx kv.Txn, env Env, names []BlobName) error {
+	k := writing(tx)
+	for _, name := range names {
+		f, b := k.openBlob(name)
+		if b == nil {
+			continue
+		}
+		if _, drop := f.needless(env, b); len(drop) > 0 || f.settled(env, b) {
+			f.change(b, func() { f.tidy(env, b) })
+			f.flush()
+		}
+	}
+	return k.close()
+}
+
+func (f *file) tidy(env Env, b *Blob) {
+	if f.settled(env, b) {
+		b.Inline = 0
+		f.tx.Delete(inlineKey(f.ino, b.ID))
+	}
+	keep, drop := f.needless(env, b)
+	if len(drop) > 0 {
+		f.version++ // so that a reader's hold protects the copies that it knows of
+		b.Copies = keep
+	}
+	for _, c := range drop {
+		f.buryCopy(b, c)
+	}
+}
+
+// settled reports whether an inline blob is on enough stores to do without its
+// bytes. One that was saved at both sites stays inline while either is away:
+// the site that returns would otherwise lose it by catching up.
+func (f *file) settled(env Env, b *Blob) bool {
+	return b.Inline != 0 && b.covers(b.Inline|env.Sites, f.available)
+}
+
+// trusted reports whether a copy is available, sound, and will stay.
+func (k *books) trusted(c Copy) bool { return c.Good() && k.available(c) }
+
+func (k *books) trustedAt(b *Blob, site int) (n int) {
+	for _, c := range b.Copies {
+		n += int(packBits(c.Site == site && k.trusted(c)))
+	}
+	return n
+}
+
+// wants reports whether a blob has use for another copy at a site, even a doubtful
+// one: the site needs one that can be trusted, and two if it is the only site.
+func (k *books) wants(b *Blob, site int) bool {
+	have := k.trustedAt(b, site)
+	return have == 0 || have == 1 && k.asKnown(b).sites() != wire.BothSites
+}
+
+// needless divides a blob's copies into those to keep and those to give up. A
+// copy goes only if trusted ones at its own site replace it, and a good one only
+// while the other site is in sync and has one too.
+func (f *file) needless(env Env, b *Blob) (keep, drop []Copy) {
+	safe := env.Sites == wire.BothSites && f.trustedAt(b, 0) > 0 && f.trustedAt(b, 1) > 0
+	var kept wire.Sites
+	for _, c := range b.Copies {
+		switch {
+		case safe && f.trusted(c) && !kept.Has(c.Site):
+			kept |= wire.SiteSet(c.Site)
+			keep = append(keep, c)
+		case safe || !c.Good() && !f.wants(b, c.Site):
+			drop = append(drop, c)
+		default:
+			keep = append(keep, c)
+		}
+	}
+	return keep, drop
+}
+
+// HasSoundCopy reports whether the catalog counts on the given copy.
+func HasSoundCopy(r kv.Reader, name BlobName, c *wire.Copy) (bool, error) {
+	f, b := reading(r).openBlob(name)
+	if b == nil {
+		return false, f.close()
+	}
+	i := b.find(c.GetStore(), c.GetSerial())
+	return i >= 0 && !b.Copies[i].Damaged, f.close()
+}
+
+// MarkDamaged stops counting on a copy. It stays until it has been replaced.
+func MarkDamaged(tx kv.Txn, name BlobName, c *wire.Copy) error {
+	k := writing(tx)
+	k.markDamaged(name, c.GetStore(), c.GetSerial())
+	return k.close()
+}
+
+func (k *books) markDamaged(name BlobName, store uint32, serial uint64) {
+	f, b := k.openBlob(name)
+	if b == nil {
+		return
+	}
+	if i := b.find(store, serial); i >= 0 && (!b.Copies[i].Damaged || b.Copies[i].Unproven) {
+		f.change(b, func() { b.Copies[i].Damaged, b.Copies[i].Unproven = true, false })
+		f.flush()
+	}
+}

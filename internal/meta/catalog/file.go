@@ -1,0 +1,262 @@
+package catalog
+
+import (
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// head is the value of a file's own key. A file that was written once has no other.
+type head struct {
+	version uint64     // of its layout; at least the number of the record that last saved it
+	savedAt wire.Sites // the sites that its last save was meant for
+	blobs   uint64
+	churn   uint64   // blobs added since compaction last looked at it
+	review  uint64   // its place in the queue of fragmented files, or zero
+	short   tally    // of its blobs
+	holders storeSet // every store that has had a copy of a blob other than first
+	survey  survey
+	first   *Blob // one of its blobs, or nil
+	root    *page // of its extents
+}
+
+func (h *head) encode(ino uint64) []byte {
+	plain := h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
+	v := appendUints(newValue(64+10*h.root.len()), h.version, h.blobs,
+		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil))
+	if !plain {
+		v = h.short.append(appendUints(v, h.churn, h.review))
+		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.ticket), string(h.holders))
+	}
+	if h.first != nil {
+		v = h.first.append(v)
+	}
+	return h.root.append(v, ino)
+}
+
+func (d *decoder) head(ino uint64) (h head) {
+	var site0, site1, plain, hasBlob bool
+	d.uints(&h.version, &h.blobs)
+	d.bits(&site0, &site1, &plain, &hasBlob)
+	h.savedAt = wire.Sites(packBits(site0, site1))
+	if !plain {
+		d.uints(&h.churn, &h.review)
+		h.short = d.tally()
+		h.survey = survey{wire.Sites(d.upTo(uint64(wire.BothSites))), d.Uint(), d.Uint()}
+		h.holders = d.Bytes()
+	}
+	if hasBlob {
+		h.first = d.blob(ino)
+	}
+	h.root = d.page(ino)
+	return h
+}
+
+// file is one inode's part of the catalog, open for one call.
+type file struct {
+	*books
+	head
+	ino     uint64
+	counted tally // what the totals have for it
+
+	// What splice has done and flush has yet to write.
+	freed    []uint64 // pages that are empty
+	detached []uint64 // subtrees that were cut out unread
+	emptied  int      // pages that a cut covered whole
+	split    bool     // some page was
+	uses     []use
+	useOf    map[BlobID]int // indexes into uses, once there are many
+}
+
+// use is a change in how many bytes of a blob the file uses.
+type use struct {
+	id    BlobID
+	bytes int64
+}
+
+func (k *books) newFile(ino uint64) *file {
+	return &file{books: k, ino: ino, head: head{root: new(page)}}
+}
+
+// open returns a file, and whether the catalog has it.
+func (k *books) open(ino uint64) (*file, bool) {
+	var h head
+	if !k.load(headKey(ino), func(d *decoder) { h = d.head(ino) }) {
+		return k.newFile(ino), false
+	}
+	return &file{books: k, ino: ino, head: h, counted: h.short.asOne()}, true
+}
+
+// openContents is open for a caller that has the inode.
+func (k *books) openContents(ino uint64, c Contents) *file {
+	if c.Generation == 0 {
+		return k.newFile(ino)
+	}
+	f, ok := k.open(ino)
+	if !ok {
+		k.broken(headKey(ino))
+	}
+	return f
+}
+
+// openBlob returns a blob and its file. The blob is nil if it is dead.
+func (k *books) openBlob(name BlobName) (*file, *Blob) {
+	f, _ := k.open(name.Ino)
+	return f, f.blob(name.ID)
+}
+
+// flush writes the head and the changed pages, and brings the totals up to date.
+func (f *file) flush() {
+	f.flushPages()
+	f.tx.Put(headKey(f.ino), f.encode(f.ino))
+	f.recount()
+}
+
+func (f *file) recount() {
+	if now := f.short.asOne(); now != f.counted {
+		f.totals().files.replace(f.counted, now)
+		f.counted = now
+	}
+}
+
+func (f *file) findUse(id BlobID) (int, bool) {
+	if f.useOf != nil {
+		i, ok := f.useOf[id]
+		return i, ok
+	}
+	for i, u := range f.uses {
+		if u.id == id {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+func (f *file) use(id BlobID, bytes int64) {
+	if i, ok := f.findUse(id); ok {
+		f.uses[i].bytes += bytes
+		return
+	}
+	const few = 8
+	if len(f.uses) == few {
+		f.useOf = make(map[BlobID]int)
+		for i, u := range f.uses {
+			f.useOf[u.id] = i
+		}
+	}
+	if f.useOf != nil {
+		f.useOf[id] = len(f.uses)
+	}
+	f.uses = append(f.uses, use{id, bytes})
+}
+
+// liveAfter returns how much of b the file uses once the splices take effect.
+func (f *file) liveAfter(b *Blob) uint64 {
+	if i, ok := f.findUse(b.ID); ok {
+		return b.live + uint64(f.uses[i].bytes)
+	}
+	return b.live
+}
+
+// blob returns one of the file's blobs, or nil.
+func (f *file) blob(id BlobID) (b *Blob) {
+	if f.first != nil && f.first.ID == id {
+		return f.first
+	}
+	if f.keyedBlobs() && f.load(blobKey(f.ino, id), func(d *decoder) { b = d.blob(f.ino) }) {
+		return b
+	}
+	return nil
+}
+
+func (f *file) keyedBlobs() bool { return f.blobs > 1 || f.blobs == 1 && f.first == nil }
+
+func (f *file) eachBlob(visit func(*Blob) bool) {
+	if f.first != nil && !visit(f.first) || !f.keyedBlobs() {
+		return
+	}
+	f.scan(blobKey(f.ino, BlobID{}), inoPrefix, func(key, value []byte) bool {
+		var b *Blob
+		return f.decode(key, value, func(d *decoder) { b = d.blob(f.ino) }) && visit(b)
+	})
+}
+
+// add enters a new blob, whose bytes are given if it is inline.
+func (f *file) add(b *Blob, inline []byte) {
+	if f.first == nil {
+		f.first = b
+	}
+	if f.blobs++; f.blobs > 1 {
+		f.churn++
+	}
+	for _, c := range b.Copies {
+		f.index(b, c)
+	}
+	if b.Inline != 0 {
+		f.tx.Put(inlineKey(f.ino, b.ID), inline)
+	}
+	f.requeue(b, condition{}, b.condition())
+	f.checkSurvey(b)
+	f.put(b)
+}
+
+// change runs do, which alters a blob's copies, and keeps the queues in step.
+func (f *file) change(b *Blob, do func()) {
+	before := b.condition()
+	do()
+	f.requeue(b, before, b.condition())
+	f.checkSurvey(b)
+	f.put(b)
+}
+
+func (f *file) put(b *Blob) {
+	if b != f.first {
+		for _, c := range b.Copies {
+			f.holders = f.holders.with(c.Store, true)
+		}
+		f.tx.Put(blobKey(f.ino, b.ID), b.append(newValue(48)))
+	}
+}
+
+// remove ends a blob that layouts from the present version on do not have. Inline
+// bytes go at once, since readers got them with the layout.
+func (f *file) remove(b *Blob) {
+	f.requeue(b, b.condition(), condition{})
+	for _, c := range b.Copies {
+		f.buryCopy(b, c)
+	}
+	if b.Inline != 0 {
+		f.tx.Delete(inlineKey(f.ino, b.ID))
+	}
+	if f.blobs--; b == f.first {
+		f.first = nil
+	} else {
+		f.tx.Delete(blobKey(f.ino, b.ID))
+	}
+}
+
+// release applies falls in use to the blobs, and ends those that nothing uses.
+func (f *file) release(uses []use) {
+	for _, u := range uses {
+		b := f.blob(u.id)
+		if b == nil {
+			continue // the file is being dropped
+		}
+		wasted := b.mostlyDead()
+		if b.live += uint64(u.bytes); b.live == 0 {
+			f.remove(b)
+			continue
+		}
+		f.put(b)
+		if !wasted && b.mostlyDead() {
+			f.askForReview()
+		}
+	}
+}
+
+func (f *file) inlineBytes(b *Blob) []byte {
+	key := inlineKey(f.ino, b.ID)
+	data, _ := f.r.Get(key)
+	if uint64(len(data)) != b.Size {
+		f.broken(key)
+	}
+	return data
+}

@@ -1,0 +1,272 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Save makes a file's next generation: the newest, with the edits applied in
+// order. It trusts nothing in the request. Unless the catalog itself is damaged,
+// a failure writes nothing and leaves c as it was. So does a save that changes
+// nothing. Its cost follows the number of edits, and not the size of what they cut.
+func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.Upload, edits []*wire.Edit) error {
+	if len(uploads) > MaxUploads || len(edits) > MaxEdits {
+		return wire.Errorf(wire.TooLarge, "a save may have %d uploads and %d edits", MaxUploads, MaxEdits)
+	}
+	if len(edits) == 0 {
+		return nil
+	}
+	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
+	err := s.prepare(session, uploads, edits)
+	switch {
+	case s.err != nil:
+		return s.err
+	case err != nil:
+		return err
+	// An empty file that replaces another still needs a generation above that one's.
+	case len(s.uses) == 0 && s.size == c.Size && (c.Generation > 0 || env.LeastGeneration == 0):
+		return nil
+	}
+	next := Contents{Size: s.size, Stored: s.root.summary().stored, Generation: max(c.Generation+1, env.LeastGeneration)}
+	if err := s.checkSafety(next.Stored); err != nil {
+		return err
+	}
+	if s.split {
+		s.askForReview()
+	}
+	s.commit(uploads)
+	if err := s.close(); err != nil {
+		return err
+	}
+	*c = next
+	return nil
+}
+
+// saving is a save in progress. Nothing is written until it has passed every check.
+type saving struct {
+	*file
+	env   Env
+	size  uint64
+	fresh []*Blob        // one for each upload
+	named map[BlobID]int // their indexes, if there are several
+
+	fingerprinted int // extents
+}
+
+func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.Edit) error {
+	inline := 0
+	if len(uploads) > 1 {
+		s.named = make(map[BlobID]int, len(uploads))
+	}
+	for i, u := range uploads {
+		b, err := s.admit(session, u)
+		if err != nil {
+			return err
+		}
+		if s.isFresh(b.ID) || s.blob(b.ID) != nil {
+			return wire.Errorf(wire.Invalid, "upload %v is committed twice", b.ID)
+		}
+		if inline += len(u.Inline); inline > MaxInlineTotal {
+			return wire.Errorf(wire.TooLarge, "a save may have %d bytes inline", MaxInlineTotal)
+		}
+		if s.fresh = append(s.fresh, b); s.named != nil {
+			s.named[b.ID] = i
+		}
+	}
+	for _, e := range edits {
+		if err := s.apply(e); err != nil {
+			return err
+		}
+		// What has been read will be written again, with what the edits add.
+		if s.pageBytes+len(edits)*editBytes > maxRewrite {
+			return wire.Errorf(wire.TooLarge, "the edits are scattered over too much of inode %d; save fewer at once", s.ino)
+		}
+	}
+	return nil
+}
+
+func (s *saving) isFresh(id BlobID) bool {
+	_, ok := s.named[id]
+	return ok || len(s.fresh) == 1 && s.fresh[0].ID == id
+}
+
+// admit checks an upload, and returns it with the copies that can be committed.
+func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
+	b := &Blob{BlobName: BlobName{s.ino, IDOf(u.GetId())}, Size: u.GetSize(), Checksum: u.GetChecksum()}
+	switch {
+	case u.GetId() == nil || len(u.Receipts) > maxReceipts:
+		return nil, wire.Errorf(wire.Invalid, "an upload has no name, or too many receipts")
+	case b.ID.Session != session:
+		return nil, wire.Errorf(wire.Unauthorized, "upload %v is not of session %d", b.ID, session)
+	case b.Size > wire.MaxBlob || len(u.Inline) > MaxInline:
+		return nil, wire.Errorf(wire.TooLarge, "upload %v has %d bytes", b.ID, max(b.Size, uint64(len(u.Inline))))
+	case len(u.Inline) > 0:
+		if uint64(len(u.Inline)) != b.Size || wire.Checksum(0, u.Inline) != b.Checksum {
+			return nil, wire.Errorf(wire.Invalid, "the bytes of upload %v do not match its size and checksum", b.ID)
+		}
+		if s.env.NoInline || s.totals().inline+b.Size > MaxUnsettled {
+			return nil, wire.Errorf(wire.NeedsCopy, "there is no room for upload %v to ride in the journal", b.ID)
+		}
+		b.Inline = s.env.Sites
+		return b, nil
+	}
+	for _, r := range u.Receipts {
+		if r.GetCopy() == nil || !s.env.Seal.CheckReceipt(r) || !b.matches(r) {
+			return nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
+		}
+		// A copy at a site that has been dropped is of no use without this record, and
+		// would keep the file from being counted as single-site. An inventory finds it.
+		if c, ok := s.committable(r); ok && s.env.Sites.Has(c.Site) && !b.soundOn(c.Store) {
+			b.Copies = append(b.Copies, c)
+		}
+	}
+	return b, nil
+}
+
+func (b *Blob) matches(r *wire.Receipt) bool {
+	return r.Ino == b.Ino && IDOf(r.Blob) == b.ID && r.Size == b.Size && r.Checksum == b.Checksum
+}
+
+func (s *saving) apply(e *wire.Edit) error {
+	offset, length := e.GetOffset(), e.GetLength()
+	switch e.GetKind() {
+	case wire.Edit_APPEND:
+		offset = s.size
+	case wire.Edit_TRUNCATE, wire.Edit_EXTEND:
+		length = 0
+	}
+	if offset > MaxFileSize || length > MaxFileSize-offset {
+		return wire.Errorf(wire.TooLarge, "an edit goes past the largest offset")
+	}
+	end := offset + length
+
+	switch e.GetKind() {
+	case wire.Edit_WRITE, wire.Edit_APPEND:
+		if uint64(e.GetUpload()) >= uint64(len(s.fresh)) {
+			return wire.Errorf(wire.Invalid, "an edit names upload %d of %d", e.GetUpload(), len(s.fresh))
+		}
+		b := s.fresh[e.GetUpload()]
+		if e.GetBlobOffset() > b.Size || length > b.Size-e.GetBlobOffset() {
+			return wire.Errorf(wire.Invalid, "an edit goes past the end of upload %v", b.ID)
+		}
+		if err := s.checkOver(e.Over, offset, end); err != nil {
+			return err
+		}
+		if length > 0 {
+			s.splice(offset, end, Extent{offset, length, b.ID, e.BlobOffset})
+			s.size = max(s.size, end)
+		}
+	case wire.Edit_TRUNCATE:
+		if offset < s.size {
+			s.splice(offset, s.size)
+		}
+		s.size = offset
+	case wire.Edit_ZERO:
+		if end = min(end, s.size); offset < end {
+			s.splice(offset, end)
+		}
+	case wire.Edit_EXTEND:
+		s.size = max(s.size, offset)
+	default:
+		return wire.Errorf(wire.Invalid, "unknown kind of edit %d", e.GetKind())
+	}
+	return nil
+}
+
+// checkOver holds a write to its condition, if it has one.
+func (s *saving) checkOver(want *uint64, lo, hi uint64) error {
+	if want == nil {
+		return nil
+	}
+	var sum wire.Fingerprint
+	s.eachExtent(lo, func(e Extent) bool {
+		if e.Offset >= hi {
+			return false
+		}
+		e = e.within(lo, hi)
+		sum.Add(e.Offset, e.Length, e.Blob.Session, e.Blob.Number, e.BlobOffset)
+		s.fingerprinted++
+		return s.fingerprinted <= wire.MaxFingerprinted
+	})
+	if hi > s.size || s.fingerprinted > wire.MaxFingerprinted || sum != wire.Fingerprint(*want) {
+		return wire.Errorf(wire.Changed, "bytes %d to %d are not those that the write was merged with", lo, hi)
+	}
+	return nil
+}
+
+// checkSafety makes sure that the whole new generation, which has the given
+// number of bytes in extents, is where the mode requires.
+func (s *saving) checkSafety(stored uint64) error {
+	blobs := s.blobs
+	for _, b := range s.fresh {
+		if b.live = s.liveAfter(b); b.live == 0 {
+			continue
+		}
+		if b.Inline == 0 && !b.covers(s.env.Sites, anyCopy) {
+			return wire.Errorf(wire.NeedsCopy, "upload %v has %d valid copies, which do not cover sites %02b",
+				b.ID, len(b.Copies), s.env.Sites)
+		}
+		stored -= b.live
+		blobs++
+	}
+	if stored == 0 {
+		blobs -= s.blobs
+	}
+	if blobs > maxBlobs && blobs > s.blobs {
+		return wire.Errorf(wire.TooLarge, "inode %d is in too many pieces", s.ino)
+	}
+	if stored > 0 && !s.baseIsWhole() && s.err == nil {
+		return wire.Errorf(wire.NeedsRepair, "inode %d is short of a copy", s.ino)
+	}
+	return s.err
+}
+
+// baseIsWhole reports whether what survives of the old generation is known to be safe.
+func (s *saving) baseIsWhole() bool {
+	if s.knownWhole(s.env.Sites) {
+		return true
+	}
+	if s.blobs > fewBlobs {
+		return s.env.Sites == wire.BothSites && !s.mayUse(s.trouble().stores) && s.dropsAllThatIsShort()
+	}
+	whole := true
+	s.eachBlob(func(b *Blob) bool {
+		whole = s.liveAfter(b) == 0 || s.whole(b, s.env.Sites)
+		return whole
+	})
+	return whole
+}
+
+// dropsAllThatIsShort reports whether the save ends every blob that is not at both sites.
+func (s *saving) dropsAllThatIsShort() bool {
+	short := s.short.single
+	for _, u := range s.uses[:min(len(s.uses), batch)] {
+		if b := s.blob(u.id); b != nil && s.liveAfter(b) == 0 {
+			short -= b.condition().short.single
+		}
+	}
+	return short == 0
+}
+
+func (s *saving) commit(uploads []*wire.Upload) {
+	s.version = max(s.version+1, s.env.Record)
+	s.savedAt = s.env.Sites
+	if s.env.Sites != wire.BothSites {
+		s.totals().behind |= wire.BothSites &^ s.env.Sites
+	}
+	s.releaseOrDefer(slices.DeleteFunc(s.uses, func(u use) bool { return s.isFresh(u.id) }))
+	for i, b := range s.fresh {
+		if b.live > 0 {
+			s.add(b, uploads[i].Inline)
+			if b.mostlyDead() {
+				s.askForReview()
+			}
+		}
+	}
+	if s.churn >= reviewAfter {
+		s.askForReview()
+	}
+	s.flush()
+}

@@ -1,0 +1,193 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/twinfs/twinfs/internal/base/durable"
+)
+
+func valueOf(seq uint64) string { return strings.Repeat(fmt.Sprint(seq, " "), 60) }
+
+// extend commits records that each add a key, until it has added enough or the ledger has
+// stopped. It returns how far the history was said to be synced.
+func extend(l *Ledger, records int) (synced uint64) {
+	for i := 0; i < records && l.reason() == nil; i++ {
+		_, last := l.Last()
+		l.Commit(propose(l, fmt.Sprint("k", last+1), valueOf(last+1)))
+		if i%10 != 9 {
+			continue
+		}
+		for _, step := range []func() (bool, error){l.writeBatch, l.applyBatch, l.keep} {
+			if _, err := step(); err != nil {
+				l.stop(err) // as work does
+				break
+			}
+		}
+	}
+	return l.Synced()
+}
+
+// wantPrefix checks that a ledger holds exactly what extend made, as far as it goes.
+func wantPrefix(t *testing.T, l *Ledger, got map[string]string, least uint64) {
+	t.Helper()
+	_, last := l.Last()
+	if last < least || uint64(len(got)) != last {
+		t.Fatalf("%d records were synced; there are %d, and %d keys", least, last, len(got))
+	}
+	for seq := uint64(1); seq <= last; seq++ {
+		if got[fmt.Sprint("k", seq)] != valueOf(seq) {
+			t.Fatalf("record %d has left %q", seq, got[fmt.Sprint("k", seq)])
+		}
+	}
+}
+
+// stride passes over most moments, unless the tests are to be long.
+func stride(at int64) int64 {
+	if os.Getenv("TWINFS_TEST_LONG") == "1" {
+		return 1
+	}
+	return 1 + at/12
+}
+
+// The disk fails at each of its operations in turn, Pebble's manifest and the opening
+// included. That must never end the process or pass for damage, and the same process must
+// be able to open the ledger again, with all that was synced.
+func TestTheDiskMayFailAtAnyMoment(t *testing.T) {
+	for name, lasting := range map[string]bool{"once": false, "for good": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for at := int64(1); ; at += stride(at) {
+				disk := vfs.NewMem()
+				var count atomic.Int64
+				faulty := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if n := count.Add(1); n == at || lasting && n > at {
+						return syscall.EIO
+					}
+					return nil
+				}))
+				var synced uint64
+				for range 2 {
+					l, err := open(faulty, "disk", small.withDefaults()) // extend does the goroutines' work
+					if err == nil {
+						l.SetWhole()
+						synced = max(synced, extend(l, 300))
+						start := time.Now()
+						if err = l.Close(); time.Since(start) >= closeTimeout {
+							t.Fatalf("operation %d: the ledger was abandoned", at)
+						}
+					}
+					if errors.Is(err, ErrDamaged) {
+						t.Fatalf("operation %d: %v", at, err)
+					}
+				}
+				l := openLedger(t, disk, small)
+				wantPrefix(t, l, contents(t, l, Latest), synced)
+				must(t, l.Close())
+				if count.Load() < at {
+					return
+				}
+			}
+		})
+	}
+}
+
+func filesUnder(t *testing.T, disk vfs.FS, dir string) (paths []string) {
+	names, err := disk.List(dir)
+	must(t, err)
+	for _, name := range names {
+		path := disk.PathJoin(dir, name)
+		if info, err := disk.Stat(path); err == nil && info.IsDir() {
+			paths = append(paths, filesUnder(t, disk, path)...)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// Whatever happens to one file, the ledger says that it is damaged, or else holds a true
+// history. That may be an older one, which the replication protocol expects of any restart.
+func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
+	t.Parallel()
+	whole := vfs.NewCrashableMem()
+	l, err := open(whole, "disk", small.withDefaults())
+	must(t, err)
+	defer l.Close()
+	must(t, l.SetWhole())
+	extend(l, 400)
+	random := rand.New(rand.NewPCG(1, 1))
+	image := func() *vfs.MemFS { return whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}) }
+	whole = image()
+
+	found := 0
+	for _, path := range filesUnder(t, whole, "disk") {
+		data, err := durable.ReadFile(whole, path)
+		must(t, err)
+		harmed := map[string][]byte{"removed": nil, "emptied": {}}
+		for i := 0; i < 12 && len(data) > 0; i++ {
+			at := random.IntN(len(data))
+			flipped := append([]byte{}, data...)
+			flipped[at] ^= 1 << random.IntN(8)
+			harmed[fmt.Sprint("flipped at ", at)], harmed[fmt.Sprint("cut at ", at)] = flipped, data[:at]
+		}
+		for how, data := range harmed {
+			disk := image()
+			if must(t, disk.Remove(path)); data != nil {
+				must(t, durable.Replace(disk, path, data))
+			}
+			l, err := Open(disk, "disk", small)
+			if err == nil {
+				v := l.View(Latest)
+				got := dump(v)
+				if v.Close() == nil {
+					wantPrefix(t, l, got, 0)
+				} else if l.reason() == nil {
+					t.Errorf("%s %s: a read failed, and the ledger went on: %v", path, how, v.Err())
+				}
+				err = l.Close()
+			}
+			if errors.Is(err, ErrDamaged) {
+				found++
+			} else if err != nil {
+				t.Errorf("%s %s: %v", path, how, err)
+			}
+		}
+	}
+	if found == 0 {
+		t.Error("no damage was ever found")
+	}
+}
+
+func TestACompactionThatFindsNoRoomDoesNotStopTheLedger(t *testing.T) {
+	disk := &noRoomToCompact{FS: vfs.NewMem()}
+	l, err := open(disk, "disk", small.withDefaults())
+	must(t, err)
+	defer l.Close()
+	eventually(t, "a compaction is tried", func() bool { extend(l, 100); return disk.refused.Load() })
+	synced := extend(l, 100)
+	wantPrefix(t, l, contents(t, l, Latest), synced)
+}
+
+type noRoomToCompact struct {
+	vfs.FS
+	refused atomic.Bool
+}
+
+func (d *noRoomToCompact) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWrites {
+		d.refused.Store(true)
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(name, category)
+}

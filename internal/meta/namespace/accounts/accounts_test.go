@@ -1,0 +1,154 @@
+package accounts
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+var (
+	admin   = auth.Identity{Role: auth.RoleAdmin, Name: "admin", Serial: "1"}
+	ada     = auth.Identity{Role: auth.RoleUser, Name: "ada", Serial: "1"}
+	harwell = auth.Identity{Role: auth.RoleCentre, Name: "harwell", Serial: "1"}
+)
+
+func addUser(name string) *wire.AccountChange {
+	return &wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: name}}}
+}
+
+func addGroup(name string) *wire.AccountChange {
+	return &wire.AccountChange{Op: &wire.AccountChange_AddGroup_{AddGroup: &wire.AccountChange_AddGroup{Name: name}}}
+}
+
+func removeGroup(name string) *wire.AccountChange {
+	return &wire.AccountChange{Op: &wire.AccountChange_RemoveGroup{RemoveGroup: name}}
+}
+
+func mapUser(name string, local uint32) *wire.AccountChange {
+	return &wire.AccountChange{Op: &wire.AccountChange_Map_{Map: &wire.AccountChange_Map{Centre: "harwell", Name: name, Local: local}}}
+}
+
+func issue(holder, serial string) *wire.AccountChange {
+	return &wire.AccountChange{Op: &wire.AccountChange_Issue_{Issue: &wire.AccountChange_Issue{Holder: holder, Serial: serial}}}
+}
+
+func revoke(holder, serial string) *wire.AccountChange {
+	return &wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: &wire.AccountChange_Revoke{Holder: holder, Serial: serial}}}
+}
+
+var (
+	addHarwell    = &wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: "harwell"}}}
+	removeHarwell = &wire.AccountChange{Op: &wire.AccountChange_RemoveCentre{RemoveCentre: "harwell"}}
+	removeAda     = &wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: "ada"}}
+	adaToPhysics  = &wire.AccountChange{Op: &wire.AccountChange_Membership_{Membership: &wire.AccountChange_Membership{User: "ada", Group: "physics"}}}
+)
+
+type fixture struct {
+	testing.TB
+	kv.Memory
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t}
+	f.expect(nil, addUser("ada"), addGroup("physics"), adaToPhysics, addHarwell, mapUser("ada", 500))
+	return f
+}
+
+func (f *fixture) expect(want error, changes ...*wire.AccountChange) {
+	f.Helper()
+	for _, change := range changes {
+		if err := f.Update(func(tx kv.Txn) error { return Change(tx, admin, 0, change) }); !errors.Is(err, want) {
+			f.Fatalf("%v: got %v, want %v", change, err, want)
+		}
+	}
+}
+
+func (f *fixture) resolve(want error, peer auth.Identity, serial string, uid uint32) Principal {
+	f.Helper()
+	peer.Serial = serial
+	who, err := Resolve(f, peer, &wire.Caller{Uid: uid})
+	if !errors.Is(err, want) {
+		f.Fatalf("%s with serial %s: got %v, want %v", peer.Holder(), serial, err, want)
+	}
+	return who
+}
+
+func TestRevokingAHolderSparesLaterCredentials(t *testing.T) {
+	f := newFixture(t)
+	f.expect(nil, issue("user/ada", "2"), revoke("user/ada", ""), issue("user/ada", "3"))
+	f.resolve(wire.Unauthorized, ada, "1", 0)
+	f.resolve(wire.Unauthorized, ada, "2", 0)
+	f.resolve(nil, ada, "3", 0)
+}
+
+func TestANamesNextOwnerInheritsNothing(t *testing.T) {
+	f := newFixture(t)
+	first := f.resolve(nil, ada, "1", 0)
+	f.expect(nil, removeAda, removeGroup("ada"), addUser("ada"), issue("user/ada", "2"))
+	f.resolve(wire.Unauthorized, ada, "1", 0)
+	second := f.resolve(nil, ada, "2", 0)
+	if second.UID == first.UID || second.GID == first.GID || len(second.Groups) > 0 {
+		t.Errorf("the first Ada was %v, and the second is %v", first, second)
+	}
+
+	f.expect(nil, mapUser("ada", 500), removeHarwell, addHarwell, issue("centre/harwell", "2"))
+	f.resolve(wire.Unauthorized, harwell, "1", 0)
+	f.resolve(wire.Unauthorized, harwell, "2", second.UID)
+}
+
+func TestRemovingAGroupEndsItsMemberships(t *testing.T) {
+	f := newFixture(t)
+	f.expect(nil, removeGroup("physics"))
+	if who := f.resolve(nil, ada, "1", 0); len(who.Groups) > 0 {
+		t.Errorf("Ada is still in %v", who.Groups)
+	}
+}
+
+func TestMistakesAreRefused(t *testing.T) {
+	f := newFixture(t)
+	f.expect(nil, addUser("bob"))
+	f.expect(wire.Exists, addUser("ada"), addUser("physics"), addGroup("physics"), addHarwell, mapUser("bob", 500))
+	f.expect(wire.Invalid, addUser(""), addUser("a/b"), mapUser("bob", 0), mapUser("eve", 501), removeGroup("ada"),
+		issue("user/eve", "1"), revoke("ada", ""), revoke("admin/admin", ""), revoke("admin/admin", "1"), nil)
+}
+
+func TestTablesComeInPagesAndOnlyToThoseEntitled(t *testing.T) {
+	f := newFixture(t)
+	for i := range uint32(pageSize) {
+		f.expect(nil, addUser(fmt.Sprint("u", i)), mapUser(fmt.Sprint("u", i), 1000+i))
+	}
+	first, err := Query(f, harwell, &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS})
+	second, err2 := Query(f, harwell, &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, From: first.GetNext()})
+	if err != nil || err2 != nil || len(first.Mappings) != pageSize || len(second.Mappings) != 1 || second.Next != nil {
+		t.Errorf("the second page is %v; errors %v, %v", second, err, err2)
+	}
+	for _, q := range []*wire.AccountQuery{{Table: wire.AccountQuery_MAPPINGS, Centre: "harwell"}, {Table: wire.AccountQuery_HOLDERS}} {
+		if _, err := Query(f, ada, q); !errors.Is(err, wire.Unauthorized) {
+			t.Errorf("a user asking %v got %v", q, err)
+		}
+	}
+}
+
+func FuzzChange(f *testing.F) {
+	base := newFixture(f)
+	for _, change := range []*wire.AccountChange{addUser("bob"), removeAda, adaToPhysics, removeHarwell, mapUser("ada", 7), issue("user/ada", "2")} {
+		data, _ := change.MarshalVT()
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decode(data, new(wire.User))
+		var change wire.AccountChange
+		if change.UnmarshalVT(data) != nil {
+			return
+		}
+		keys := base.Clone()
+		keys.Update(func(tx kv.Txn) error { return Change(tx, admin, 0, &change) })
+		if err := Admit(keys, admin); err != nil {
+			t.Errorf("the administrator is locked out: %v", err)
+		}
+	})
+}

@@ -1,0 +1,118 @@
+package accounts
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// forgetAfter is how long a certificate stays listed once it has expired. It is
+// generous, so that a wrong clock does not undo a revocation.
+const forgetAfter = 366 * 24 * time.Hour
+
+func loadHolder(r kv.Reader, name string) (*wire.Holder, error) {
+	holder := &wire.Holder{Name: name}
+	_, err := get(r, nameKey(holderTable, name), holder)
+	return holder, err
+}
+
+func certificateOf(holder *wire.Holder, serial string) *wire.Certificate {
+	for _, c := range holder.Certificates {
+		if c.Serial == serial {
+			return c
+		}
+	}
+	return nil
+}
+
+func revoked(holder *wire.Holder, serial string) bool {
+	if c := certificateOf(holder, serial); c != nil {
+		return c.Revoked
+	}
+	return holder.UnlistedRevoked
+}
+
+func checkRevoked(r kv.Reader, peer auth.Identity) error {
+	holder, err := loadHolder(r, peer.Account())
+	if peer.TokenIssued != 0 {
+		if err == nil && peer.TokenIssued <= holder.TokensRevoked {
+			return wire.Errorf(wire.Unauthorized, "the tokens of %s were revoked; log in again", holder.Name)
+		}
+		return err
+	}
+	if err == nil && revoked(holder, peer.Serial) {
+		return wire.Errorf(wire.Unauthorized, "credential %s of %s is revoked; ask for a new one", peer.Serial, holder.Name)
+	}
+	return err
+}
+
+// editHolder changes a holder's certificates, and forgets the long expired.
+func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
+	role, rest, _ := strings.Cut(name, "/")
+	roles := []auth.Role{
+		auth.RoleUser, auth.RoleCentre, auth.RoleAdmin, auth.RoleGuest, auth.RoleGateway,
+		auth.RoleStore, auth.RoleMeta, auth.RoleWitness,
+	}
+	if !slices.Contains(roles, auth.Role(role)) || checkName(rest) != nil {
+		return wire.Errorf(wire.Invalid, "%.80q is not a role and a name, such as user/ada", name)
+	}
+	holder, err := loadHolder(e.tx, name)
+	if err != nil {
+		return err
+	}
+	holder.Certificates = slices.DeleteFunc(holder.Certificates, func(c *wire.Certificate) bool {
+		return c.Expires != 0 && c.Expires < e.now-int64(forgetAfter)
+	})
+	if err := edit(holder); err != nil {
+		return err
+	}
+	if len(holder.Certificates) > maxCertificates {
+		return wire.Errorf(wire.OverLimit, "%s has %d certificates; revoke them all and issue anew", name, maxCertificates)
+	}
+	if name == e.peer.Holder() && revoked(holder, e.peer.Serial) {
+		return wire.Errorf(wire.Invalid, "a credential cannot revoke itself; use another administrator's")
+	}
+	return put(e.tx, nameKey(holderTable, name), holder)
+}
+
+func (e editor) issue(op *wire.AccountChange_Issue) error {
+	if err := checkName(op.GetSerial()); err != nil {
+		return err
+	}
+	var err error
+	switch role, name, _ := strings.Cut(op.Holder, "/"); auth.Role(role) {
+	case auth.RoleUser:
+		_, err = userNamed(e.tx, name)
+	case auth.RoleCentre:
+		_, err = centreNamed(e.tx, name)
+	}
+	if err != nil {
+		return err
+	}
+	return e.editHolder(op.Holder, func(holder *wire.Holder) error {
+		if certificateOf(holder, op.Serial) != nil {
+			return wire.Errorf(wire.Exists, "certificate %s", op.Serial)
+		}
+		holder.Certificates = append(holder.Certificates, &wire.Certificate{Serial: op.Serial, Expires: op.Expires})
+		return nil
+	})
+}
+
+// revoke refuses one certificate or, with no serial, all that exist.
+func (e editor) revoke(name, serial string) error {
+	return e.editHolder(name, func(holder *wire.Holder) error {
+		if serial == "" {
+			holder.Certificates, holder.UnlistedRevoked, holder.TokensRevoked = nil, true, e.now
+		} else if c := certificateOf(holder, serial); c != nil {
+			c.Revoked = true
+		} else {
+			holder.Certificates = append(holder.Certificates, &wire.Certificate{Serial: serial, Revoked: true})
+			return checkName(serial)
+		}
+		return nil
+	})
+}

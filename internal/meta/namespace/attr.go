@@ -1,0 +1,160 @@
+package namespace
+
+import (
+	"math"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (c *call) getAttr(op *wire.GetAttr) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	if op.Sites {
+		sites, err := catalog.Sites(c.r, c.env.Env, n.ino, n.contents)
+		if err != nil {
+			return err
+		}
+		c.reply.Layout = &wire.Layout{Sites: uint32(sites)}
+	}
+	c.reply.Attr, err = c.attr(n, c.r.Get)
+	return err
+}
+
+func (c *call) access(op *wire.Access) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	if op.Mask > 7 {
+		return wire.Invalid
+	}
+	if op.NewOwner != nil {
+		maker := c.chargeIn(n)
+		if err := c.mayChangeAttr(&inode{uid: maker.UID, gid: maker.GID}, op.NewOwner, true); err != nil {
+			return err
+		}
+	}
+	return c.require(n, rights(op.Mask))
+}
+
+func (c *call) readLink(op *wire.ReadLink) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	if n.kind() != typeSymlink {
+		return wire.Invalid
+	}
+	c.reply.Data = n.target
+	return nil
+}
+
+func (c *call) setAttr(op *wire.SetAttr) (result, error) {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return result{}, err
+	}
+	change := op.Change
+	if change == nil {
+		change = new(wire.AttrChange) // as chown(-1, -1), which sets only the ctime
+	}
+	if err := c.mayChangeAttr(n, change, c.permits(n, mayWrite)); err != nil {
+		return result{}, err
+	}
+	if err := c.changeAttr(n, change); err != nil {
+		return result{}, err
+	}
+	n.store(c.tx)
+	return result{file: n, show: showAttr}, nil
+}
+
+// mayChangeAttr holds the rules of chown, chmod and utimes.
+func (c *call) mayChangeAttr(n *inode, change *wire.AttrChange, writable bool) error {
+	if change == nil {
+		return nil
+	}
+	switch {
+	case change.GetUid() == math.MaxUint32 || change.GetGid() == math.MaxUint32:
+		return wire.Invalid
+	case change.Mode != nil && n.kind() == typeSymlink:
+		return wire.NotSupported
+	case c.who.Root():
+		return nil
+	case change.Uid != nil && *change.Uid != n.uid,
+		change.Gid != nil && *change.Gid != n.gid && !c.inGroup(*change.Gid):
+		return wire.NotPermitted
+	case c.owns(n):
+		return nil
+	case change.Uid != nil, change.Gid != nil, change.Atime != nil, change.Mtime != nil,
+		change.AtimeNow && !change.MtimeNow:
+		return wire.NotPermitted
+	}
+	// What is left for others is what they could bring about by writing. Before a
+	// write, the kernel clears setuid with a chmod in the writer's name.
+	if change.Mode != nil {
+		mode := n.kind() | *change.Mode&permMask
+		cleared := mode != n.mode && mode|n.mode&(setuid|setgid) == n.mode && mode&setuid == 0
+		if !writable || n.kind() != typeFile || !cleared {
+			return wire.NotPermitted
+		}
+	}
+	switch {
+	case writable || !change.MtimeNow:
+		return nil
+	case change.AtimeNow:
+		return wire.AccessDenied
+	}
+	return wire.NotPermitted
+}
+
+// changeAttr makes a change that mayChangeAttr has allowed.
+func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
+	if !c.owns(n) && change.Mode == nil && !change.MtimeNow {
+		return nil // an empty change, which must not let a stranger move the ctime
+	}
+	if err := c.touch(n); err != nil {
+		return err
+	}
+	if (change.Uid != nil || change.Gid != nil) && !n.isDir() {
+		n.mode = c.unprivileged(n)
+		if err := c.dropCapability(n); err != nil {
+			return err
+		}
+	}
+	if change.Uid != nil {
+		n.uid = *change.Uid
+	}
+	if change.Gid != nil {
+		n.gid = *change.Gid
+	}
+	if change.Mode != nil {
+		mode := n.kind() | *change.Mode&permMask
+		if !c.owns(n) {
+			mode &= n.mode // the save that came with it may have cleared more
+		}
+		c.setMode(n, mode)
+		n.access = n.access.WithMode(n.mode)
+	}
+	n.atime = c.chooseTime(n.atime, change.Atime, change.AtimeNow)
+	n.mtime = c.chooseTime(n.mtime, change.Mtime, change.MtimeNow)
+	return nil
+}
+
+func (c *call) setMode(n *inode, mode uint32) {
+	if n.mode = mode; mode&setgid != 0 && !c.keepsSetgid(n.gid) {
+		n.mode &^= setgid
+	}
+}
+
+func (c *call) chooseTime(old int64, given *int64, now bool) int64 {
+	switch {
+	case now:
+		return c.env.Now
+	case given != nil:
+		return *given
+	}
+	return old
+}

@@ -1,0 +1,249 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Limits on names and directories.
+const (
+	MaxName    = wire.MaxName
+	MaxTarget  = 4095  // bytes in a symbolic link
+	MaxLinks   = 65000 // names of one file
+	MaxPage    = 1024  // entries in one ReadDir
+	maxLookup  = 2048  // names in one Lookup: all that fit in PATH_MAX
+	maxClimbed = 16384 // ancestors that a rename or a report will look at
+)
+
+func checkName(name []byte) error {
+	switch {
+	case len(name) == 0:
+		return wire.NotFound
+	case len(name) > MaxName:
+		return wire.NameTooLong
+	case bytes.IndexByte(name, '/') >= 0 || bytes.IndexByte(name, 0) >= 0:
+		return wire.Errorf(wire.Invalid, "a name cannot contain a slash or a zero byte")
+	}
+	return nil
+}
+
+func isDots(name []byte) bool { return string(name) == "." || string(name) == ".." }
+
+func decodeEntry(value []byte) (ino uint64, kind uint32, err error) {
+	r := codec.NewReader(value)
+	ino, kind = r.Ino(), r.Uint32()<<12
+	return ino, kind, r.Close("directory entry")
+}
+
+// search returns what a name means in dir, or nil if it means nothing.
+func (c *call) search(dir *inode, name []byte) (*inode, error) {
+	if !dir.isDir() {
+		return nil, wire.NotDirectory
+	}
+	if err := c.require(dir, mayExec); err != nil {
+		return nil, err
+	}
+	if err := checkName(name); err != nil {
+		return nil, err
+	}
+	switch {
+	case string(name) == ".":
+		return dir, nil
+	case dir.links == 0:
+		return nil, wire.NotFound
+	case string(name) == "..":
+		return loadInode(c.r, dir.parent)
+	}
+	value, ok := c.r.Get(entryKey(dir.ino, name))
+	if !ok {
+		return nil, nil
+	}
+	ino, _, err := decodeEntry(value)
+	if err != nil {
+		return nil, err
+	}
+	return loadInode(c.r, ino)
+}
+
+// A place is a name in a directory that the caller may search.
+type place struct {
+	dir  *inode
+	name []byte
+	file *inode // nil if the name is free
+}
+
+func (c *call) find(ref *wire.Ref, name []byte) (place, error) {
+	dir, err := c.load(ref)
+	if err != nil {
+		return place{}, err
+	}
+	file, err := c.search(dir, name)
+	return place{dir, name, file}, err
+}
+
+func (c *call) lookup(op *wire.Lookup) error {
+	if len(op.GetNames()) > maxLookup {
+		return wire.NameTooLong
+	}
+	n, err := c.load(op.GetDir())
+	if err != nil {
+		return err
+	}
+	for _, name := range op.Names {
+		dir := n
+		if n, err = c.search(dir, name); err != nil {
+			return err
+		}
+		if n == nil {
+			return wire.NotFound
+		}
+		if c.reply.Resolved++; n.kind() == typeSymlink {
+			break
+		}
+	}
+	c.reply.Attr, err = c.attr(n, c.r.Peek)
+	if err == nil && op.Open && n.kind() == typeFile && c.scopeRights(n.ino)&mayRead != 0 {
+		c.openToo()
+	}
+	return err
+}
+
+// openToo adds what an Open for reading would reply, if that would surely succeed.
+func (c *call) openToo() {
+	opening := *c
+	opening.reply = &wire.Reply{Resolved: c.reply.Resolved}
+	if opening.unlessGuessed(opening.open(&wire.Open{File: c.reply.Attr.Ref(), Read: true})) == nil {
+		c.reply = opening.reply
+	}
+}
+
+func (c *call) readDir(op *wire.ReadDir) error {
+	dir, err := c.load(op.GetDir())
+	switch {
+	case err != nil:
+		return err
+	case !dir.isDir():
+		return wire.NotDirectory
+	case len(op.After) > MaxName:
+		return wire.NameTooLong
+	case !c.permits(dir, mayRead) && c.held(dir, op.Held)&mayRead == 0:
+		return wire.AccessDenied
+	}
+	// The count spares a scan over the tombstones of an emptied directory. Peek may
+	// be out of date, so an answer of none is confirmed.
+	if a, err := loadActivity(c.r.Peek, dir.ino); err == nil && a.entries == 0 {
+		if a, err = loadActivity(c.r.Get, dir.ino); err != nil || a.entries == 0 {
+			return err
+		}
+	}
+	limit := MaxPage
+	if op.Limit > 0 && op.Limit < MaxPage {
+		limit = int(op.Limit)
+	}
+	searchable := c.permits(dir, mayExec)
+	first := append(entryKey(dir.ino, op.After), 0)
+	c.r.Scan(first, entryKey(dir.ino+1, nil), func(key, value []byte) bool {
+		if c.reply.More = len(c.reply.Entries) == limit; c.reply.More {
+			return false
+		}
+		entry := &wire.Entry{Name: bytes.Clone(key[keyHead:])}
+		entry.Attr, err = c.entryAttr(value, searchable, op.Attrs)
+		c.reply.Entries = append(c.reply.Entries, entry)
+		return err == nil
+	})
+	return err
+}
+
+func (c *call) entryAttr(value []byte, searchable, whole bool) (*wire.Attr, error) {
+	ino, kind, err := decodeEntry(value)
+	switch {
+	case err != nil:
+		return nil, err
+	case !searchable:
+		return &wire.Attr{Ino: ino, Mode: kind}, nil
+	case !whole:
+		return &wire.Attr{Ino: ino, Mode: kind, Ticket: c.env.Seal.Ticket(c.holder, ino)}, nil
+	}
+	n, err := loadInode(c.r, ino)
+	if err != nil {
+		return nil, err
+	}
+	return c.attr(n, c.r.Peek)
+}
+
+// attach gives n a free name. The caller stores n.
+func (c *call) attach(n, dir *inode, name []byte) error {
+	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
+	if n.links++; n.links == 1 {
+		n.parent, n.name = dir.ino, name
+	} else {
+		c.tx.Put(aliasKey(n.ino, dir.ino, name), nil)
+	}
+	if n.strays(dir) {
+		n.join(c.tx, dir.project)
+	}
+	return c.count(place{dir, name, n}, +1)
+}
+
+// detach takes a name from the file that has it. The caller stores the file.
+func (c *call) detach(p place) error {
+	n := p.file
+	c.tx.Delete(entryKey(p.dir.ino, p.name))
+	switch n.links--; {
+	case n.links == 0:
+	case n.parent != p.dir.ino || !bytes.Equal(n.name, p.name):
+		c.tx.Delete(aliasKey(n.ino, p.dir.ino, p.name))
+	default: // another name takes its place in the inode
+		c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, _ []byte) bool {
+			n.parent, n.name = binary.BigEndian.Uint64(key[keyHead:]), bytes.Clone(key[keyHead+8:])
+			return false
+		})
+		c.tx.Delete(aliasKey(n.ino, n.parent, n.name))
+	}
+	if err := c.touch(n); err != nil {
+		return err
+	}
+	return c.count(p, -1)
+}
+
+// count records that a directory has gained or lost a name.
+func (c *call) count(p place, delta int) error {
+	a, err := loadActivity(c.r.Get, p.dir.ino)
+	if err == nil && delta > 0 {
+		err = c.takeReserved(&a, p.name, p.file)
+	}
+	if err != nil {
+		return err
+	}
+	a.entries += uint64(delta)
+	if p.file.isDir() {
+		a.subdirs += uint64(delta)
+	}
+	a.time, a.revision = c.env.Now, p.dir.revision
+	a.store(c.tx, p.dir.ino)
+	return nil
+}
+
+// Path returns one of an inode's names, for reports.
+func Path(r kv.Reader, ino uint64) string {
+	var names [][]byte
+	prefix, suffix := "/", ""
+	for ino != wire.RootIno {
+		n, err := loadInode(r, ino)
+		if err != nil || len(names) == maxClimbed {
+			prefix = "?/"
+			break
+		}
+		if n.links == 0 {
+			suffix = " (deleted)"
+		}
+		names, ino = append(names, n.name), n.parent
+	}
+	slices.Reverse(names)
+	return prefix + string(bytes.Join(names, []byte("/"))) + suffix
+}

@@ -1,0 +1,156 @@
+package namespace
+
+import (
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/namespace/locks"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (c *call) open(op *wire.Open) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	held := c.held(n, op.Held)
+	res := result{n, showAttr | showGrant | showLayout, rightsOf(op.Read || op.Execute, op.Write)}
+	if res.rights == 0 {
+		res.rights = held
+	}
+	missing := res.rights &^ held
+	if op.Execute && missing&mayRead != 0 {
+		missing = missing&^mayRead | mayExec
+	}
+	switch {
+	case n.kind() == typeSymlink:
+		return wire.SymlinkLoop
+	case n.isDir() && op.Write:
+		return wire.IsDirectory
+	case n.isDir() && op.Execute:
+		return wire.AccessDenied
+	case n.isDir():
+		res.show &^= showLayout
+	case n.kind() != typeFile:
+		return wire.Errorf(wire.Invalid, "a special file has no contents")
+	}
+	if res.rights == 0 {
+		return wire.Errorf(wire.Invalid, "an open must ask to read, write or execute")
+	}
+	if err := c.require(n, missing); err != nil {
+		return err
+	}
+	// A grant must not vouch for a session that is merely claimed.
+	if res.rights&mayWrite == 0 || c.checkSession() != nil {
+		c.session = 0
+	}
+	return c.show(res, op.From)
+}
+
+// layout keeps the bytes that ride in it from a caller who may only write.
+func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
+	if c.brief {
+		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)
+	}
+	layout, err := catalog.Layout(c.r, c.env.Env, n.ino, n.contents, from)
+	if err == nil && (allowed&mayRead == 0 && !c.surelyPermits(n, mayRead) || c.scopeRights(n.ino)&mayRead == 0) {
+		for _, blob := range layout.Blobs {
+			blob.Inline, layout.Withheld = nil, layout.Withheld || len(blob.Inline) > 0
+		}
+	}
+	return layout, err
+}
+
+func (c *call) save(op *wire.Save) (result, error) {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return result{}, err
+	}
+	held := c.held(n, op.Grant)
+	// The kernel writes mapped pages back as root, whoever opened the file.
+	privileged := c.who.Root() && (held == 0 || op.Grant.Ino == 0 || op.Grant.Uid == 0)
+	writable := held&mayWrite != 0 || c.permits(n, mayWrite)
+	res := result{n, showAttr, held}
+	if writable || held != 0 || c.permits(n, mayRead) {
+		res.show |= showLayout
+	}
+	return res, c.saveAgain(n, op, writable, privileged)
+}
+
+// saveAgain is applySave for a file that an earlier change made.
+func (c *call) saveAgain(n *inode, op *wire.Save, writable, privileged bool) (err error) {
+	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
+		return err
+	}
+	return c.applySave(n, op, writable, privileged)
+}
+
+// applySave edits a file and stores it. A privileged writer leaves setuid alone.
+func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) error {
+	writes := len(op.Edits) > 0 || len(op.Uploads) > 0
+	switch {
+	case n.isDir():
+		return wire.IsDirectory
+	case n.kind() != typeFile:
+		return wire.Errorf(wire.Invalid, "only a regular file has contents")
+	case writes && !writable:
+		return wire.AccessDenied
+	}
+	// Checked first, so that a save which is bound to fail never asks for copies.
+	if err := c.mayChangeAttr(n, op.Change, writable); err != nil {
+		return err
+	}
+	if writes {
+		stored := n.contents.Stored
+		if err := catalog.Save(c.tx, c.env.Env, n.ino, c.session, &n.contents, op.Uploads, op.Edits); err != nil {
+			c.reply.Attr = &wire.Attr{Ino: n.ino}
+			return err
+		}
+		if n.isOrphan() && !n.inUse && n.contents.Stored > stored {
+			n.setOrphan(c.tx, true)
+		}
+		n.mtime, n.ctime = c.env.Now, c.env.Now
+		if !privileged {
+			n.mode = c.unprivileged(n)
+		}
+		if err := c.dropCapability(n); err != nil {
+			return err
+		}
+	}
+	if op.Change != nil {
+		if err := c.changeAttr(n, op.Change); err != nil {
+			return err
+		}
+	}
+	n.store(c.tx)
+	return nil
+}
+
+func (c *call) testLock(op *wire.TestLock) error {
+	n, err := c.load(op.GetFile())
+	if err == nil {
+		c.reply.Lock, err = locks.Test(c.r, n.ino, c.session, op.Lock)
+	}
+	return err
+}
+
+func (c *call) setLock(op *wire.SetLock) (result, error) {
+	lock := op.GetLock()
+	if lock.GetKind() == wire.Lock_UNLOCK {
+		// It can only touch the session's own locks, even on a file that is gone.
+		return result{}, locks.Set(c.tx, op.GetFile().GetIno(), c.session, c.who.UID, lock)
+	}
+	n, err := c.load(op.File)
+	if err != nil {
+		return result{}, err
+	}
+	held := c.held(n, op.Grant)
+	// The file must be open as fcntl asks; for flock, open in any way.
+	anyOf := rightsOf(lock.Flock || lock.Kind == wire.Lock_SHARED, lock.Flock || lock.Kind != wire.Lock_SHARED)
+	if held&anyOf == 0 && !(anyOf&mayRead != 0 && c.permits(n, mayRead)) && !(anyOf&mayWrite != 0 && c.permits(n, mayWrite)) {
+		return result{}, wire.AccessDenied
+	}
+	res := result{n, showAttr, held}
+	if n.kind() == typeFile {
+		res.show |= showLayout
+	}
+	return res, locks.Set(c.tx, n.ino, c.session, c.who.UID, lock)
+}

@@ -1,0 +1,264 @@
+package namespace
+
+import (
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The bits of a mode, as Linux numbers them.
+const (
+	typeMask    = 0o170000
+	typeSocket  = 0o140000
+	typeSymlink = 0o120000
+	typeFile    = 0o100000
+	typeBlock   = 0o060000
+	typeDir     = 0o040000
+	typeChar    = 0o020000
+	typeFIFO    = 0o010000
+
+	setuid    = 0o4000
+	setgid    = 0o2000
+	sticky    = 0o1000
+	groupExec = 0o0010
+	permMask  = 0o7777
+)
+
+// directorySize is what stat shows for every directory.
+const directorySize = 4096
+
+// An inode is a file of any type. Every change to one goes through store, which
+// keeps the quotas' counts.
+type inode struct {
+	ino                 uint64
+	mode, uid, gid      uint32
+	links               uint32 // how many names it has; a directory has at most one
+	atime, mtime, ctime int64
+
+	// One of its names; for an orphan, its last.
+	parent uint64
+	name   []byte
+
+	project   uint64 // see project.go; zero for none
+	deleted   int64  // when it went into the trash; zero unless it is there
+	deletedBy uint32
+	inUse     bool         // an orphan that is known to be open
+	charged   quota.Charge // what it counts for as it is stored
+
+	access     acl.List // nil unless it says more than the mode
+	hasXattrs  bool
+	reclaiming bool // its contents are partly dropped, so it counts as gone
+
+	contents catalog.Contents // of a regular file
+	target   []byte           // of a symbolic link
+	rdev     uint32           // of a device
+	defaults acl.List         // of a directory
+	revision uint64           // of a directory: see activity
+}
+
+// Flags say which optional fields a stored inode has. A new field takes the next
+// bit, and costs the inodes that lack it nothing.
+const (
+	hasLinks = 1 << iota // other than one
+	hasAccess
+	hasDefaults
+	hasXattrs
+	isReclaiming
+	hasProject
+	isTrashed
+	isInUse
+	endOfFlags
+)
+
+func (n *inode) kind() uint32 { return n.mode & typeMask }
+
+func (n *inode) isDir() bool { return n.kind() == typeDir }
+
+func flag(bit uint64, set bool) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func (n *inode) encode() []byte {
+	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
+		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
+		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse)
+	w := codec.NewWriter(64 + len(n.name) + len(n.target))
+	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
+	// The three times are usually close. Differences that overflow wrap back.
+	w = w.Int(n.ctime).Int(n.mtime - n.ctime).Int(n.atime - n.ctime)
+	if n.links != 1 {
+		w = w.Uint32(n.links)
+	}
+	if n.access != nil {
+		w = n.access.Append(w)
+	}
+	if n.defaults != nil {
+		w = n.defaults.Append(w)
+	}
+	if n.project != 0 {
+		w = w.Ino(n.project)
+	}
+	if n.trashed() {
+		w = w.Int(n.deleted - n.ctime).Uint32(n.deletedBy)
+	}
+	switch n.kind() {
+	case typeFile:
+		return n.contents.Append(w)
+	case typeDir:
+		return w.Uint(n.revision)
+	case typeSymlink:
+		return w.Bytes(n.target)
+	}
+	return w.Uint32(n.rdev)
+}
+
+func decodeInode(ino uint64, value []byte) (*inode, error) {
+	r := codec.NewReader(value)
+	flags := r.Uint()
+	if flags >= endOfFlags {
+		r.Fail()
+	}
+	n := &inode{
+		ino: ino, mode: r.Uint32(), uid: r.Uint32(), gid: r.Uint32(), parent: r.Ino(), name: r.Bytes(), ctime: r.Int(),
+		links: 1, hasXattrs: flags&hasXattrs != 0, reclaiming: flags&isReclaiming != 0, inUse: flags&isInUse != 0,
+	}
+	n.mtime = n.ctime + r.Int()
+	n.atime = n.ctime + r.Int()
+	if flags&hasLinks != 0 {
+		n.links = r.Uint32()
+	}
+	if flags&hasAccess != 0 {
+		n.access = acl.Read(&r)
+	}
+	if flags&hasDefaults != 0 {
+		n.defaults = acl.Read(&r)
+	}
+	if flags&hasProject != 0 {
+		n.project = r.Ino()
+	}
+	if flags&isTrashed != 0 {
+		if n.deleted, n.deletedBy = n.ctime+r.Int(), r.Uint32(); !n.trashed() {
+			r.Fail()
+		}
+	}
+	switch n.kind() {
+	case typeFile:
+		contents, rest, err := catalog.DecodeContents(r.Rest())
+		if n.contents = contents; err != nil || len(rest) > 0 {
+			r.Fail()
+		}
+	case typeDir:
+		n.revision = r.Uint()
+	case typeSymlink:
+		n.target = r.Bytes()
+	default:
+		n.rdev = r.Uint32()
+	}
+	n.charged = n.charge()
+	return n, r.Close("inode")
+}
+
+func loadInode(r kv.Reader, ino uint64) (*inode, error) {
+	value, ok := r.Get(inodeKey(ino))
+	if !ok {
+		return nil, wire.Gone
+	}
+	n, err := decodeInode(ino, value)
+	if err == nil && n.reclaiming {
+		err = wire.Gone
+	}
+	return n, err
+}
+
+func (n *inode) store(tx *quota.Books) {
+	tx.Put(inodeKey(n.ino), n.encode())
+	charge := n.charge()
+	tx.Move(n.charged, charge)
+	n.charged = charge
+}
+
+// touch sets the time of the last change to the inode. It must come before any
+// other change to its times.
+func (c *call) touch(n *inode) error {
+	if n.isDir() {
+		a, err := loadActivity(c.r.Get, n.ino)
+		if err != nil {
+			return err
+		}
+		n.mtime, _ = a.times(n)
+		n.revision++
+	}
+	n.ctime = c.env.Now
+	return nil
+}
+
+// activity is the part of a directory that changes whenever an entry does. It has
+// a key of its own, so that finding one entry does not depend on the others. A
+// directory without that key has never had an entry.
+type activity struct {
+	entries, subdirs uint64
+	time             int64
+	revision         uint64 // the inode's, at that time; if it has moved on, its own times are newer
+	present          bool
+	reserved         []reservation // nearly always none
+}
+
+func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error) {
+	value, ok := get(key(activityTable, dir, nil))
+	if !ok {
+		return activity{}, nil
+	}
+	r := codec.NewReader(value)
+	a := activity{r.Uint(), r.Uint(), r.Int(), r.Uint(), true, nil}
+	for r.More() {
+		a.reserved = append(a.reserved, reservation{r.Bytes(), r.Uint(), r.Int()})
+	}
+	return a, r.Close("directory")
+}
+
+func (a activity) store(tx kv.Txn, dir uint64) {
+	w := codec.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
+	for _, r := range a.reserved {
+		w = w.Bytes(r.name).Uint(r.session).Int(r.made)
+	}
+	tx.Put(key(activityTable, dir, nil), w)
+}
+
+func (a activity) times(dir *inode) (mtime, ctime int64) {
+	if a.present && a.revision == dir.revision {
+		return a.time, a.time
+	}
+	return dir.mtime, dir.ctime
+}
+
+// attr describes an inode to the caller. For a directory it reads the activity
+// with get, which is Get, or Peek where the times may lag.
+func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, error) {
+	attr := &wire.Attr{
+		Ino: n.ino, Ticket: c.env.Seal.Ticket(c.holder, n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
+		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
+		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
+		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil,
+	}
+	switch n.kind() {
+	case typeSymlink:
+		attr.Size = uint64(len(n.target))
+	case typeDir:
+		a, err := loadActivity(get, n.ino)
+		if err != nil {
+			return nil, err
+		}
+		attr.Mtime, attr.Ctime = a.times(n)
+		attr.Size, attr.Stored = directorySize, directorySize
+		if n.links > 0 {
+			attr.Nlink = uint32(min(2+a.subdirs, 1<<31-1))
+		}
+	}
+	return attr, nil
+}

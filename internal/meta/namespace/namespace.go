@@ -1,0 +1,208 @@
+// Package namespace is the file system's rules: names, inodes, permissions and
+// sessions, as pure functions of a key space. It follows Linux, and makes every
+// permission decision itself, whatever a client sends.
+//
+// Invariants:
+//   - Nothing here reads a clock, draws a random number, or depends on the order
+//     of a map. There are no goroutines and no locks.
+//   - A change happens at most once. One that fails writes nothing but, if it was
+//     a retry, its outcome.
+//   - An inode number is never used twice.
+//   - An inode has as many names as its count of links says. With none it is in
+//     the trash or is an orphan, and stays usable until Reclaim.
+//   - Creating, saving and looking up never scan. A look-up depends on no key that
+//     a change to a sibling writes, so it need not wait for that change to commit.
+//
+// keys.go lists the keys.
+package namespace
+
+import (
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Env is all that a request's answer depends on besides the keys.
+type Env struct {
+	catalog.Env
+	Peer auth.Identity
+	// GrantClock is the steady clock by which grants expire, and GrantSkew how far it is ahead of Now.
+	GrantClock uint64
+	GrantSkew  int64
+	// Lister, if set, answers ListStores more briefly than with the whole table.
+	Lister Lister
+}
+
+// A Lister fills in the reply to a ListStores that has been allowed.
+type Lister interface {
+	ListStores(kv.Reader, *wire.ListStores, *wire.Reply) error
+}
+
+// Format makes the root directory if there is none. Like /tmp, it is open to all
+// and sticky, so that a new grid needs no setting up.
+func Format(tx kv.Txn, now int64) {
+	if _, ok := tx.Get(inodeKey(wire.RootIno)); ok {
+		return
+	}
+	root := inode{
+		ino: wire.RootIno, parent: wire.RootIno, mode: typeDir | sticky | 0o777, links: 1,
+		atime: now, mtime: now, ctime: now,
+	}
+	// It can fail only on a damaged account, and before the root there is none.
+	_ = quota.Transact(tx, func(tx *quota.Books) error { root.store(tx); return nil })
+}
+
+// Admit refuses a credential that is revoked, or whose user or centre is unknown.
+// Read, Change and KeepAlive do that themselves.
+func Admit(r kv.Reader, peer auth.Identity) error { return accounts.Admit(r, peer) }
+
+// Read answers a request of the class wire.Read.
+func Read(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
+	c, err := begin(r, env, req)
+	if err == nil {
+		err = c.unlessGuessed(c.read(req))
+	}
+	return c.finish(req, err)
+}
+
+// Change makes a request of the class wire.Change happen exactly once.
+func Change(tx kv.Txn, env Env, req *wire.Request) *wire.Reply {
+	c, err := begin(tx, env, req)
+	if err == nil {
+		err = c.changeOnce(tx, req)
+	}
+	return c.finish(req, err)
+}
+
+// KeepAlive checks that the request's session is alive and is the peer's own, and
+// renews its grant.
+func KeepAlive(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
+	c, err := begin(r, env, req)
+	if err == nil {
+		err = c.checkSession()
+	}
+	if err == nil {
+		c.reply.Grant = c.grant(0, mayWrite)
+	}
+	return c.finish(req, err)
+}
+
+// A call is one request being answered.
+type call struct {
+	r       kv.Reader
+	tx      *quota.Books // the same as r during a change, and otherwise nil
+	env     Env
+	holder  string
+	who     accounts.Principal
+	session uint64 // as claimed; a change has checked it
+	secret  uint64 // likewise
+	reply   *wire.Reply
+	brief   bool // layouts are to be mere summaries
+	guessed bool // some decision turned on groups that the caller left out
+}
+
+func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
+	c := &call{r: r, env: env, holder: env.Peer.Holder(), session: req.GetSession(), secret: req.GetSecret(), reply: new(wire.Reply)}
+	switch env.Peer.Role {
+	case auth.RoleAdmin, auth.RoleCentre, auth.RoleUser:
+	default:
+		if _, ok := req.GetOp().(*wire.Request_ListStores); !ok {
+			return c, wire.Errorf(wire.Unauthorized, "%s may only list the stores", c.holder)
+		}
+	}
+	var err error
+	c.who, err = accounts.Resolve(r, env.Peer, req.GetCaller())
+	return c, err
+}
+
+func (c *call) finish(req *wire.Request, err error) *wire.Reply {
+	if err == nil {
+		c.reply.Id = req.GetId()
+		return c.reply
+	}
+	reply := &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err)}
+	if wire.KindOf(err) == wire.NeedsRepair {
+		reply.Attr = c.reply.Attr
+	}
+	return reply
+}
+
+func (c *call) read(req *wire.Request) (err error) {
+	if err := c.checkScope(req); err != nil {
+		return err
+	}
+	switch op := req.GetOp().(type) {
+	case *wire.Request_Lookup:
+		return c.lookup(op.Lookup)
+	case *wire.Request_GetAttr:
+		return c.getAttr(op.GetAttr)
+	case *wire.Request_Access:
+		return c.access(op.Access)
+	case *wire.Request_ReadDir:
+		return c.readDir(op.ReadDir)
+	case *wire.Request_ReadLink:
+		return c.readLink(op.ReadLink)
+	case *wire.Request_Open:
+		return c.open(op.Open)
+	case *wire.Request_GetXattr:
+		return c.getXattr(op.GetXattr)
+	case *wire.Request_ListXattr:
+		return c.listXattr(op.ListXattr)
+	case *wire.Request_TestLock:
+		return c.testLock(op.TestLock)
+	case *wire.Request_QuotaQuery:
+		return c.quotaQuery(op.QuotaQuery)
+	case *wire.Request_TrashQuery:
+		return c.trashQuery(op.TrashQuery)
+	case *wire.Request_ListStores:
+		if c.env.Lister != nil {
+			return c.env.Lister.ListStores(c.r, op.ListStores, c.reply)
+		}
+		c.reply.Stores, err = catalog.Stores(c.r)
+		return err
+	case *wire.Request_AccountQuery:
+		c.reply.Account, err = accounts.Query(c.r, c.env.Peer, op.AccountQuery)
+		return err
+	}
+	return wire.Errorf(wire.Invalid, "the request is not a read")
+}
+
+// change runs the rules for one change, and says what its reply is to show.
+func (c *call) change(req *wire.Request) (result, error) {
+	if err := c.checkScope(req); err != nil {
+		return result{}, err
+	}
+	if err := c.checkExpected(req.Expect); err != nil {
+		return result{}, err
+	}
+	switch op := req.GetOp().(type) {
+	case *wire.Request_Create:
+		return c.create(op.Create)
+	case *wire.Request_Reserve:
+		return c.reserve(op.Reserve)
+	case *wire.Request_Link:
+		return c.link(op.Link)
+	case *wire.Request_Remove:
+		return result{}, c.remove(op.Remove)
+	case *wire.Request_Rename:
+		return result{}, c.rename(op.Rename)
+	case *wire.Request_SetAttr:
+		return c.setAttr(op.SetAttr)
+	case *wire.Request_SetXattr:
+		return result{}, c.setXattr(op.SetXattr)
+	case *wire.Request_Save:
+		return c.save(op.Save)
+	case *wire.Request_SetLock:
+		return c.setLock(op.SetLock)
+	case *wire.Request_QuotaChange:
+		return result{}, c.quotaChange(op.QuotaChange)
+	case *wire.Request_TrashChange:
+		return c.trashChange(op.TrashChange)
+	case *wire.Request_AccountChange:
+		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.env.Now, op.AccountChange)
+	}
+	return result{}, wire.Errorf(wire.Invalid, "the request is not a change")
+}

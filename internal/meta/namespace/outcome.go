@@ -1,0 +1,225 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A session's outcomes are spread over a fixed set of buckets by the low byte of
+// their ids. Writing to a bucket drops what the floor has passed, so forgetting
+// takes no delete and no scan.
+const (
+	outcomeBuckets = 256
+	bucketLimit    = wire.MaxOutcomes / outcomeBuckets
+	// bucketVersion 1 lacked the generation and size, which then read as zero.
+	bucketVersion = 2
+)
+
+// shown says which parts a reply has.
+type shown uint32
+
+const (
+	showAttr shown = 1 << iota
+	showLayout
+	showGrant
+	showCreated
+	showAccount
+)
+
+// A result is what a change that succeeded lets its caller see.
+type result struct {
+	file   *inode
+	show   shown
+	rights rights // of the grant; with mayRead, the layout has its inline bytes
+}
+
+// An outcome is a result or a failure as it is remembered. It says everything that
+// the answer to a retry may show, because a retry could claim to be anything.
+type outcome struct {
+	id      uint64
+	failure uint32 // zero, or one more than a wire.Kind
+	show    shown
+	rights  rights
+	ino     uint64
+
+	generation, size uint64 // as the change left the file
+}
+
+func decodeOutcomes(value []byte) ([]outcome, error) {
+	var outcomes []outcome
+	r, version := codec.NewReaderUpTo(bucketVersion, value)
+	for r.More() {
+		o := outcome{id: r.Uint(), failure: r.Uint32(), show: shown(r.Uint32())}
+		if o.show&showAttr != 0 {
+			o.rights, o.ino = rights(r.Uint32()), r.Ino()
+			if version > 1 {
+				o.generation, o.size = r.Uint(), r.Uint()
+			}
+		}
+		outcomes = append(outcomes, o)
+	}
+	return outcomes, r.Close("outcome")
+}
+
+func encodeOutcomes(outcomes []outcome) []byte {
+	w := codec.NewWriterOf(bucketVersion, 1+24*len(outcomes))
+	for _, o := range outcomes {
+		w = w.Uint(o.id).Uint32(o.failure).Uint32(uint32(o.show))
+		if o.show&showAttr != 0 {
+			w = w.Uint32(uint32(o.rights)).Ino(o.ino).Uint(o.generation).Uint(o.size)
+		}
+	}
+	return w
+}
+
+func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
+	switch req.GetOp().(type) {
+	case *wire.Request_OpenSession:
+		return c.atomically(tx, c.openSession)
+	case *wire.Request_TakeInodes:
+		return c.atomically(tx, c.takeInodes)
+	case *wire.Request_CloseSession:
+		return c.atomically(tx, c.closeSession)
+	}
+	if err := c.checkSession(); err != nil {
+		return err
+	}
+	floorKey, bucketKey := key(floorTable, c.session, nil), key(outcomeTable, c.session, []byte{byte(req.Id)})
+	storedFloor, err := loadNumber(tx, floorKey)
+	if err != nil {
+		return err
+	}
+	floor := max(storedFloor, req.Floor)
+	if req.Id < floor {
+		return wire.Errorf(wire.Invalid, "change %d is below its session's floor of %d", req.Id, floor)
+	}
+	var bucket []outcome
+	if value, ok := tx.Get(bucketKey); ok {
+		if bucket, err = decodeOutcomes(value); err != nil {
+			return err
+		}
+	}
+	if i := slices.IndexFunc(bucket, func(o outcome) bool { return o.id == req.Id }); i >= 0 {
+		return c.repeat(bucket[i], req)
+	}
+	bucket = slices.DeleteFunc(bucket, func(o outcome) bool { return o.id < floor })
+	if len(bucket) >= bucketLimit {
+		return wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
+	}
+
+	o, err := c.attempt(tx, req)
+	if err != nil {
+		// A first attempt that failed can safely run again. Once there has been a
+		// retry, an earlier copy may still be on its way, and must fail too.
+		kind := wire.KindOf(err)
+		if !req.Retry || kind == wire.NeedsCopy || kind == wire.NeedsRepair {
+			return err
+		}
+		o = outcome{id: req.Id, failure: uint32(kind) + 1}
+	}
+	tx.Put(bucketKey, encodeOutcomes(append(bucket, o)))
+	if floor > storedFloor {
+		storeNumber(tx, floorKey, floor)
+	}
+	return err
+}
+
+// attempt makes a change and its reply.
+func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
+	err = c.atomically(tx, func() error {
+		res, err := c.change(req)
+		if err := c.unlessGuessed(err); err != nil {
+			return err
+		}
+		o = outcome{id: req.Id, show: res.show, rights: res.rights}
+		if res.file != nil {
+			o.ino, o.generation, o.size = res.file.ino, res.file.contents.Generation, res.file.contents.Size
+		}
+		return c.present(res, req)
+	})
+	return o, err
+}
+
+// atomically lets do write to tx only if it succeeds, and within the quotas.
+func (c *call) atomically(tx kv.Txn, do func() error) error {
+	return quota.Transact(tx, func(books *quota.Books) error {
+		c.r, c.tx = books.Draft, books
+		if err := do(); err != nil {
+			return err
+		}
+		return CheckSize(books.Draft)
+	})
+}
+
+// maxChange leaves room in a message for the records that travel with this one.
+const maxChange = 27 << 19
+
+// CheckSize refuses a transaction that no follower could be sent. Once numbered, it
+// would stop every commit after it.
+func CheckSize(draft *kv.Draft) error {
+	if draft.Size() > maxChange {
+		return wire.Errorf(wire.TooLarge, "the change would write %d MiB of metadata at once", draft.Size()>>20)
+	}
+	return nil
+}
+
+// repeat answers a change that has happened already. Only the newest layout is kept, so
+// the answer is from the present state, and says so if that is not the change's own work.
+func (c *call) repeat(o outcome, req *wire.Request) error {
+	if o.failure != 0 {
+		return wire.Kind(o.failure - 1)
+	}
+	res := result{show: o.show, rights: o.rights}
+	if o.show&showAttr != 0 {
+		var err error
+		if res.file, err = loadInode(c.r, o.ino); err == wire.Gone {
+			// The change did succeed, so it is shown as an empty file with no name.
+			res.file = &inode{ino: o.ino, mode: req.GetCreate().GetMode()}
+			if res.file.kind() == 0 {
+				res.file.mode |= typeFile
+			}
+		} else if err != nil {
+			return err
+		}
+		switch {
+		case res.file.contents.Generation == o.generation:
+		case o.show&showCreated != 0 && len(wire.SaveIn(req).GetEdits()) == 0:
+			// A maker must not take another's save for the empty file that it made.
+			res.file.contents, c.brief = catalog.Contents{}, true
+		default:
+			c.reply.Made = &wire.Made{Generation: o.generation, Size: o.size}
+		}
+	}
+	return c.present(res, req)
+}
+
+func (c *call) present(res result, req *wire.Request) error {
+	if res.show&showAccount != 0 {
+		c.reply.Account = accounts.Added(c.r, req.GetAccountChange())
+	}
+	c.brief = c.brief || wire.SaveIn(req).GetBrief()
+	c.reply.Created = res.show&showCreated != 0
+	return c.show(res, 0)
+}
+
+// show puts a file in the reply, with its layout from the given offset.
+func (c *call) show(res result, from uint64) (err error) {
+	if res.show&showAttr != 0 {
+		if c.reply.Attr, err = c.attr(res.file, c.r.Get); err != nil {
+			return err
+		}
+	}
+	if res.show&showGrant != 0 {
+		c.reply.Grant = c.grant(res.file.ino, res.rights)
+	}
+	if res.show&showLayout != 0 {
+		c.reply.Layout, err = c.layout(res.file, res.rights, from)
+	}
+	return err
+}

@@ -1,0 +1,162 @@
+package namespace
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// GrantLife is how long stores honour a grant. It is also how long a revoked
+// credential can go on using a store that cannot reach the primary.
+const GrantLife = 5 * time.Minute
+
+// rights is a set of permissions, numbered as in a mode.
+type rights uint32
+
+const (
+	mayExec rights = 1 << iota // or search
+	mayWrite
+	mayRead
+)
+
+func rightsOf(read, write bool) rights {
+	return rights(flag(uint64(mayRead), read) | flag(uint64(mayWrite), write))
+}
+
+// permits reports whether the inode's mode and ACL give the caller all of want.
+func (c *call) permits(n *inode, want rights) bool {
+	bits := n.mode
+	switch {
+	case c.who.Root():
+		return want&mayExec == 0 || n.isDir() || n.mode&0o111 != 0
+	case c.who.UID == n.uid:
+		bits >>= 6
+	case n.access != nil && n.mode&0o070 != 0: // Linux ignores an ACL whose mask is empty
+		return n.access.Permits(c.who.UID, c.inGroup, n.gid, uint32(want))
+	case rights(bits^bits>>3)&want != 0 && c.inGroup(n.gid):
+		bits >>= 3
+	}
+	return rights(bits)&want == want
+}
+
+// inGroup is to be asked only when the answer matters. Finding a process's groups
+// is slow, so a mount leaves them out until a request is refused for want of them.
+func (c *call) inGroup(gid uint32) bool {
+	in := c.who.InGroup(gid)
+	c.guessed = c.guessed || !in && c.who.GroupsLeftOut
+	return in
+}
+
+func (c *call) unlessGuessed(err error) error {
+	if c.guessed {
+		return wire.AccessDenied
+	}
+	return err
+}
+
+// surelyPermits is permits for a decision that must not fail the request.
+func (c *call) surelyPermits(n *inode, want rights) bool {
+	trial := *c
+	return trial.permits(n, want) && !trial.guessed
+}
+
+func (c *call) require(n *inode, want rights) error {
+	if want != 0 && !c.permits(n, want) {
+		return wire.AccessDenied
+	}
+	return nil
+}
+
+// owns reports whether the caller may do what only the inode's owner may.
+func (c *call) owns(n *inode) bool { return c.who.Root() || c.who.UID == n.uid }
+
+// mayLink is Linux's fs.protected_hardlinks, which the kernel does not apply to a mount
+// that checks permissions itself. Without it anyone could keep another's private file
+// in being, on their quota, or plant it where a job of theirs will write.
+func (c *call) mayLink(n *inode) bool {
+	privileged := n.mode&setuid != 0 || n.mode&(setgid|groupExec) == setgid|groupExec
+	return c.owns(n) || n.kind() == typeFile && !privileged && c.permits(n, mayRead|mayWrite)
+}
+
+// keepsSetgid reports whether the caller may make or keep a file setgid to gid.
+func (c *call) keepsSetgid(gid uint32) bool { return c.who.Root() || c.inGroup(gid) }
+
+// unprivileged returns the mode that a write or chown leaves. Without the group's
+// execute bit, setgid gives no privilege, and a member of the group keeps it.
+func (c *call) unprivileged(n *inode) uint32 {
+	if n.mode&groupExec != 0 || !c.who.Root() && !c.who.InGroup(n.gid) {
+		return n.mode &^ (setuid | setgid)
+	}
+	return n.mode &^ setuid
+}
+
+// checkTicket makes sure that the peer came by the inode's number honestly.
+func (c *call) checkTicket(ref *wire.Ref) error {
+	ino := ref.GetIno()
+	switch {
+	case ino == 0:
+		return wire.Errorf(wire.Invalid, "the request names no inode")
+	case ino == wire.RootIno, ref.Ticket == c.env.Seal.Ticket(c.holder, ino):
+		return nil
+	case numbers(c.r, c.session, ino) && (c.tx != nil || c.checkSession() == nil):
+		return nil
+	}
+	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
+}
+
+// CheckHolds empties the holds on inodes that a session neither numbered nor has a
+// ticket for. They stay in the list, so as to count against its limit. It gives the
+// others the user for whom the peer really acts.
+func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
+	holder, users := env.Peer.Holder(), map[uint32]uint32{}
+	for i, h := range holds {
+		if h.GetTicket() != env.Seal.Ticket(holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
+			holds[i] = nil
+			continue
+		}
+		if _, known := users[h.Uid]; !known {
+			who, _ := accounts.Resolve(r, env.Peer, &wire.Caller{Uid: h.Uid}) // nobody, if it fails
+			users[h.Uid] = who.UID
+		}
+		h.Uid = users[h.Uid]
+	}
+}
+
+func (c *call) load(ref *wire.Ref) (*inode, error) {
+	if err := c.checkTicket(ref); err != nil {
+		return nil, err
+	}
+	return loadInode(c.r, ref.Ino)
+}
+
+// grant seals rights to an inode's contents, or with ino zero, to uploads for
+// the inodes that the session numbers.
+func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
+	if ino != 0 {
+		allowed &= c.scopeRights(ino)
+	}
+	g := &wire.Grant{
+		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
+		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLife),
+		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second),
+	}
+	c.env.Seal.SealGrant(g)
+	return g
+}
+
+// held returns what a grant shows that the peer has the inode open for. Like a
+// descriptor it does not expire. Whoever made a file could have opened it for
+// anything in doing so, so a session's grant covers the files that it numbered.
+func (c *call) held(n *inode, g *wire.Grant) rights {
+	switch {
+	case g == nil || g.Holder != c.holder || !c.env.Seal.CheckGrant(g):
+		return 0
+	case g.Ino == n.ino:
+		return rightsOf(g.Read, g.Write)
+	case g.Ino == 0 && numbers(c.r, g.Session, n.ino) && n.kind() == typeFile:
+		return mayRead | mayWrite
+	}
+	return 0
+}

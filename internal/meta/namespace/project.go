@@ -1,0 +1,202 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A project is a directory and all below it, other projects apart. It is numbered
+// as that top directory is, and every inode carries its project's number, so that
+// counting needs no climb.
+//
+// An inode with one name is in its directory's project, unless it is a top or the
+// directory awaits adoption. Giving a directory to another project therefore costs
+// one key, and Adopt passes the change down while the tree stays in use.
+
+// adoptedPerStep is how many entries one call of Adopt looks at.
+const adoptedPerStep = 128
+
+func (n *inode) isTop() bool { return n.project == n.ino }
+
+// An Adoption is a directory whose entries have yet to follow it into a project.
+type Adoption struct{ project, dir uint64 }
+
+func (a Adoption) key() []byte {
+	return key(adoptionTable, a.project, binary.BigEndian.AppendUint64(nil, a.dir))
+}
+
+// join puts an inode in a project. The caller stores it.
+func (n *inode) join(tx kv.Txn, project uint64) {
+	if n.project = project; n.isDir() {
+		tx.Put(Adoption{project, n.ino}.key(), codec.NewWriter(2).Bytes(nil))
+	}
+}
+
+// strays reports whether n should be in dir's project, and is not.
+func (n *inode) strays(dir *inode) bool { return n.project != dir.project && !n.isTop() }
+
+// Adoptions visits the work that is waiting for Adopt.
+func Adoptions(r kv.Reader, visit func(Adoption) bool) {
+	r.Scan([]byte{adoptionTable}, []byte{adoptionTable + 1}, func(key, _ []byte) bool {
+		return len(key) != keyHead+8 || visit(Adoption{idOf(key), binary.BigEndian.Uint64(key[keyHead:])})
+	})
+}
+
+// Adopt does a bounded share of an adoption. Call it until it is done. It adds an
+// adoption for each directory that it meets.
+func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
+	value, ok := tx.Get(a.key())
+	if !ok {
+		return true, nil
+	}
+	fields := codec.NewReader(value)
+	after := fields.Bytes()
+	if err := fields.Close("adoption"); err != nil {
+		return false, err
+	}
+	dir, err := loadInode(tx, a.dir)
+	if err == wire.Gone || err == nil && dir.project != a.project { // overtaken
+		tx.Delete(a.key())
+		return true, nil
+	} else if err != nil {
+		return false, err
+	}
+	var entries [][]byte
+	tx.Scan(append(entryKey(a.dir, after), 0), entryKey(a.dir+1, nil), func(key, value []byte) bool {
+		entries, after = append(entries, bytes.Clone(value)), bytes.Clone(key[keyHead:])
+		return len(entries) < adoptedPerStep
+	})
+	done = len(entries) < adoptedPerStep
+	return done, quota.Transact(tx, func(tx *quota.Books) error {
+		if tx.Lenient = true; done {
+			tx.Delete(a.key())
+		} else {
+			tx.Put(a.key(), codec.NewWriter(3+len(after)).Bytes(after))
+		}
+		return adoptEntries(tx, dir, entries)
+	})
+}
+
+func adoptEntries(tx *quota.Books, dir *inode, entries [][]byte) error {
+	for _, entry := range entries {
+		ino, _, err := decodeEntry(entry)
+		if err != nil {
+			return err
+		}
+		n, err := loadInode(tx, ino)
+		if err != nil {
+			return err
+		}
+		if n.strays(dir) {
+			n.join(tx, dir.project)
+			n.store(tx)
+		}
+	}
+	return nil
+}
+
+// setProject makes a directory the top of a project, or makes it ordinary again.
+func (c *call) setProject(ref *wire.Ref, top bool) error {
+	dir, err := c.load(ref)
+	switch {
+	case err != nil:
+		return err
+	case !dir.isDir():
+		return wire.NotDirectory
+	case dir.links == 0:
+		return wire.NotFound
+	case top && dir.isTop():
+		return nil
+	case top:
+		if err := c.inheritTrash(dir); err != nil {
+			return err
+		}
+		dir.join(c.tx, dir.ino)
+	case !dir.isTop():
+		return wire.Errorf(wire.Invalid, "the directory is not a project")
+	case dir.ino == wire.RootIno:
+		dir.join(c.tx, 0)
+	default:
+		parent, err := loadInode(c.r, dir.parent)
+		if err != nil {
+			return err
+		}
+		dir.join(c.tx, parent.project)
+	}
+	dir.store(c.tx)
+	return nil
+}
+
+// mayCross decides whether n, which has a name in the directory from, may get one in
+// to. Another project can take only what can be counted and judged on the spot: a
+// file that is left with no other name.
+func (c *call) mayCross(n *inode, from uint64, to *inode, moves bool) error {
+	if !n.strays(to) {
+		return nil
+	}
+	was, wasErr := c.topAbove(from)
+	will, willErr := c.topAbove(to.ino)
+	switch err := cmp.Or(wasErr, willErr); {
+	case err != nil:
+		return err
+	case was == will: // adoption has reached only one of the two
+		c.tx.Lenient = true
+	case !moves || n.isDir() || n.links > 1:
+		return wire.CrossProject
+	}
+	return nil
+}
+
+// topAbove returns the project that a directory will be in when all adoption is done.
+func (c *call) topAbove(ino uint64) (uint64, error) {
+	for range maxClimbed {
+		dir, err := loadInode(c.r, ino)
+		switch {
+		case err != nil:
+			return 0, err
+		case dir.isTop():
+			return ino, nil
+		case ino == wire.RootIno:
+			return 0, nil
+		}
+		ino = dir.parent
+	}
+	return 0, wire.CrossProject
+}
+
+// followLastName is for a file whose names were in several projects, and that has
+// one left.
+func (c *call) followLastName(n *inode) error {
+	dir, err := loadInode(c.r, n.parent)
+	if err == nil {
+		n.project = dir.project
+	}
+	return err
+}
+
+func (c *call) listProjects(below *inode, from uint64) error {
+	page, places := c.reply.Quotas, c.newAtlas(below.ino)
+	return quota.Each(c.r, wire.Quota_PROJECT, from, func(s quota.Subject, a quota.Account) bool {
+		if places.spent() {
+			page.Next = s.ID
+			return false
+		}
+		if top := places.find(s.ID); top.inside && top.dir != nil && top.dir.isTop() && top.dir.links > 0 && top.reachable {
+			q := a.Describe(s)
+			q.Path = []byte(top.path)
+			c.r.Scan(key(adoptionTable, s.ID, nil), key(adoptionTable, s.ID+1, nil), func(_, _ []byte) bool {
+				q.Counting = true
+				return false
+			})
+			page.Quotas = append(page.Quotas, q)
+		}
+		return true
+	})
+}

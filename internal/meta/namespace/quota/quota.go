@@ -1,0 +1,193 @@
+// Package quota keeps what each user, group and project uses, and their limits.
+//
+// Invariants:
+//   - Usage changes in the transaction that changes the inode, so it always equals
+//     a recount, on every server.
+//   - A limit refuses only a change that adds to what it limits.
+//
+// Keys are a letter, a kind (1 byte) and a number (8):
+//
+//	q   an account
+package quota
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	accountTable = 'q'
+	keySize      = 10
+)
+
+// A Subject is a user, a group or a project.
+type Subject struct {
+	Kind wire.Quota_Kind
+	ID   uint64
+}
+
+// Project returns the subject for the project whose top directory is top.
+func Project(top uint64) Subject { return Subject{wire.Quota_PROJECT, top} }
+
+func (s Subject) String() string {
+	if s.Kind == wire.Quota_PROJECT {
+		return fmt.Sprint("the project at inode ", s.ID)
+	}
+	return fmt.Sprint(strings.ToLower(s.Kind.String()), " ", s.ID)
+}
+
+func (s Subject) key(table byte) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, keySize), table, byte(s.Kind)), s.ID)
+}
+
+// Usage is an amount, or a difference between two.
+type Usage struct {
+	Bytes, Files               int64
+	DeletedBytes, DeletedFiles int64 // the part that has no name
+}
+
+func (u *Usage) add(v Usage, sign int64) {
+	u.Bytes += sign * v.Bytes
+	u.Files += sign * v.Files
+	u.DeletedBytes += sign * v.DeletedBytes
+	u.DeletedFiles += sign * v.DeletedFiles
+}
+
+// An Account is one subject's usage and settings. They share a key, so that a
+// change needs one read to count and to check.
+type Account struct {
+	Usage
+	MaxBytes, MaxFiles int64 // zero is no limit
+
+	// For a project. Retention outlasts Trash, for what is in the trash already.
+	Trash     bool
+	Retention int64
+}
+
+// admit fails if the account cannot grow by more.
+func (a *Account) admit(s Subject, more Usage) error {
+	switch {
+	case more.Bytes > 0 && a.MaxBytes > 0 && more.Bytes > a.MaxBytes-a.Bytes:
+		return wire.Errorf(wire.OverQuota, "%v may have %d bytes", s, a.MaxBytes)
+	case more.Files > 0 && a.MaxFiles > 0 && more.Files > a.MaxFiles-a.Files:
+		return wire.Errorf(wire.OverQuota, "%v may have %d files", s, a.MaxFiles)
+	}
+	return nil
+}
+
+func (a *Account) encode() []byte {
+	var trash uint64
+	if a.Trash {
+		trash = 1
+	}
+	return codec.NewWriter(32).Int(a.Bytes).Int(a.Files).Int(a.DeletedBytes).Int(a.DeletedFiles).
+		Int(a.MaxBytes).Int(a.MaxFiles).Uint(trash).Int(a.Retention)
+}
+
+func decode(value []byte) (Account, error) {
+	r := codec.NewReader(value)
+	a := Account{Usage{r.Int(), r.Int(), r.Int(), r.Int()}, r.Int(), r.Int(), r.Uint() != 0, r.Int()}
+	return a, r.Close("quota")
+}
+
+// Load reads an account with get, which is a reader's Get, or its Peek.
+func Load(get func([]byte) ([]byte, bool), s Subject) (Account, error) {
+	return load(get, s.key(accountTable))
+}
+
+func load(get func([]byte) ([]byte, bool), key []byte) (Account, error) {
+	value, ok := get(key)
+	if !ok {
+		return Account{}, nil
+	}
+	return decode(value)
+}
+
+// Each visits the accounts of one kind in order, from a number on.
+func Each(r kv.Reader, kind wire.Quota_Kind, from uint64, visit func(Subject, Account) bool) (err error) {
+	r.Scan(Subject{kind, from}.key(accountTable), Subject{kind + 1, 0}.key(accountTable), func(key, value []byte) bool {
+		var a Account
+		if a, err = decode(value); len(key) != keySize {
+			err = wire.Errorf(wire.Damaged, "the key %q is not a quota's", key)
+		}
+		return err == nil && visit(Subject{kind, binary.BigEndian.Uint64(key[2:])}, a)
+	})
+	return err
+}
+
+// Describe returns an account as it crosses the network.
+func (a *Account) Describe(s Subject) *wire.Quota {
+	q := &wire.Quota{
+		Kind: s.Kind, Id: s.ID, Bytes: a.Bytes, Files: a.Files, DeletedBytes: a.DeletedBytes, DeletedFiles: a.DeletedFiles,
+		MaxBytes: a.MaxBytes, MaxFiles: a.MaxFiles,
+	}
+	if a.Trash {
+		q.TrashNanos = a.Retention
+	}
+	return q
+}
+
+// A Charge is what one inode counts for, and against whom.
+type Charge struct {
+	UID, GID uint32
+	Project  uint64 // zero for none
+	Usage
+}
+
+func (c Charge) subjects(yield func(Subject) bool) {
+	if yield(Subject{wire.Quota_USER, uint64(c.UID)}) && yield(Subject{wire.Quota_GROUP, uint64(c.GID)}) && c.Project != 0 {
+		yield(Project(c.Project))
+	}
+}
+
+// Fits fails with wire.OverQuota if the charge could not be added.
+func (c Charge) Fits(get func([]byte) ([]byte, bool)) error {
+	for s := range c.subjects {
+		a, err := Load(get, s)
+		if err == nil {
+			err = a.admit(s, c.Usage)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A Recount adds up charges afresh.
+type Recount map[Subject]Usage
+
+// Add counts one inode.
+func (t Recount) Add(c Charge) {
+	for s := range c.subjects {
+		sum := t[s]
+		sum.add(c.Usage, +1)
+		t[s] = sum
+	}
+}
+
+// Compare reports each account that differs from the recount, which it uses up.
+func (t Recount) Compare(r kv.Reader, report func(fault string)) {
+	for kind := range wire.Quota_PROJECT + 1 {
+		err := Each(r, kind, 0, func(s Subject, a Account) bool {
+			if a.Usage != t[s] {
+				report(fmt.Sprintf("the quota of %v counts %+v, but its files come to %+v", s, a.Usage, t[s]))
+			}
+			delete(t, s)
+			return true
+		})
+		if err != nil {
+			report(err.Error())
+		}
+	}
+	maps.DeleteFunc(t, func(_ Subject, u Usage) bool { return u == Usage{} })
+	if len(t) > 0 {
+		report(fmt.Sprintf("%d users, groups or projects have files but no count of them", len(t)))
+	}
+}

@@ -1,0 +1,62 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A whole file is saved by putting a new inode under its name, never by writing to
+// the inode that had the name when the upload began. That one may have been renamed
+// since, or have other names, and whoever holds it expects it to stay as it is.
+// See journal/a-put-makes-a-new-file.md.
+
+// mayReplace decides whether a new inode of the given kind may take a name that is in use.
+func (c *call) mayReplace(p place, kind uint32, how wire.Create_Replace) error {
+	switch {
+	case p.file.isDir():
+		return wire.IsDirectory
+	case how == wire.Create_UNLINK:
+	case how != wire.Create_OVERWRITE:
+		return wire.Errorf(wire.Invalid, "unknown way to replace a file")
+	case kind != typeFile || p.file.kind() != typeFile:
+		return wire.Errorf(wire.Exists, "the name belongs to something other than a regular file")
+	// The session that numbers a file can read it from then on. So one who is not to
+	// own the new file must have been able to read the old one.
+	case !c.permits(p.file, rightsOf(!c.owns(p.file), true)):
+		return wire.AccessDenied
+	}
+	return c.mayDetach(p, kind == typeDir)
+}
+
+// replace takes the name from the file that has it, so that n can be given it.
+func (c *call) replace(p place, n *inode, how wire.Create_Replace) error {
+	old := p.file
+	if old.kind() == typeFile {
+		// Generations go on rising under the name, so that a reader can compare them.
+		least, err := c.leastGeneration(old)
+		if err != nil {
+			return err
+		}
+		c.env.LeastGeneration = max(least, old.contents.Generation+1)
+	}
+	if how == wire.Create_OVERWRITE {
+		if err := c.inheritAccess(n, old); err != nil {
+			return err
+		}
+	}
+	return c.unlink(p)
+}
+
+// inheritAccess gives n what old would be left with if the caller wrote to it.
+func (c *call) inheritAccess(n, old *inode) error {
+	n.uid, n.gid, n.mode, n.access = old.uid, old.gid, old.mode, old.access
+	if !c.who.Root() {
+		n.mode = c.unprivileged(n)
+	}
+	x, err := c.loadXattrs(old)
+	if err != nil || len(x) == 0 {
+		return err
+	}
+	return c.storeXattrs(n, slices.DeleteFunc(x, func(a xattr) bool { return string(a.name) == capabilityXattr }))
+}

@@ -1,0 +1,69 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// reservationLife outlasts a failover between a reservation and its creation.
+	reservationLife = 5 * time.Second
+	maxReservations = 16 // in one directory; one more displaces the oldest
+)
+
+// A reservation keeps a free name for a regular file, for a session that is about to
+// create one and could not cope with finding anything else there. It is kept in its
+// directory's activity, which every giving of a name reads anyway.
+type reservation struct {
+	name    []byte
+	session uint64
+	made    int64
+}
+
+// over is true too if the clock has been stepped back.
+func (r reservation) over(now int64) bool {
+	return time.Duration(now-r.made).Abs() >= reservationLife
+}
+
+func (c *call) reserve(op *wire.Reserve) (result, error) {
+	p, err := c.find(op.GetDir(), op.GetName())
+	if err != nil {
+		return result{}, err
+	}
+	if p.file != nil {
+		return result{file: p.file, show: showAttr}, nil
+	}
+	if err := c.require(p.dir, mayWrite|mayExec); err != nil {
+		return result{}, err
+	}
+	a, err := loadActivity(c.r.Get, p.dir.ino)
+	if err != nil {
+		return result{}, err
+	}
+	if !a.present { // a reservation does not change the directory's times
+		a.revision = p.dir.revision - 1
+	}
+	c.dropReservations(&a, p.name)
+	a.reserved = append(a.reserved[max(len(a.reserved)+1-maxReservations, 0):], reservation{p.name, c.session, c.env.Now})
+	a.store(c.tx, p.dir.ino)
+	return result{}, nil
+}
+
+// takeReserved lets n have a name, unless that is kept for another session's regular file.
+func (c *call) takeReserved(a *activity, name []byte, n *inode) error {
+	c.dropReservations(a, name)
+	if n.kind() != typeFile && slices.ContainsFunc(a.reserved, func(r reservation) bool { return bytes.Equal(r.name, name) }) {
+		return wire.Reserved
+	}
+	return nil
+}
+
+// dropReservations drops those that are over, and the caller's own of a name.
+func (c *call) dropReservations(a *activity, name []byte) {
+	a.reserved = slices.DeleteFunc(a.reserved, func(r reservation) bool {
+		return r.over(c.env.Now) || r.session == c.session && bytes.Equal(r.name, name)
+	})
+}

@@ -1,0 +1,223 @@
+package namespace
+
+import (
+	"encoding/binary"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A token's scopes are judged by where an inode is now, found by climbing to the
+// root. How the caller came by its number, ticket or grant counts for nothing.
+// Callers without scopes pay one comparison.
+
+// These bound the cost of one check. What lies beyond them is out of scope.
+const (
+	maxAliases     = 32 // further names of one file
+	maxScopedDepth = 128
+)
+
+var errOutOfScope = wire.Errorf(wire.AccessDenied, "the token's scopes do not allow it")
+
+// reach is what scopes allow at a name, and what they allow there or beneath it.
+type reach struct {
+	at, within auth.Access
+}
+
+func (c *call) reachOf(p string) reach {
+	return reach{c.env.Peer.Scopes.At(p), c.env.Peer.Scopes.Within(p)}
+}
+
+// pathOf returns "" for a directory that no longer leads to the root.
+func pathOf(r kv.Reader, dir uint64) string {
+	var names []string
+	for dir != wire.RootIno {
+		n, err := loadInode(r, dir)
+		if err != nil || len(names) == maxScopedDepth {
+			return ""
+		}
+		names, dir = append(names, string(n.name)), n.parent
+	}
+	slices.Reverse(names)
+	return "/" + strings.Join(names, "/")
+}
+
+func (c *call) reachOfName(dir uint64, name []byte) reach {
+	parent := pathOf(c.r, dir)
+	if parent == "" {
+		return reach{}
+	}
+	return c.reachOf(path.Join(parent, string(name)))
+}
+
+// reachOfInode is the sum over the inode's names.
+func (c *call) reachOfInode(ino uint64) reach {
+	n, err := loadInode(c.r, ino)
+	if err != nil {
+		return reach{}
+	}
+	sum := c.reachOfName(n.parent, n.name) // the root is its own parent, and has no name
+	var aliases [][]byte
+	if n.links > 1 {
+		c.r.Scan(key(aliasTable, ino, nil), key(aliasTable, ino+1, nil), func(key, _ []byte) bool {
+			aliases = append(aliases, slices.Clone(key[keyHead:]))
+			return len(aliases) < maxAliases
+		})
+	}
+	for _, alias := range aliases {
+		r := c.reachOfName(binary.BigEndian.Uint64(alias), alias[8:])
+		sum = reach{sum.at | r.at, sum.within | r.within}
+	}
+	return sum
+}
+
+// scopeRights returns the most that scopes allow of an inode's contents. The right
+// to create a file includes filling it, for as long as the session lasts.
+func (c *call) scopeRights(ino uint64) rights {
+	if c.env.Peer.Scopes == nil {
+		return mayRead | mayWrite
+	}
+	at := c.reachOfInode(ino).at
+	own := at&auth.Create != 0 && numbers(c.r, c.session, ino) && c.checkSession() == nil
+	return rightsOf(at&auth.Read != 0, at&auth.Modify != 0 || own)
+}
+
+// checkScope comes before a request's own rules, so that a refusal says nothing
+// of what exists.
+func (c *call) checkScope(req *wire.Request) error {
+	if c.env.Peer.Scopes == nil || c.inScope(req) {
+		return nil
+	}
+	return errOutOfScope
+}
+
+// inScope refuses any operation that it does not know.
+func (c *call) inScope(req *wire.Request) bool {
+	sees := func(ref *wire.Ref) bool { return c.reachOfInode(ref.GetIno()).within != 0 }
+	may := func(ref *wire.Ref, anyOf rights) bool { return c.scopeRights(ref.GetIno())&anyOf != 0 }
+	if e := req.Expect; e != nil && c.reachOfName(e.Dir.GetIno(), e.Name).at == 0 {
+		return false
+	}
+	switch op := req.GetOp().(type) {
+	case *wire.Request_ListStores:
+		return true
+	case *wire.Request_AccountQuery:
+		return op.AccountQuery.GetTable() == wire.AccountQuery_SELF
+	case *wire.Request_Lookup:
+		return c.lookupInScope(op.Lookup)
+	case *wire.Request_GetAttr:
+		return sees(op.GetAttr.GetFile())
+	case *wire.Request_QuotaQuery:
+		q := op.QuotaQuery.GetQuestion()
+		return q == wire.QuotaQuery_USERS || q == wire.QuotaQuery_GROUPS || q != wire.QuotaQuery_PROJECTS && sees(op.QuotaQuery.File)
+	case *wire.Request_ReadLink:
+		return sees(op.ReadLink.GetFile())
+	case *wire.Request_Access:
+		r, want := c.reachOfInode(op.Access.GetFile().GetIno()), rights(op.Access.GetMask())
+		return r.within != 0 && want&^mayExec&^rightsOf(r.at&auth.Read != 0, r.at&auth.Create != 0) == 0
+	case *wire.Request_ReadDir:
+		return may(op.ReadDir.GetDir(), mayRead)
+	case *wire.Request_Open:
+		return c.openInScope(op.Open)
+	case *wire.Request_GetXattr:
+		file := op.GetXattr.GetFile()
+		return may(file, mayRead) || strings.HasPrefix(string(op.GetXattr.GetName()), "system.") && sees(file)
+	case *wire.Request_ListXattr:
+		return may(op.ListXattr.GetFile(), mayRead)
+	case *wire.Request_TestLock:
+		return may(op.TestLock.GetFile(), mayRead|mayWrite)
+	case *wire.Request_SetLock:
+		return op.SetLock.GetLock().GetKind() == wire.Lock_UNLOCK || c.lockInScope(op.SetLock)
+	case *wire.Request_Save:
+		return may(op.Save.GetFile(), mayWrite)
+	case *wire.Request_SetAttr:
+		return may(op.SetAttr.GetFile(), mayWrite)
+	case *wire.Request_SetXattr:
+		return may(op.SetXattr.GetFile(), mayWrite)
+	case *wire.Request_Create:
+		return c.createInScope(op.Create)
+	case *wire.Request_Remove:
+		return c.reachOfName(op.Remove.GetDir().GetIno(), op.Remove.GetName()).at&auth.Modify != 0
+	case *wire.Request_Reserve:
+		return c.reachOfName(op.Reserve.GetDir().GetIno(), op.Reserve.GetName()).at&auth.Create != 0
+	case *wire.Request_Link:
+		return mayMove(c.reachOfInode(op.Link.GetFile().GetIno()), c.reachOfName(op.Link.GetDir().GetIno(), op.Link.GetName()))
+	case *wire.Request_Rename:
+		return c.renameInScope(op.Rename)
+	}
+	return false
+}
+
+func (c *call) lookupInScope(op *wire.Lookup) bool {
+	if len(op.GetNames()) == 0 {
+		return c.reachOfInode(op.GetDir().GetIno()).within != 0
+	}
+	p := pathOf(c.r, op.GetDir().GetIno())
+	if p == "" || len(op.Names) > maxScopedDepth || c.reachOf(p).within == 0 {
+		return false
+	}
+	for _, name := range op.Names {
+		if checkName(name) != nil {
+			return true // the look-up itself fails here
+		}
+		if p = path.Join(p, string(name)); c.reachOf(p).within == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// openInScope lets a file that was created be kept open, but not opened afresh.
+func (c *call) openInScope(op *wire.Open) bool {
+	ino := op.GetFile().GetIno()
+	allowed := c.scopeRights(ino)
+	if op.GetHeld() == nil && c.reachOfInode(ino).at&auth.Modify == 0 {
+		allowed &^= mayWrite
+	}
+	return allowed != 0 && rightsOf(op.GetRead() || op.GetExecute(), op.GetWrite())&^allowed == 0
+}
+
+func (c *call) lockInScope(op *wire.SetLock) bool {
+	lock := op.GetLock()
+	anyOf := rightsOf(lock.Flock || lock.Kind == wire.Lock_SHARED, true)
+	return c.scopeRights(op.GetFile().GetIno())&anyOf != 0
+}
+
+func (c *call) taken(dir *wire.Ref, name []byte) bool {
+	_, ok := c.r.Get(entryKey(dir.GetIno(), name))
+	return ok
+}
+
+// createInScope also allows the directories that lead to a scope, as WLCG asks.
+func (c *call) createInScope(op *wire.Create) bool {
+	r := c.reachOfName(op.GetDir().GetIno(), op.GetName())
+	switch {
+	case op.GetReplace() != wire.Create_NEVER && c.taken(op.Dir, op.Name):
+		return r.at&auth.Modify != 0
+	case op.GetMode()&typeMask == typeDir:
+		return r.within&auth.Create != 0 || r.within != 0 && c.taken(op.Dir, op.Name)
+	case op.GetExclusive() || !c.taken(op.GetDir(), op.GetName()):
+		return r.at&auth.Create != 0
+	}
+	return r.at != 0 && rightsOf(op.Read, op.Write || op.Save != nil)&^rightsOf(r.at&auth.Read != 0, r.at&auth.Modify != 0) == 0
+}
+
+// mayMove allows a new name only if it gives the token nothing that the old one
+// did not, over the file or over anything beneath it.
+func mayMove(from, to reach) bool { return to.at&auth.Create != 0 && to.within&^from.at == 0 }
+
+func (c *call) renameInScope(op *wire.Rename) bool {
+	from := c.reachOfName(op.GetFromDir().GetIno(), op.GetFromName())
+	to := c.reachOfName(op.GetToDir().GetIno(), op.GetToName())
+	switch {
+	case !mayMove(from, to), op.Exchange && !mayMove(to, from):
+		return false
+	case !op.NoReplace && c.taken(op.ToDir, op.ToName):
+		return to.at&auth.Modify != 0
+	}
+	return true
+}

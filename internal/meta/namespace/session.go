@@ -1,0 +1,241 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/meta/namespace/locks"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// How many sessions a user may have at once, and how many the shared credential
+// of a centre or an administrator may.
+const (
+	MaxUserSessions   = 1024
+	MaxSharedSessions = 65536
+)
+
+const (
+	sessionSkip = 1 << 22
+	maxSkips    = 16
+	maxAge      = 2 * 366 * 24 * time.Hour
+	// sessionsPerSecond is more than a restored grid opens, on average, before it is restored again.
+	sessionsPerSecond = 1024
+	// generationsPerSession puts the generations of two histories as far apart as their sessions.
+	generationsPerSession = 1 << 16
+	sweepBatch            = 1024 // keys that one EndSession deletes
+)
+
+// A session is one client's run. It numbers inodes and changes, and owns locks.
+type session struct {
+	ended  bool // it takes no more changes, and is being cleared away
+	holder []byte
+}
+
+func loadSession(r kv.Reader, id uint64) (s session, found bool, err error) {
+	value, ok := r.Get(key(sessionTable, id, nil))
+	if !ok {
+		return s, false, nil
+	}
+	fields := codec.NewReader(value)
+	s = session{fields.Uint() != 0, fields.Bytes()}
+	return s, true, fields.Close("session")
+}
+
+func (s session) store(tx kv.Txn, id uint64) {
+	tx.Put(key(sessionTable, id, nil), codec.NewWriter(4+len(s.holder)).Uint(flag(1, s.ended)).Bytes(s.holder))
+}
+
+// loadNumber returns zero for a missing key.
+func loadNumber(r kv.Reader, key []byte) (uint64, error) {
+	value, ok := r.Get(key)
+	if !ok {
+		return 0, nil
+	}
+	fields := codec.NewReader(value)
+	number := fields.Uint()
+	return number, fields.Close("counter")
+}
+
+func storeNumber(tx kv.Txn, key []byte, number uint64) {
+	if number == 0 {
+		tx.Delete(key)
+	} else {
+		tx.Put(key, codec.NewWriter(6).Uint(number))
+	}
+}
+
+func (c *call) checkSession() error {
+	s, found, err := loadSession(c.r, c.session)
+	switch {
+	case err != nil:
+		return err
+	case found && string(s.holder) != c.holder:
+		return wire.Errorf(wire.Unauthorized, "session %d belongs to another credential", c.session)
+	case !found || s.ended:
+		return wire.SessionExpired
+	case c.secret != c.env.Seal.SessionSecret(c.holder, c.session):
+		return wire.Errorf(wire.Unauthorized, "session %d belongs to another client", c.session)
+	}
+	return nil
+}
+
+// nextRange hands out a number that no session and no range of inodes has had.
+func (c *call) nextRange() (uint64, error) {
+	last, err := loadNumber(c.r, []byte{counterTable})
+	if err != nil {
+		return 0, err
+	}
+	if last >= wire.MaxRange {
+		return 0, wire.Errorf(wire.NoSpace, "the grid has used all its inode numbers")
+	}
+	next := wire.NextRange(last)
+	storeNumber(c.tx, []byte{counterTable}, next)
+	return next, nil
+}
+
+// takeInodes needs no record of its outcome. If it runs twice, a range is never used.
+func (c *call) takeInodes() (err error) {
+	if err := c.checkSession(); err != nil {
+		return err
+	}
+	if c.reply.InodeRange, err = c.nextRange(); err == nil {
+		storeNumber(c.tx, key(rangeTable, c.reply.InodeRange, nil), c.session)
+	}
+	return err
+}
+
+// numbers reports whether an inode's number is, or was, a session's to use.
+func numbers(r kv.Reader, session, ino uint64) bool {
+	return session != 0 && (wire.RangeOf(ino) == session || wire.RangeOf(ino) > session && sessionOf(r, ino) == session)
+}
+
+// sessionOf returns the session that numbered an inode.
+func sessionOf(r kv.Reader, ino uint64) uint64 {
+	taker, _ := loadNumber(r, key(rangeTable, wire.RangeOf(ino), nil)) // damage proves no ownership
+	return cmp.Or(taker, wire.RangeOf(ino))
+}
+
+func (c *call) openSession() error {
+	count, err := loadNumber(c.r, holderKey(c.holder))
+	if err != nil {
+		return err
+	}
+	limit := uint64(MaxSharedSessions)
+	if c.env.Peer.Role == auth.RoleUser {
+		limit = MaxUserSessions
+	}
+	if count >= limit {
+		return wire.Errorf(wire.OverLimit, "%s has %d clients already; stop some", c.holder, count)
+	}
+	if c.session, err = c.nextRange(); err != nil {
+		return err
+	}
+	storeNumber(c.tx, holderKey(c.holder), count+1)
+	session{holder: []byte(c.holder)}.store(c.tx, c.session)
+	c.reply.Session, c.reply.Secret = c.session, c.env.Seal.SessionSecret(c.holder, c.session)
+	c.reply.Grant = c.grant(0, mayWrite)
+	return nil
+}
+
+func (c *call) closeSession() error {
+	switch err := c.checkSession(); err {
+	case nil:
+		_, err = EndSession(c.tx, c.session)
+		return err
+	case wire.SessionExpired:
+		return nil
+	default:
+		return err
+	}
+}
+
+// SkipNumbers jumps past the sessions, inodes, generations, users and groups that a history
+// which was given up may have numbered. The jump grows with the age of the state, so that two
+// restores of one backup land apart.
+func SkipNumbers(tx kv.Txn, age time.Duration) {
+	seconds := uint32(min(max(age, 0), maxAge) / time.Second)
+	if last, err := loadNumber(tx, []byte{counterTable}); err == nil {
+		last += sessionSkip + sessionsPerSecond*uint64(seconds)
+		storeNumber(tx, []byte{counterTable}, last)
+		storeNumber(tx, []byte{skipTable}, last)
+	}
+	accounts.SkipNumbers(tx, seconds)
+}
+
+// leastGeneration returns the lowest number that a file's next generation may have. One
+// that a history which was given up had too must not be given that history's numbers again.
+func (c *call) leastGeneration(n *inode) (uint64, error) {
+	skipped, err := loadNumber(c.r, []byte{skipTable})
+	if wire.RangeOf(n.ino) > skipped {
+		return 0, err
+	}
+	return skipped * generationsPerSession, err
+}
+
+// Forsake prepares a history to go on after forced promotions that it knows nothing of,
+// the last of which gave up the given site. Those that were given up have numbered
+// sessions, and so inodes, and have stored copies that may yet be salvaged.
+func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
+	if promotions == 0 {
+		return
+	}
+	// Each earlier promotion made a jump of its own, perhaps from this very number.
+	for range min(promotions, maxSkips) {
+		SkipNumbers(tx, 0)
+	}
+	if catalog.KeepStrays(tx, lostSite); promotions > 1 {
+		catalog.KeepStrays(tx, 1-lostSite)
+	}
+}
+
+// Sessions visits, in order, the sessions that EndSession has not finished with.
+func Sessions(r kv.Reader, visit func(id uint64) bool) {
+	r.Scan([]byte{sessionTable}, []byte{sessionTable + 1}, func(key, _ []byte) bool { return visit(idOf(key)) })
+}
+
+// EndSession ends a session at once, and does a bounded share of the work of
+// releasing its locks and forgetting it. Call it until it is done.
+func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
+	s, found, err := loadSession(tx, id)
+	if !found || err != nil {
+		return err == nil, err
+	}
+	if done, err = locks.ReleaseSession(tx, id); err != nil {
+		return false, err
+	}
+	done = done && sweep(tx, key(outcomeTable, id, nil), key(outcomeTable, id+1, nil)) &&
+		sweep(tx, key(retiredTable, id, nil), key(retiredTable, id+1, nil))
+	if !done {
+		s.ended = true
+		s.store(tx, id)
+		return false, nil
+	}
+	count, err := loadNumber(tx, holderKey(string(s.holder)))
+	if err != nil {
+		return false, err
+	}
+	storeNumber(tx, holderKey(string(s.holder)), max(count, 1)-1)
+	tx.Delete(key(floorTable, id, nil))
+	tx.Delete(key(sessionTable, id, nil))
+	return true, nil
+}
+
+// sweep deletes a batch of the keys in a range, and reports whether that was all.
+func sweep(tx kv.Txn, lo, hi []byte) bool {
+	var keys [][]byte
+	tx.Scan(lo, hi, func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return len(keys) < sweepBatch
+	})
+	for _, key := range keys {
+		tx.Delete(key)
+	}
+	return len(keys) < sweepBatch
+}

@@ -1,0 +1,168 @@
+package namespace
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// returning is a grid whose second site comes and goes, and is never sent what it missed.
+// Each generation is known by its size.
+type returning struct {
+	*client
+	stores      [2][2]*catalog.Store
+	checkpoints []kv.Reader
+}
+
+func newReturning(t *testing.T) *returning {
+	g := &returning{client: newGrid(t).root}
+	for i, name := range []string{"north1", "north2", "south1", "south2"} {
+		g.update(func(tx kv.Txn) (err error) {
+			g.stores[i/2][i%2], err = catalog.Register(tx, name, i/2, &wire.RegisterStore{Boot: 1, Address: name + ":1"})
+			return err
+		})
+	}
+	g.create("d", typeDir|0o755)
+	g.create("d/f", 0o644)
+	g.add("d/f", 100)
+	return g
+}
+
+func (g *returning) leave() {
+	g.checkpoints = slices.Insert(g.checkpoints, 0, kv.Reader(g.keys.Clone()))
+	g.env.Sites = wire.SiteSet(0)
+}
+
+func (g *returning) rejoin() { g.env.Sites = wire.BothSites }
+
+// add appends bytes that are on the stores of the sites in sync.
+func (g *returning) add(p string, size uint64) {
+	file, holders := g.ref(p), g.stores[0][:]
+	if g.env.Sites == wire.BothSites {
+		holders = slices.Concat(holders, g.stores[1][:1])
+	}
+	upload := &wire.Upload{Id: &wire.BlobID{Session: g.session, Number: g.next()}, Size: size}
+	for _, store := range holders {
+		receipt := &wire.Receipt{Ino: file.Ino, Blob: upload.Id, Size: size, Copy: &wire.Copy{Store: store.ID, Serial: store.Began() | g.next()}}
+		g.env.Seal.SealReceipt(receipt)
+		upload.Receipts = append(upload.Receipts, receipt)
+	}
+	g.ok(&wire.Save{File: file, Uploads: []*wire.Upload{upload}, Edits: []*wire.Edit{{Kind: wire.Edit_APPEND, Length: size}}})
+}
+
+func (g *returning) overwrite(p string, size uint64) {
+	g.ok(&wire.Save{File: g.ref(p), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
+	g.add(p, size)
+}
+
+func (g *returning) put(p string, size uint64) {
+	g.create(p, 0o644)
+	g.add(p, size)
+}
+
+func (g *returning) ask(c *client, op any) *wire.Reply {
+	g.Helper()
+	reply := ReadStale(append([]kv.Reader{g.keys}, g.checkpoints...), 1, Env{Env: g.env, Peer: c.peer}, c.request(op))
+	equal(g, "the flag", reply.Stale, true)
+	return reply
+}
+
+func TestAStaleReadShowsTheNewestGenerationThatItsSiteHas(t *testing.T) {
+	for name, story := range map[string]struct {
+		meanwhile func(*returning)
+		want      uint64
+	}{
+		"overwritten": {func(g *returning) { g.overwrite("d/f", 7) }, 100},
+		"appended to": {func(g *returning) { g.add("d/f", 7) }, 100},
+		"renamed over": {func(g *returning) {
+			g.put("new", 7)
+			g.ok(g.renameOf("new", "d/f"))
+			g.reclaimAll()
+		}, 100},
+		"removed and made again": {func(g *returning) {
+			g.ok(g.removeOf("d/f", false))
+			g.reclaimAll()
+			g.put("d/f", 7)
+		}, 100},
+		"its directory replaced": {func(g *returning) {
+			g.ok(g.removeOf("d/f", false))
+			g.ok(g.removeOf("d", true))
+			g.reclaimAll()
+			g.create("d", typeDir|0o755)
+			g.put("d/f", 7)
+		}, 100},
+		"overwritten with bytes that are in the record": {func(g *returning) {
+			g.ok(&wire.Save{File: g.ref("d/f"), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
+			g.ok(g.appendOf(g.ref("d/f"), nil, "short"))
+		}, 5},
+		"saved at both sites since": {func(g *returning) {
+			g.overwrite("d/f", 7)
+			g.rejoin()
+			g.overwrite("d/f", 8)
+		}, 8},
+		"saved at both sites between two absences": {func(g *returning) {
+			g.rejoin()
+			g.overwrite("d/f", 8)
+			g.leave()
+			g.overwrite("d/f", 9)
+		}, 8},
+		"overwritten in each of two absences": {func(g *returning) {
+			g.overwrite("d/f", 7)
+			g.rejoin()
+			g.leave()
+			g.overwrite("d/f", 9)
+		}, 100},
+		"renamed, then appended to": {func(g *returning) {
+			g.rejoin()
+			g.ok(g.renameOf("d/f", "elsewhere"))
+			g.checkpoints = nil
+			g.leave()
+			g.ok(g.renameOf("elsewhere", "d/f"))
+			g.add("d/f", 7)
+		}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newReturning(t)
+			g.leave()
+			story.meanwhile(g)
+			lookup := lookupOf("d/f")
+			lookup.Open = true
+			found := g.ask(g.client, lookup)
+			equal(t, "names resolved", found.Resolved, 2)
+			for way, attr := range map[string]*wire.Attr{
+				"the path":    found.Attr,
+				"the name":    g.ask(g.client, &wire.Lookup{Dir: g.ref("d"), Names: lookup.Names[1:]}).Attr,
+				"the listing": g.ask(g.client, &wire.ReadDir{Dir: g.ref("d"), Attrs: true}).Entries[0].Attr,
+				"the inode":   g.ask(g.client, &wire.GetAttr{File: found.Attr.Ref()}).Attr,
+				"an open":     g.ask(g.client, &wire.Open{File: found.Attr.Ref(), Read: true}).Attr,
+			} {
+				equal(t, "the size by "+way, attr.GetSize(), story.want)
+			}
+			equal(t, "extents", len(found.Layout.GetExtents()), 1)
+		})
+	}
+}
+
+func TestAnOlderStateUndoesNoRemovalAndWidensNoAccess(t *testing.T) {
+	g := newReturning(t)
+	g.put("removed", 1)
+	g.create("private", typeDir|0o700)
+	g.put("private/f", 100)
+	g.leave()
+	g.ok(g.removeOf("removed", false))
+	g.overwrite("d/f", 7)
+	g.ok(g.chmodOf("d/f", 0o600))
+	g.ok(g.renameOf("private", "moved"))
+	g.create("private", typeDir|0o755)
+	g.put("private/f", 7)
+
+	stranger, lookup := g.as(1000, 1000), lookupOf("d/f")
+	lookup.Open = true
+	failsWith(t, g.ask(stranger, lookupOf("removed")).Failure.Err(), wire.NotFound)
+	equal(t, "a grant", g.ask(stranger, lookup).Grant, nil)
+	failsWith(t, g.ask(stranger, &wire.Open{File: g.ref("d/f"), Read: true}).Failure.Err(), wire.AccessDenied)
+	equal(t, "the size", g.ask(stranger, &wire.Lookup{Dir: g.ref("private"), Names: lookup.Names[1:]}).Attr.GetSize(), 7)
+}

@@ -1,0 +1,214 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// An inode in the trash is like an orphan, but nothing reclaims it. It remembers its
+// last name, and a tree is deleted from the leaves up and so expires in that order:
+// whatever is in the trash still leads to the root through its parents.
+
+const (
+	maxRetention = 10 * 366 * 24 * time.Hour
+	trashKeySize = keyHead + 16
+)
+
+var errNotInTrash = wire.Errorf(wire.NotFound, "it is not in the trash, or is not yours to take out")
+
+func (n *inode) trashed() bool { return n.deleted != 0 }
+
+func trashKey(project uint64, deleted int64, ino uint64) []byte {
+	return key(trashTable, project, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(deleted)), ino))
+}
+
+func (n *inode) trashKey() []byte { return trashKey(n.project, n.deleted, n.ino) }
+
+func trashedIno(key []byte) uint64 {
+	if len(key) != trashKeySize {
+		return 0
+	}
+	return binary.BigEndian.Uint64(key[keyHead+8:])
+}
+
+// dispose files an inode that has lost its last name. The caller stores it.
+func (c *call) dispose(n *inode) error {
+	if n.project != 0 {
+		project, err := quota.Load(c.r.Get, quota.Project(n.project))
+		if err != nil {
+			return err
+		}
+		if project.Trash {
+			// By the later of two clocks, so that one set back does not shorten its stay.
+			n.deleted, n.deletedBy = max(c.env.Now, c.env.Now+c.env.GrantSkew, 1), c.who.UID
+			c.tx.Put(n.trashKey(), nil)
+			return nil
+		}
+	}
+	n.setOrphan(c.tx, false)
+	return nil
+}
+
+func (n *inode) leaveTrash(tx kv.Txn) {
+	tx.Delete(n.trashKey())
+	n.deleted, n.deletedBy = 0, 0
+}
+
+func (n *inode) discard(tx *quota.Books) {
+	n.leaveTrash(tx)
+	n.setOrphan(tx, false)
+	n.store(tx)
+}
+
+// Expired visits the inodes that have been in the trash for long enough. It reads the
+// projects, and of the trash only what is due.
+func Expired(r kv.Reader, now int64, visit func(ino uint64) bool) error {
+	more := true
+	return quota.Each(r, wire.Quota_PROJECT, 0, func(s quota.Subject, a quota.Account) bool {
+		if a.DeletedFiles > 0 && now > a.Retention {
+			r.Scan(trashKey(s.ID, 0, 0), trashKey(s.ID, now-a.Retention, 0), func(key, _ []byte) bool {
+				more = visit(trashedIno(key))
+				return more
+			})
+		}
+		return more
+	})
+}
+
+// Expire makes an orphan of an inode whose time in the trash is up. It leaves any
+// other alone, and is always done in one step.
+func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
+	return true, amend(tx, ino, func(tx *quota.Books, n *inode) error {
+		project, err := quota.Load(tx.Get, quota.Project(n.project))
+		if err == nil && n.trashed() && n.deleted < env.Now-project.Retention {
+			n.discard(tx)
+		}
+		return err
+	})
+}
+
+// mayTakeOut reports whether the caller may see, restore and discard n. It must be
+// one who could remove n if n were still in its place. A directory may have been opened
+// up since, so it must also be the one who owns n or deleted it.
+func (c *call) mayTakeOut(n *inode, from location) bool {
+	if c.who.Root() {
+		return true
+	}
+	return (c.owns(n) || c.who.UID == n.deletedBy) && from.reachable && from.dir != nil &&
+		c.mayDetach(place{dir: from.dir, file: n}, n.isDir()) == nil
+}
+
+func (c *call) trashChange(op *wire.TrashChange) (result, error) {
+	n, err := loadInode(c.r, op.GetIno())
+	switch {
+	case err != nil && err != wire.Gone:
+		return result{}, err
+	case err != nil, !n.trashed(), !c.who.Root() && !c.mayTakeOut(n, c.newAtlas(0).find(n.parent)):
+		return result{}, errNotInTrash
+	case op.Discard:
+		n.discard(c.tx)
+		return result{}, nil
+	}
+	to, err := c.find(op.Dir, op.Name)
+	switch {
+	case err != nil:
+		return result{}, err
+	case to.file != nil:
+		return result{}, wire.Exists
+	case !c.permits(to.dir, mayWrite|mayExec), n.isDir() && to.dir.ino != n.parent && !c.permits(n, mayWrite):
+		return result{}, wire.AccessDenied
+	}
+	n.leaveTrash(c.tx)
+	if err := cmp.Or(c.touch(n), c.attach(n, to.dir, to.name)); err != nil {
+		return result{}, err
+	}
+	n.store(c.tx)
+	return result{file: n, show: showAttr}, nil
+}
+
+func (c *call) trashQuery(op *wire.TrashQuery) error {
+	dir, err := c.load(op.GetDir())
+	if err != nil {
+		return err
+	}
+	c.reply.Trash = new(wire.TrashPage)
+	places := c.newAtlas(dir.ino)
+	above, err := c.ancestors(dir) // what was deleted here stays with the project of that time
+	// A cursor is a key without its table, so no other table can be read with one.
+	from := append([]byte{trashTable}, op.From...)
+	for from != nil && err == nil && c.reply.Trash.Next == nil {
+		var first []byte
+		c.r.Scan(from, []byte{trashTable + 1}, func(key, _ []byte) bool { first = bytes.Clone(key); return false })
+		if len(first) != trashKeySize {
+			break
+		}
+		project := idOf(first)
+		switch from = key(trashTable, project+1, nil); {
+		case places.spent():
+			c.reply.Trash.Next = first[1:]
+		case project == dir.project || above[project] || places.find(project).inside:
+			err = c.listTrash(places, project, first)
+		}
+	}
+	return err
+}
+
+func (c *call) ancestors(dir *inode) (inos map[uint64]bool, err error) {
+	inos = map[uint64]bool{}
+	for err == nil && dir.ino != wire.RootIno && dir.links > 0 && len(inos) < maxClimbed && !inos[dir.parent] {
+		inos[dir.parent] = true
+		dir, err = loadInode(c.r, dir.parent)
+	}
+	return inos, err
+}
+
+// inheritTrash gives a new project the trash of the one around it, so that setting a
+// limit on a directory does not quietly take its safety net away.
+func (c *call) inheritTrash(dir *inode) error {
+	outer, err := c.topAbove(dir.parent)
+	if err != nil || outer == 0 {
+		return err
+	}
+	around, err := quota.Load(c.r.Get, quota.Project(outer))
+	if err == nil && around.Trash {
+		c.tx.Adjust(quota.Project(dir.ino), func(a *quota.Account) { a.Trash, a.Retention = true, around.Retention })
+	}
+	return err
+}
+
+// listTrash adds to the page from one project's trash.
+func (c *call) listTrash(places *atlas, project uint64, from []byte) error {
+	account, err := quota.Load(c.r.Get, quota.Project(project))
+	if err != nil {
+		return err
+	}
+	page := c.reply.Trash
+	c.r.Scan(from, key(trashTable, project+1, nil), func(key, _ []byte) bool {
+		if !bytes.Equal(key, from) && places.spent() {
+			page.Next = bytes.Clone(key[1:])
+			return false
+		}
+		var n *inode
+		if n, err = loadInode(c.r, trashedIno(key)); err != nil {
+			return false
+		}
+		if at := places.find(n.parent); at.inside && c.mayTakeOut(n, at) {
+			page.Files = append(page.Files, &wire.Trashed{
+				Attr: &wire.Attr{
+					Ino: n.ino, Mode: n.mode, Uid: n.uid, Gid: n.gid, Size: n.contents.Size, Stored: n.contents.Stored, Mtime: n.mtime,
+				},
+				Parent: n.parent, Path: []byte(at.join(n.name)),
+				Deleted: n.deleted, DeletedBy: n.deletedBy, Expires: n.deleted + account.Retention,
+			})
+		}
+		return true
+	})
+	return err
+}

@@ -1,0 +1,130 @@
+package namespace
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (g *grid) keepTrash(p string, keep time.Duration) {
+	change := g.root.projectOf(p)
+	change.TrashNanos = new(int64(keep))
+	g.root.ok(change)
+}
+
+func (g *grid) expireTrash() {
+	var due []uint64
+	g.must(Expired(g.keys, g.env.Now, func(ino uint64) bool { due = append(due, ino); return true }))
+	for _, ino := range due {
+		g.finish(func(tx kv.Txn) (bool, error) { return Expire(tx, g.env, ino) })
+	}
+}
+
+// trash returns the paths in the trash, with spaces between them.
+func (c *client) trash(dir string) string {
+	var paths []string
+	for query := (&wire.TrashQuery{Dir: c.ref(dir)}); ; {
+		page := c.ok(query).Trash
+		for _, f := range page.Files {
+			paths = append(paths, string(f.Path))
+		}
+		if query.From = page.Next; page.Next == nil {
+			return strings.Join(paths, " ")
+		}
+	}
+}
+
+func (c *client) restoreOf(f *wire.Reply, to string) *wire.TrashChange {
+	at := c.removeOf(to, false)
+	return &wire.TrashChange{Ino: f.Attr.Ino, Dir: at.Dir, Name: at.Name}
+}
+
+func TestTheTrashKeepsFilesAndCountsThemUntilTheyExpire(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	dir, inner, old := c.create("p/dir", typeDir|0o755), c.write("p/dir/f", "123"), c.write("p/f", "45")
+	c.write("p/new", "6")
+	c.ok(c.removeOf("p/dir/f", false))
+	c.ok(c.removeOf("p/dir", true))
+	g.env.Now += int64(time.Minute)
+	c.ok(c.renameOf("p/new", "p/f"))
+	g.expireTrash()
+	g.reclaimAll()
+	equal(t, "the trash", c.trash("p"), "/p/dir/f /p/dir /p/f")
+	g.projectUses("p", 6, 5)
+
+	c.refused(wire.Exists, c.restoreOf(old, "p/f"))
+	c.ok(c.restoreOf(dir, "elsewhere"))
+	equal(t, "the trash", c.trash(""), "/elsewhere/f /p/f")
+	equal(t, "the size", c.ok(c.restoreOf(inner, "elsewhere/f")).Attr.Size, 3)
+	c.refused(wire.NotFound, c.restoreOf(inner, "twice"))
+	g.projectUses("p", 3, 3)
+
+	g.keepTrash("p", 0)
+	c.ok(c.removeOf("p/f", false))
+	g.env.Now += int64(59 * time.Minute)
+	g.expireTrash()
+	equal(t, "the trash", c.trash("p"), "/p/f")
+	g.env.Now += int64(time.Minute)
+	g.expireTrash()
+	g.projectUses("p", 0, 1)
+	g.reclaimAll()
+	c.refused(wire.Gone, &wire.GetAttr{File: old.Attr.Ref()})
+}
+
+func TestTheTrashIsOnlyForThoseWhoCouldHaveDeleted(t *testing.T) {
+	c := newCampus(t)
+	ada, m := c.ada, c.mallory
+	c.keepTrash("", time.Hour)
+	c.adoptAll()
+	shared := ada.create("shared", typeDir|0o777)
+	hers, taken, own := ada.write("shared/hers", "x"), ada.write("shared/taken", "x"), m.write("shared/own", "x")
+	ada.ok(ada.removeOf("shared/hers", false))
+	ada.ok(ada.removeOf("private/inside", false))
+	m.ok(m.removeOf("shared/taken", false))
+	ada.ok(ada.removeOf("shared/own", false))
+	equal(t, "Mallory's trash", m.trash(""), "/shared/taken /shared/own")
+	m.refused(wire.NotFound, m.restoreOf(hers, "mine"))
+	m.refused(wire.NotFound, &wire.TrashChange{Ino: c.inside.Ino, Discard: true})
+	m.refused(wire.AccessDenied, m.restoreOf(own, "private/own"))
+
+	ada.ok(&wire.Rename{FromDir: ada.ref(""), FromName: []byte("shared"), ToDir: c.private.Ref(), ToName: []byte("shared")})
+	equal(t, "Mallory's trash, once she is shut out", m.trash(""), "")
+	m.refused(wire.NotFound, m.restoreOf(taken, "mine"))
+	ada.ok(&wire.TrashChange{Ino: taken.Attr.Ino, Dir: shared.Attr.Ref(), Name: []byte("taken")})
+}
+
+func TestALongTrashComesInPages(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	for _, p := range []string{"p", "q"} {
+		g.project(p, 0, 0)
+		g.keepTrash(p, time.Hour)
+		for i := range MaxPage + 10 {
+			c.create(p+"/"+string(numbered(i)), 0o644)
+			c.ok(c.removeOf(p+"/"+string(numbered(i)), false))
+		}
+	}
+	equal(t, "the files in one trash", len(strings.Fields(c.trash("q"))), MaxPage+10)
+	equal(t, "the files in both", len(strings.Fields(c.trash(""))), 2*(MaxPage+10))
+}
+
+func TestADirectoryThatBecomesAProjectKeepsItsTrash(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepTrash("p", time.Hour)
+	inner := c.create("p/inner", typeDir|0o755).Attr.Ref()
+	c.write("p/inner/before", "1")
+	c.write("p/inner/after", "2")
+	c.ok(c.removeOf("p/inner/before", false))
+	c.ok(&wire.QuotaChange{Kind: wire.Quota_PROJECT, Dir: inner, MaxFiles: new(int64(10))})
+	g.adoptAll()
+	c.ok(c.removeOf("p/inner/after", false))
+	equal(t, "the trash", c.trash("p/inner"), "/p/inner/before /p/inner/after")
+}

@@ -1,0 +1,151 @@
+package namespace
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// charge returns what the inode counts for. An orphan counts only while it is known
+// to be open, so that deleting a file makes room at once.
+func (n *inode) charge() quota.Charge {
+	c := quota.Charge{UID: n.uid, GID: n.gid, Project: n.project}
+	if n.links > 0 || n.trashed() || n.inUse {
+		c.Bytes, c.Files = int64(n.contents.Stored), 1
+	}
+	if n.links == 0 {
+		c.DeletedBytes, c.DeletedFiles = c.Bytes, c.Files
+	}
+	return c
+}
+
+// ByteQuota returns how many bytes a user may have, or zero if no limit is known.
+func ByteQuota(r kv.Reader, uid uint32) uint64 {
+	a, _ := quota.Load(r.Peek, quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)})
+	return uint64(a.MaxBytes)
+}
+
+// Owner returns an inode's owner.
+func Owner(r kv.Reader, ino uint64) (uid uint32, exists bool) {
+	n, err := loadInode(r, ino)
+	if err != nil {
+		return 0, false
+	}
+	return n.uid, true
+}
+
+// chargeIn returns the charge for an empty file that the caller makes in dir.
+func (c *call) chargeIn(dir *inode) quota.Charge {
+	charge := quota.Charge{UID: c.who.UID, GID: c.who.GID, Project: dir.project, Usage: quota.Usage{Files: 1}}
+	if dir.mode&setgid != 0 {
+		charge.GID = dir.gid
+	}
+	return charge
+}
+
+func (c *call) quotaQuery(op *wire.QuotaQuery) error {
+	c.reply.Quotas = new(wire.QuotaPage)
+	switch op.GetQuestion() {
+	case wire.QuotaQuery_USERS:
+		return c.listOwners(wire.Quota_USER, op.GetFrom(), []uint32{c.who.UID})
+	case wire.QuotaQuery_GROUPS:
+		return c.listOwners(wire.Quota_GROUP, op.From, append([]uint32{c.who.GID}, c.who.Groups...))
+	}
+	n, err := c.load(op.File)
+	switch {
+	case err != nil:
+		return err
+	case op.Question == wire.QuotaQuery_PROJECTS:
+		return c.listProjects(n, op.From)
+	case op.Question == wire.QuotaQuery_ROOM:
+		return c.checkRoom(n, op.Bytes)
+	case op.Question != wire.QuotaQuery_PROJECT_OF:
+		return wire.Errorf(wire.Invalid, "unknown question about quotas")
+	case n.project == 0:
+		return nil
+	}
+	a, err := quota.Load(c.r.Peek, quota.Project(n.project))
+	c.reply.Quotas.Quotas = []*wire.Quota{a.Describe(quota.Project(n.project))}
+	return err
+}
+
+func (c *call) listOwners(kind wire.Quota_Kind, from uint64, own []uint32) error {
+	page := c.reply.Quotas
+	if c.env.Peer.Role == auth.RoleAdmin {
+		return quota.Each(c.r, kind, from, func(s quota.Subject, a quota.Account) bool {
+			if len(page.Quotas) == MaxPage {
+				page.Next = s.ID
+				return false
+			}
+			page.Quotas = append(page.Quotas, a.Describe(s))
+			return true
+		})
+	}
+	slices.Sort(own)
+	for _, id := range slices.Compact(own) {
+		s := quota.Subject{Kind: kind, ID: uint64(id)}
+		a, err := quota.Load(c.r.Get, s)
+		if err != nil {
+			return err
+		}
+		page.Quotas = append(page.Quotas, a.Describe(s))
+	}
+	return nil
+}
+
+func (c *call) checkRoom(n *inode, bytes uint64) error {
+	if err := c.require(n, mayWrite); err != nil {
+		return err
+	}
+	more := n.charge()
+	if n.isDir() {
+		more = c.chargeIn(n)
+	}
+	more.Usage = quota.Usage{Bytes: int64(min(bytes, math.MaxInt64)) - more.Bytes}
+	// Peek may be out of date, so a refusal is confirmed.
+	if more.Fits(c.r.Peek) == nil {
+		return nil
+	}
+	return more.Fits(c.r.Get)
+}
+
+func (c *call) quotaChange(op *wire.QuotaChange) error {
+	switch {
+	case c.env.Peer.Role != auth.RoleAdmin:
+		return wire.Errorf(wire.Unauthorized, "only an administrator may change quotas and projects")
+	case op == nil, op.Kind < 0, op.Kind > wire.Quota_PROJECT, min(op.GetMaxBytes(), op.GetMaxFiles(), op.GetTrashNanos()) < 0:
+		return wire.Errorf(wire.Invalid, "unknown kind of quota, or a negative limit")
+	case op.GetTrashNanos() > int64(maxRetention):
+		return wire.Errorf(wire.Invalid, "the trash can keep files for ten years at most")
+	}
+	c.tx.Lenient = true
+	s := quota.Subject{Kind: op.Kind, ID: uint64(op.Id)}
+	if op.Kind == wire.Quota_PROJECT {
+		if err := c.setProject(op.Dir, !op.Dissolve); err != nil {
+			return err
+		}
+		s.ID = op.Dir.Ino
+	} else if op.TrashNanos != nil || op.Dissolve {
+		return wire.Errorf(wire.Invalid, "only a project has a trash, or can be dissolved")
+	}
+	c.tx.Adjust(s, func(a *quota.Account) {
+		if op.MaxBytes != nil {
+			a.MaxBytes = *op.MaxBytes
+		}
+		if op.MaxFiles != nil {
+			a.MaxFiles = *op.MaxFiles
+		}
+		if op.TrashNanos != nil {
+			a.Trash, a.Retention = *op.TrashNanos > 0, cmp.Or(*op.TrashNanos, a.Retention)
+		}
+		if op.Dissolve {
+			a.MaxBytes, a.MaxFiles, a.Trash = 0, 0, false
+		}
+	})
+	return nil
+}

@@ -1,0 +1,117 @@
+package repair
+
+import (
+	"context"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// countLimit is where the count of a store's copies stops.
+const countLimit = 100_000
+
+func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire.Upkeep, reply *wire.UpkeepReply) error {
+	if peer.Role != auth.RoleAdmin {
+		return wire.Errorf(wire.Unauthorized, "only an administrator may manage stores")
+	}
+	switch op := req.GetOp().(type) {
+	case *wire.Upkeep_ChangeStore:
+		report, err := r.obey(ctx, op.ChangeStore)
+		reply.Stores = append(reply.Stores, report)
+		return err
+	case *wire.Upkeep_SurveyStores:
+		table, err := view(ctx, r, catalog.Table)
+		if err != nil {
+			return err
+		}
+		for _, s := range table {
+			reply.Stores = append(reply.Stores, reportOf(s))
+		}
+		reply.Debts, err = r.Debts(ctx)
+		return err
+	case *wire.Upkeep_SetLinkPolicy:
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.SetLinkPolicy(tx, op.SetLinkPolicy) })
+	case *wire.Upkeep_ReleaseStrays:
+		site := op.ReleaseStrays.GetSite()
+		if site > 1 {
+			return wire.Errorf(wire.Invalid, "there is no site %d", site)
+		}
+		r.log.Info("deletion goes on", "site", r.sites[site], "by", peer.Holder())
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
+			catalog.ReleaseStrays(tx, int(site))
+			return nil
+		})
+	}
+	return wire.Errorf(wire.Invalid, "unknown request about stores")
+}
+
+func reportOf(s *catalog.Store) *wire.StoreReport {
+	return &wire.StoreReport{Info: s.Info(), Draining: s.Draining, Removed: s.State == catalog.Removed}
+}
+
+func (r *Repairer) obey(ctx context.Context, req *wire.ChangeStore) (*wire.StoreReport, error) {
+	before, err := view(ctx, r, func(rd kv.Reader) (*wire.StoreReport, error) { return inspect(rd, req.GetName()) })
+	if err != nil || req.GetAction() == wire.ChangeStore_SHOW {
+		return before, err
+	}
+	change := map[wire.ChangeStore_Action]func(kv.Txn, uint32) (*catalog.Store, error){
+		wire.ChangeStore_DRAIN: catalog.Drain, wire.ChangeStore_REMOVE: catalog.Remove, wire.ChangeStore_RESTORE: catalog.Reinstate,
+	}[req.Action]
+	if change == nil {
+		return nil, wire.Errorf(wire.Invalid, "unknown action %d", req.Action)
+	}
+	if req.Action == wire.ChangeStore_REMOVE && !req.Force {
+		if err := r.checkNeedless(ctx, before); err != nil {
+			return nil, err
+		}
+	}
+	s, err := r.changeStore(ctx, func(tx kv.Txn) (*catalog.Store, error) { return change(tx, before.Info.Id) })
+	if err != nil {
+		return nil, err
+	}
+	r.log.Info("an operator changed a store", "store", s.Name, "action", req.Action)
+	after := reportOf(s)
+	after.Copies, after.MoreCopies = before.Copies, before.MoreCopies
+	return after, nil
+}
+
+// checkNeedless fails if a store's disk may hold something that is still wanted. Its
+// index does not tell all: that lacks the copies that were given up while it was
+// silent, and those of a history that was given up.
+func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) error {
+	name, site := store.Info.Name, int(store.Info.Site)
+	// A store that is not draining may be given a copy at any moment.
+	if inService := !store.Draining && store.Info.State != wire.StoreInfo_GONE; store.Copies > 0 || inService {
+		return wire.Errorf(wire.NotPermitted, "store %s has not been drained", name)
+	}
+	debts, err := view(ctx, r, catalog.Debts)
+	switch {
+	case err != nil:
+		return err
+	case debts.UnreachableFiles > 0:
+		return wire.Errorf(wire.Invalid, "some files have no known copy, and the disk of %s may hold one; "+
+			"start it and see `twinfs fsck`, or give them up with --force", name)
+	case wire.Sites(debts.KeptSites).Has(site):
+		return wire.Errorf(wire.Invalid, "the disk of %s may hold files that a promotion or a restore gave up; "+
+			"salvage them and run `twinfs node release %s`, or give them up with --force", name, r.sites[site])
+	}
+	return nil
+}
+
+func inspect(rd kv.Reader, name string) (*wire.StoreReport, error) {
+	s, err := catalog.StoreByName(rd, name)
+	if err != nil {
+		return nil, err
+	}
+	report := reportOf(s)
+	err = catalog.EachEntry(rd, s.ID, 0, func(e catalog.Entry) bool {
+		if !e.Dead() {
+			report.Copies++
+		}
+		report.MoreCopies = report.Copies == countLimit
+		return !report.MoreCopies
+	})
+	return report, err
+}

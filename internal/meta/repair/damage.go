@@ -1,0 +1,156 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// maxSuspects bounds the copies that wait to be verified. A report that does not
+// fit is dropped: the next read of that copy makes it again.
+const maxSuspects = 4096
+
+// A suspect is a copy that somebody could not read.
+type suspect struct {
+	blob   catalog.BlobName
+	store  uint32
+	serial uint64
+}
+
+func (s suspect) copy() *wire.Copy { return &wire.Copy{Store: s.store, Serial: s.serial} }
+
+// report believes a store about its own copies. Anyone else could have every
+// copy of a file written off, so their word only has the copy verified.
+func (r *Repairer) report(ctx context.Context, peer auth.Identity, req *wire.ReportCopy) error {
+	s := suspect{catalog.BlobName{Ino: req.GetIno(), ID: catalog.IDOf(req.GetBlob())}, req.GetCopy().GetStore(), req.GetCopy().GetSerial()}
+	if counted, err := r.countedOn(ctx, s); !counted {
+		return err
+	}
+	if store := r.scene.Load().stores[s.store]; store != nil && peer.Role == auth.RoleStore && peer.Name == store.Name {
+		r.complainOfDamage(store, s)
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.MarkDamaged(tx, s.blob, s.copy()) })
+	}
+	r.suspect(s)
+	return nil
+}
+
+func (r *Repairer) countedOn(ctx context.Context, s suspect) (bool, error) {
+	return view(ctx, r, func(rd kv.Reader) (bool, error) { return catalog.HasSoundCopy(rd, s.blob, s.copy()) })
+}
+
+func (r *Repairer) suspect(s suspect) {
+	select {
+	case r.suspects <- s:
+	default:
+	}
+}
+
+func (r *Repairer) complainOfDamage(store *catalog.Store, s suspect) {
+	r.complain("damage", "a copy is damaged or missing", "store", store.Name, "ino", s.blob.Ino, "blob", s.blob.ID, "serial", s.serial)
+}
+
+func (r *Repairer) verify(ctx context.Context) {
+	const workers = 4
+	for range workers {
+		r.tasks.Go(func() {
+			for {
+				select {
+				case s := <-r.suspects:
+					r.note(ctx, "verifying a copy", r.verifyOne(ctx, s))
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+}
+
+func (r *Repairer) verifyOne(ctx context.Context, s suspect) error {
+	if r.verified.has(s) {
+		return nil
+	}
+	if counted, err := r.countedOn(ctx, s); !counted {
+		return err
+	}
+	// Whether a copy is to be given up must not wait behind repair.
+	readings := r.readThrough(ctx, []catalog.Reading{{BlobName: s.blob, Copy: catalog.Copy{Store: s.store, Serial: s.serial}}}, true)
+	if len(readings) == 1 && readings[0].Intact {
+		r.verified.add(s, time.Minute)
+		return nil
+	}
+	return r.record(ctx, readings)
+}
+
+// readThrough has stores read copies from start to end, and returns the outcomes. A copy
+// whose store did not answer for it is left out.
+func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urgent bool) (answered []catalog.Reading) {
+	sc, byStore := r.scene.Load(), make(map[uint32][]catalog.Reading)
+	for _, reading := range asked {
+		if id := reading.Copy.Store; sc.up(id) {
+			byStore[id] = append(byStore[id], reading)
+		}
+	}
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	for id, readings := range byStore {
+		group.Go(func() {
+			cmd := &wire.StoreCommand{Urgent: urgent}
+			for _, reading := range readings {
+				cmd.Verify = append(cmd.Verify, &wire.CopyName{Ino: reading.Ino, Blob: reading.ID.Wire(), Serial: reading.Copy.Serial})
+			}
+			reply, err := r.command(ctx, sc.stores[id].Info(), len(readings), cmd)
+			r.note(ctx, "verifying copies", err)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, result := range reply.GetResults() {
+				err := result.GetFailure().Err()
+				if readings[i].Intact = err == nil; err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
+					answered = append(answered, readings[i])
+				}
+			}
+		})
+	}
+	group.Wait()
+	return answered
+}
+
+// record commits the outcomes of readThrough.
+func (r *Repairer) record(ctx context.Context, readings []catalog.Reading) error {
+	if len(readings) == 0 {
+		return nil
+	}
+	for _, reading := range readings {
+		if !reading.Intact {
+			r.complainOfDamage(r.scene.Load().stores[reading.Copy.Store], suspect{reading.BlobName, reading.Copy.Store, reading.Copy.Serial})
+		}
+	}
+	return r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.Prove(tx, env, readings) })
+}
+
+// proveTakenBack has the blobs' unproven copies read through, and returns the blobs
+// that have gained no copy by it.
+func (r *Repairer) proveTakenBack(ctx context.Context, debts []catalog.Debt, urgent bool) ([]catalog.Debt, error) {
+	var asked []catalog.Reading
+	for _, d := range debts {
+		for _, c := range d.Copies {
+			if c.Unproven {
+				asked = append(asked, catalog.Reading{BlobName: d.BlobName, Copy: c})
+			}
+		}
+	}
+	if len(asked) == 0 {
+		return debts, nil
+	}
+	readings, gained := r.readThrough(ctx, asked, urgent), make(map[catalog.BlobName]bool)
+	for _, reading := range readings {
+		gained[reading.BlobName] = gained[reading.BlobName] || reading.Intact
+	}
+	return slices.DeleteFunc(slices.Clone(debts), func(d catalog.Debt) bool { return gained[d.BlobName] }), r.record(ctx, readings)
+}

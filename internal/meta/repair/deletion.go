@@ -1,0 +1,151 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A batch of deletions is closed at this many copies, or once this many bytes have
+// to be read on other stores for it.
+const (
+	deleteBatch = 512
+	proofBytes  = 256 << 20
+)
+
+// deleteDead does a bounded share of the deletion queue.
+func (k *keeper) deleteDead(ctx context.Context) error {
+	for range pagesPerRound {
+		sc := k.scene.Load()
+		span, ok := k.dead.next(sc.ripe, sc.news)
+		if !ok {
+			break
+		}
+		s, candidates, err := k.nextCandidates(ctx, span)
+		if err != nil {
+			return err
+		}
+		deleted, err := k.delete(ctx, s, candidates)
+		for _, c := range candidates {
+			if !deleted[c.Place] {
+				k.dead.skip(c.Place)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// nextCandidates returns the next dead copies that seem fit to delete or to take back.
+func (k *keeper) nextCandidates(ctx context.Context, span catalog.Span) (s *catalog.Store, candidates []catalog.Candidate, err error) {
+	start, sites, through := time.Now(), k.primary.Sites(), span.Through
+	var verdicts []catalog.Verdict
+	var seen []catalog.Candidate
+	var bytes uint64
+	err = k.primary.View(ctx, func(rd kv.Reader) (err error) {
+		s, err = catalog.EachDead(rd, sites, k.id, span, func(c catalog.Candidate, verdict catalog.Verdict) bool {
+			seen, verdicts = append(seen, c), append(verdicts, verdict)
+			if verdict == catalog.Delete {
+				bytes += c.Size * uint64(len(c.Others))
+			}
+			full := len(seen) == deleteBatch || bytes >= proofBytes
+			if full {
+				through = c.Place
+			}
+			return !full
+		})
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, c := range seen {
+		c.InUse = verdicts[i] != catalog.Delete || k.inUse(ctx, s, c.Dead)
+		if verdicts[i] == catalog.TakeBack || !c.InUse {
+			candidates = append(candidates, c)
+		} else {
+			k.dead.skip(c.Place)
+		}
+	}
+	k.dead.visited(through, wasted(time.Since(start), len(candidates), len(seen)))
+	return s, candidates, nil
+}
+
+// inUse reports whether a reader may have a layout with a dead copy, or a writer may
+// yet commit it. Until the clients at its site have had time to say what they hold,
+// since the promotion and since the site came into sync, any may.
+func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) bool {
+	sc := r.scene.Load()
+	if !sc.sites.Has(s.Site) || r.clock.now()-sc.since[s.Site] <= r.tuning.Grace {
+		return true
+	}
+	return d.Orphan && (r.busy.has(d.BlobName) || r.urged.has(d.BlobName)) || r.primary.Retains(ctx, s.ID, d)
+}
+
+// delete has the candidates judged, and deletes those that are condemned. It returns
+// their places. The order names each copy by its serial and the store by its
+// incarnation, so however late it arrives it can touch nothing else.
+func (k *keeper) delete(ctx context.Context, s *catalog.Store, candidates []catalog.Candidate) (deleted map[uint64]bool, err error) {
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	if err := k.askOthers(ctx, candidates); err != nil {
+		return nil, err
+	}
+	doomed, err := update(ctx, k.Repairer, func(tx kv.Txn, env catalog.Env) ([]catalog.Dead, error) {
+		return catalog.Condemn(tx, env, s, candidates)
+	})
+	if err != nil || len(doomed) == 0 {
+		return nil, err
+	}
+	names := make([]*wire.CopyName, len(doomed))
+	for i, d := range doomed {
+		names[i] = &wire.CopyName{Ino: d.Ino, Blob: d.ID.Wire(), Serial: d.Serial}
+	}
+	reply, err := k.order(ctx, s, len(names), &wire.StoreCommand{Delete: names})
+	if err != nil {
+		return nil, err
+	}
+	var gone []catalog.Dead
+	deleted = make(map[uint64]bool, len(doomed))
+	for i, d := range doomed {
+		if reply.Results[i].GetFailure() == nil {
+			gone, deleted[d.Place] = append(gone, d), true
+		}
+	}
+	if err := k.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.Deleted(tx, s, gone) }); err != nil {
+		return nil, err
+	}
+	return deleted, nil
+}
+
+// askOthers has the copies that make the candidates needless read through, and leaves
+// each candidate with those that were intact. The others may have rotted, or be on
+// stores that died a moment ago, and then the candidate is the best that there is.
+func (k *keeper) askOthers(ctx context.Context, candidates []catalog.Candidate) error {
+	var asked []catalog.Reading
+	for _, c := range candidates {
+		for _, other := range c.Others {
+			if !c.InUse {
+				asked = append(asked, catalog.Reading{BlobName: c.BlobName, Copy: other})
+			}
+		}
+	}
+	intact := make(map[catalog.Copy]bool, len(asked))
+	var bad []catalog.Reading
+	for _, reading := range k.readThrough(ctx, asked, false) {
+		if intact[reading.Copy] = reading.Intact; !reading.Intact {
+			bad = append(bad, reading)
+		}
+	}
+	for i, c := range candidates {
+		candidates[i].Others = slices.DeleteFunc(c.Others, func(other catalog.Copy) bool { return !intact[other] })
+	}
+	return k.record(ctx, bad)
+}

@@ -1,0 +1,193 @@
+// Package repair is the primary's upkeep of stores and copies. It keeps track of
+// which stores are running, makes the copies that the catalog lists as missing,
+// settles inline blobs, compacts fragmented files, and deletes what is dead.
+//
+// A Repairer lasts for one term of office. All that matters is in the catalog;
+// what it keeps in memory is timers and cursors, which start again with the next
+// primary. It decides nothing that is unsafe when stale: every result is checked
+// again by the transaction that records it.
+//
+// Whether a copy may be deleted is for catalog.Condemn to say, in a transaction just
+// before the order. This package supplies what the catalog cannot know: that the copy
+// has been dead for a grace period, whether a client may still use it, and whether
+// the blob's other copies can be read.
+//
+// No lock here is held while another is taken, or across a call to the Primary
+// or a store.
+package repair
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Primary is the metadata server that a Repairer works for.
+type Primary interface {
+	Epoch() uint64
+	// Sites returns the sites in sync.
+	Sites() wire.Sites
+	// View reads committed state.
+	View(ctx context.Context, do func(kv.Reader) error) error
+	// Update runs a transaction, and returns once it is committed. If do fails,
+	// nothing is written.
+	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
+	// Retains reports whether a dead copy is to stay for a client that has its file open.
+	Retains(ctx context.Context, store uint32, d catalog.Dead) bool
+	// Changes returns how many clients' changes have been answered, and how long
+	// they took in all.
+	Changes() (count uint64, took time.Duration)
+}
+
+// storeClient is the way to the stores.
+type storeClient interface {
+	Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error)
+	Pick(ctx context.Context, site int, not ...uint32) (*wire.StoreInfo, error)
+	Close() error
+}
+
+// A Repairer does the upkeep for one term of office.
+type Repairer struct {
+	primary Primary
+	client  storeClient
+	sites   [2]string
+	near    int // the primary's site
+	tuning  config.Tuning
+	log     *slog.Logger
+
+	tasks      sync.WaitGroup
+	clock      clock
+	heartbeats heartbeats
+	scene      atomic.Pointer[scene]
+	look       wait.Bell // asks the watcher for a new scene now
+
+	busy     claims[catalog.BlobName] // being copied or composed in the background
+	urged    claims[catalog.BlobName] // being copied for a save that waits
+	urgings  urgings
+	hurries  timeBudget // for audits that find nothing
+	retries  timeBudget
+	hopeless recent[catalog.BlobName] // no source was sound at the last try
+	verified recent[suspect]
+	suspects chan suspect
+	progress progress
+	patience atomic.Int64  // with an order to settle, in nanoseconds
+	composed atomic.Uint64 // the number of the last blob that compaction named
+
+	complaints complaints
+}
+
+// New returns a Repairer. It must be run, once.
+func New(p Primary, d *transport.Dialer, t config.Tuning, log *slog.Logger) *Repairer {
+	near, _ := d.Grid.SiteIndex(d.Site)
+	r := newRepairer(p, d.Grid.Sites, near, t, log)
+	r.client = storeclient.New(storeclient.Options{Dialer: d, Stores: r.listStores, Sites: p.Sites, Log: log})
+	return r
+}
+
+func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slog.Logger) *Repairer {
+	r := &Repairer{
+		primary: p, sites: sites, near: near, tuning: t, log: log,
+		look: wait.NewBell(), suspects: make(chan suspect, maxSuspects),
+	}
+	r.scene.Store(&scene{outdated: make(chan struct{})})
+	r.patience.Store(int64(firstPatience))
+	return r
+}
+
+// Run works until ctx ends, and returns when all its work has stopped.
+func (r *Repairer) Run(ctx context.Context) {
+	for _, task := range []func(context.Context){r.watch, r.payDebts, r.settle, r.compact, r.release, r.verify} {
+		r.tasks.Go(func() { task(ctx) })
+	}
+	r.tasks.Wait()
+	r.note(context.WithoutCancel(ctx), "closing the connections to stores", r.client.Close())
+}
+
+// Handle answers a store, a reader with a complaint, or an operator. It may wait
+// for a commit.
+func (r *Repairer) Handle(ctx context.Context, peer auth.Identity, req *wire.Upkeep) (*wire.UpkeepReply, error) {
+	reply := new(wire.UpkeepReply)
+	var err error
+	switch op := req.GetOp().(type) {
+	case *wire.Upkeep_Register:
+		err = r.register(ctx, peer, op.Register, reply)
+	case *wire.Upkeep_Heartbeat:
+		err = r.heartbeat(ctx, peer, op.Heartbeat, reply)
+	case *wire.Upkeep_Report:
+		err = r.report(ctx, peer, op.Report)
+	default:
+		err = r.administer(ctx, peer, req, reply)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply.Epoch = r.primary.Epoch()
+	return reply, nil
+}
+
+// Debts sums up the missing copies, and how fast they are being made.
+func (r *Repairer) Debts(ctx context.Context) (*wire.Debts, error) {
+	sites := r.primary.Sites()
+	debts, err := view(ctx, r, func(rd kv.Reader) (*wire.Debts, error) { return catalog.DebtsFor(rd, sites) })
+	if err != nil {
+		return nil, err
+	}
+	debts.BytesPerSecond, debts.FilesPerSecond = r.progress.rates()
+	return debts, nil
+}
+
+func (r *Repairer) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
+	return view(ctx, r, catalog.Stores)
+}
+
+// command gives a store an order that has the given number of items.
+func (r *Repairer) command(ctx context.Context, store *wire.StoreInfo, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	cmd.Epoch = r.primary.Epoch()
+	reply, err := r.client.Command(ctx, store, cmd)
+	if err == nil && len(reply.Results) != items {
+		return nil, wire.Errorf(wire.Internal, "store %s answered %d items of %d", store.Name, len(reply.Results), items)
+	}
+	return reply, err
+}
+
+// note logs a failure of background work, which will be tried again.
+func (r *Repairer) note(ctx context.Context, doing string, err error) {
+	if err == nil || ctx.Err() != nil {
+		return
+	}
+	const message = "repair failed, and will try again"
+	switch wire.KindOf(err) {
+	case wire.Unreachable, wire.NoSpace, wire.ReadOnly, wire.WrongServer, wire.Deposed, wire.NeedsCopy, wire.Changed:
+		// The status shows the cause, and this would repeat for as long as it lasts.
+		r.log.Debug(message, "doing", doing, "error", err)
+	default:
+		r.complain(doing, message, "doing", doing, "error", err)
+	}
+}
+
+func view[T any](ctx context.Context, r *Repairer, read func(kv.Reader) (T, error)) (result T, err error) {
+	err = r.primary.View(ctx, func(rd kv.Reader) (err error) {
+		result, err = read(rd)
+		return err
+	})
+	return result, err
+}
+
+func update[T any](ctx context.Context, r *Repairer, change func(kv.Txn, catalog.Env) (T, error)) (result T, err error) {
+	err = r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) (err error) {
+		result, err = change(tx, env)
+		return err
+	})
+	return result, err
+}

@@ -1,0 +1,177 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// urgings is the files that saves are waiting for. However many saves wait for one
+// file, one of them does the work and the rest sleep.
+type urgings struct {
+	mu    sync.Mutex
+	files map[uint64]*urging
+}
+
+type urging struct {
+	done      chan struct{}
+	err       error
+	abandoned bool // its save was withdrawn, so another must take over
+}
+
+// join returns the work on a file, and whether the caller is the one to do it.
+func (all *urgings) join(ino uint64) (u *urging, first bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if u := all.files[ino]; u != nil {
+		return u, false
+	}
+	if all.files == nil {
+		all.files = make(map[uint64]*urging)
+	}
+	all.files[ino] = &urging{done: make(chan struct{})}
+	return all.files[ino], true
+}
+
+func (all *urgings) finish(ino uint64, err error, abandoned bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	u := all.files[ino]
+	delete(all.files, ino)
+	u.err, u.abandoned = err, abandoned
+	close(u.done)
+}
+
+// Urge makes a file whole for the present mode, ahead of all other repair. A save is
+// waiting for it. It returns as soon as the file is whole, be it by a new copy or by a
+// store's return, and that can take as long as copying the whole file.
+func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
+	// Work that was under way may have looked at the file before the caller's change.
+	for fresh := false; ; fresh = true {
+		u, first := r.urgings.join(ino)
+		if first {
+			err := r.makeWhole(ctx, ino)
+			r.urgings.finish(ino, err, ctx.Err() != nil)
+			return err
+		}
+		select {
+		case <-u.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !u.abandoned && (fresh || u.err != nil) {
+			return u.err
+		}
+	}
+}
+
+func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
+	const tries = 4
+	var before []catalog.Debt
+	for failures := 0; ; {
+		sc := r.scene.Load() // before the look, so that no later news is missed
+		short, err := r.survey(ctx, ino)
+		if err != nil || len(short) == 0 {
+			return err
+		}
+		if len(before) > 0 && before[0].ID != short[0].ID {
+			failures = 0
+		}
+		before = short
+		// A small blob is copied again rather than wait for a batch in the background.
+		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool { return d.Size > batchBytes && r.busy.has(d.BlobName) })
+		if len(mine) == 0 {
+			select {
+			case <-r.busy.dropped(short[0].BlobName):
+			case <-sc.outdated:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			continue
+		}
+		err = r.copyUntilWhole(ctx, sc, ino, mine)
+		if failures == tries {
+			return cannotRepair(ino, err)
+		}
+		failures++
+		if err != nil && !wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *Repairer) shortfalls(ctx context.Context, ino uint64, sites wire.Sites) ([]catalog.Debt, error) {
+	return view(ctx, r, func(rd kv.Reader) ([]catalog.Debt, error) { return catalog.Shortfalls(rd, ino, sites, batchBlobs) })
+}
+
+// survey returns some of a file's shortfalls. If a large file has none, it records
+// that, since a save cannot look at so many blobs.
+func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.Debt, error) {
+	sites := r.primary.Sites()
+	short, err := r.shortfalls(ctx, ino, sites)
+	if err != nil || len(short) > 0 {
+		return short, err
+	}
+	needed, err := view(ctx, r, func(rd kv.Reader) (bool, error) { return catalog.NeedsSurvey(rd, ino, sites) })
+	if err != nil || !needed {
+		return nil, err
+	}
+	ticket, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (uint64, error) { return catalog.BeginSurvey(tx, ino, sites) })
+	if err != nil {
+		return nil, err
+	}
+	short, err = r.shortfalls(ctx, ino, sites)
+	if err != nil || len(short) > 0 {
+		return short, err
+	}
+	return nil, r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.EndSurvey(tx, ino, ticket) })
+}
+
+// copyUntilWhole makes the copies that blobs lack, but stops if the file becomes
+// whole without them, or the mode comes to ask for others.
+func (r *Repairer) copyUntilWhole(ctx context.Context, sc *scene, ino uint64, debts []catalog.Debt) error {
+	const workers = 8
+	sites := r.primary.Sites()
+	copying, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, d := range debts {
+		r.urged.take(d.BlobName)
+	}
+	done := make(chan error, 1)
+	go func() {
+		var group sync.WaitGroup
+		errs := make([]error, workers)
+		for i, part := range slices.Collect(slices.Chunk(debts, (len(debts)+workers-1)/workers)) {
+			group.Go(func() { errs[i] = r.pay(copying, part, true) })
+		}
+		group.Wait()
+		done <- errors.Join(errs...)
+	}()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-sc.outdated:
+		}
+		sc = r.scene.Load()
+		if short, err := r.shortfalls(ctx, ino, sites); err == nil && len(short) == 0 || r.primary.Sites() != sites {
+			stop()
+			<-done
+			return nil
+		}
+	}
+}
+
+func cannotRepair(ino uint64, cause error) error {
+	if cause == nil {
+		return wire.Errorf(wire.Unreachable, "inode %d is short of a copy, and new ones do not count", ino)
+	}
+	return wire.Errorf(wire.KindOf(cause), "inode %d is short of a copy that cannot be made: %v", ino, cause)
+}

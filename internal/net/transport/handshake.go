@@ -1,0 +1,166 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// handshaker secures connections for gRPC.
+type handshaker struct {
+	cred   *auth.Credential
+	speaks versions
+
+	// For a server only:
+	serving   context.Context
+	turnstile *turnstile
+	limits    *peerLimits
+	peers     *peers
+
+	// For a dialer only:
+	to    config.Node
+	probe func(context.Context) // makes a live peer send something
+	idle  func() bool           // may be nil
+	meter *meter                // nil within a site
+}
+
+type peerInfo struct {
+	credentials.CommonAuthInfo
+	identity auth.Identity
+	choice   string  // the offer of a version that the server took
+	intake   *intake // nil unless the peer has limits
+}
+
+func (peerInfo) AuthType() string { return "tls" }
+
+func (h *handshaker) Info() credentials.ProtocolInfo {
+	return credentials.ProtocolInfo{SecurityProtocol: "tls"}
+}
+
+func (h *handshaker) Clone() credentials.TransportCredentials { return new(*h) }
+
+func (h *handshaker) OverrideServerName(string) error { return errors.ErrUnsupported }
+
+// tlsConfig returns one connection's configuration. The handshake records the
+// peer in info, unless accept refuses it.
+func (h *handshaker) tlsConfig(peerUse x509.ExtKeyUsage, info *peerInfo, accept func(auth.Identity) error) *tls.Config {
+	info.SecurityLevel = credentials.PrivacyAndIntegrity
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		NextProtos:                  h.speaks.offers(),
+		Certificates:                []tls.Certificate{h.cred.Certificate()},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		// Certificates name roles and nodes, not hosts, so VerifyConnection
+		// replaces the standard checks at both ends.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(s tls.ConnectionState) (err error) {
+			if info.identity, err = h.cred.Verify(s.PeerCertificates[0], peerUse); err != nil {
+				return err
+			}
+			return accept(info.identity)
+		},
+	}
+}
+
+func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.AuthInfo, err error) {
+	forget := context.AfterFunc(h.serving, func() { raw.Close() })
+	defer func() {
+		if err != nil {
+			forget()
+		}
+	}()
+	var info peerInfo
+	settings := h.tlsConfig(x509.ExtKeyUsageClientAuth, &info, h.admit)
+	socket := newSocket(raw)
+	defer socket.endTurn()
+	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		info.choice = h.speaks.choose(hello.SupportedProtos)
+		settings.NextProtos = []string{info.choice}
+		socket.leave, err = h.turnstile.enter(hello.ServerName)
+		return nil, err
+	}
+	secure := tls.Server(socket, settings)
+	if err := secure.Handshake(); err != nil {
+		// A connection that merely broke was not refused.
+		if _, broke := errors.AsType[net.Error](err); !broke && !errors.Is(err, io.EOF) {
+			host, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
+			audit.Refusal(host, func() string { return "connect" }, err)
+		}
+		return nil, nil, err
+	}
+	h.peers.noteHandshake(info)
+	who := limits.Of(info.identity.Holder())
+	if !h.limits.connections.TryAcquire(who, 1) {
+		return nil, nil, overLimit(who, "has too many connections")
+	}
+	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	c.watchBackoff()
+	context.AfterFunc(c.open, func() { forget() })
+	c.screen(h.cred, info.identity)
+	if unlimited(info.identity) {
+		return c, info, nil
+	}
+	info.intake = newIntake(c, h.limits, who)
+	return info.intake, info, nil
+}
+
+func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	var info peerInfo
+	settings := h.tlsConfig(x509.ExtKeyUsageServerAuth, &info, h.expect)
+	if h.cred.Identity().Role.Server() {
+		settings.ServerName = serverHint
+	}
+	// The server would refuse it too, but TLS could not tell us why.
+	if err := h.cred.Identity().CheckExpiry(); err != nil {
+		return nil, nil, err
+	}
+	socket := newSocket(raw)
+	secure := tls.Client(socket, settings)
+	if err := secure.HandshakeContext(ctx); errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		return nil, nil, fmt.Errorf("%s at %s closed the connection; is it running?", h.to.Name, h.to.Address)
+	} else if err != nil {
+		return nil, nil, fmt.Errorf("%s at %s: %w", h.to.Name, h.to.Address, err)
+	}
+	if err := h.speaks.checkChoice(h.to.Name, secure.ConnectionState().NegotiatedProtocol); err != nil {
+		socket.Close()
+		return nil, nil, err
+	}
+	socket.meter = h.meter // only now, as attempts to reach a dead site carry nothing
+	c := newConn(secure, socket, time.Until(info.identity.Expires))
+	c.screen(h.cred, info.identity)
+	c.alerted = h.cred.Refused
+	c.watch(h.probe, h.idle)
+	return c, info, nil
+}
+
+// admit keeps guests and gateways from all but the servers that give out passes.
+func (h *handshaker) admit(id auth.Identity) error {
+	if id.Role.OnlyRedeems() && h.cred.Identity().Role != auth.RoleMeta {
+		return wire.Errorf(wire.Unauthorized, "%s may only ask a metadata server for passes", id.Holder())
+	}
+	return nil
+}
+
+func (h *handshaker) expect(id auth.Identity) error {
+	if !names(id, h.to) {
+		return wire.Errorf(wire.Unauthorized, "%s answers there, not %s/%s; check the addresses in the configuration",
+			id.Holder(), h.to.Role, h.to.Name)
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	frameHeader   = 9 // HTTP/2's
+	messageHeader = 5 // gRPC's
+	// briefCall is the most that may be sent in a call that is not one of bulkCalls.
+	briefCall = 128 << 10
+)
+
+var bulkCalls = map[string]bool{
+	wire.Meta_Calls_FullMethodName: true, wire.Store_Calls_FullMethodName: true, wire.Store_Upload_FullMethodName: true,
+}
+
+// An intake is the connection of a peer that has limits.
+//
+// gRPC buffers a whole window for each stream, whether or not anyone reads it, and
+// has no limit on their sum. So the intake follows the frames as they go by, and
+// charges each to its call until the call's handler has dealt with it.
+type intake struct {
+	*conn
+	limits *peerLimits
+	who    limits.Person
+	leave  func()
+
+	// Only gRPC's reading goroutine uses these, in Read and in admitCall.
+	header [frameHeader]byte
+	unsent []byte // of header
+	rest   int    // of the present frame
+
+	mu   sync.Mutex
+	tabs map[uint32]*tab // by stream
+}
+
+func newIntake(c *conn, l *peerLimits, who limits.Person) *intake {
+	return &intake{
+		conn: c, limits: l, who: who, leave: sync.OnceFunc(func() { l.connections.Release(who, 1) }),
+		rest: len(http2.ClientPreface), tabs: map[uint32]*tab{},
+	}
+}
+
+func (in *intake) Close() error {
+	in.leave()
+	return in.conn.Close()
+}
+
+func (in *intake) stream() uint32 { return binary.BigEndian.Uint32(in.header[5:]) &^ (1 << 31) }
+
+// Read never goes past the end of a frame. So when gRPC admits a call, the last
+// header that was read is that call's.
+func (in *intake) Read(p []byte) (int, error) {
+	if len(in.unsent) == 0 && in.rest == 0 {
+		if err := in.beginFrame(); err != nil {
+			return 0, err
+		}
+	}
+	if len(in.unsent) > 0 {
+		n := copy(p, in.unsent)
+		in.unsent = in.unsent[n:]
+		return n, nil
+	}
+	n, err := in.conn.Read(p[:min(len(p), in.rest)])
+	in.rest -= n
+	return n, err
+}
+
+func (in *intake) beginFrame() error {
+	if _, err := io.ReadFull(in.conn, in.header[:]); err != nil {
+		return err
+	}
+	in.unsent, in.rest = in.header[:], int(binary.BigEndian.Uint32(in.header[:])>>8)
+	if http2.FrameType(in.header[3]) != http2.FrameData {
+		return nil
+	}
+	in.mu.Lock()
+	t := in.tabs[in.stream()]
+	in.mu.Unlock()
+	if t == nil {
+		return nil // gRPC drops it
+	}
+	if t.arrived += int64(in.rest); !t.bulk && t.arrived > briefCall {
+		return overLimit(in.who, "has sent more than its call could need")
+	}
+	if err := t.charge(int64(in.rest)); t.ctx.Err() == nil {
+		return err
+	}
+	return nil // only that call is over
+}
+
+// A tab is what one call has been charged.
+type tab struct {
+	ctx     context.Context
+	limits  *peerLimits
+	who     limits.Person
+	bulk    bool
+	arrived int64 // only the intake uses it
+
+	mu      sync.Mutex
+	charged int64
+	closed  bool
+}
+
+type tabKey struct{}
+
+// admitCall opens a tab for a call.
+func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	p, _ := peer.FromContext(ctx)
+	in := p.AuthInfo.(peerInfo).intake
+	if in == nil {
+		return ctx, nil
+	}
+	if !in.limits.calls.TryAcquire(in.who, 1) {
+		return ctx, status.Error(codes.ResourceExhausted, wire.FailureOf(overLimit(in.who, "has too many calls open")).Detail)
+	}
+	stream, t := in.stream(), &tab{ctx: ctx, limits: in.limits, who: in.who, bulk: bulkCalls[call.FullMethodName]}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.tabs[stream] = t
+	context.AfterFunc(ctx, func() {
+		in.mu.Lock()
+		delete(in.tabs, stream)
+		in.mu.Unlock()
+		t.close()
+	})
+	return context.WithValue(ctx, tabKey{}, t), nil
+}
+
+func (t *tab) charge(bytes int64) error {
+	if err := t.limits.takeBytes(t.ctx, t.who, bytes); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.closed {
+		t.limits.bytes.Release(t.who, bytes)
+	} else {
+		t.charged += bytes
+	}
+	return nil
+}
+
+func (t *tab) refund(bytes int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bytes = min(bytes, t.charged)
+	t.charged -= bytes
+	t.limits.bytes.Release(t.who, bytes)
+}
+
+func (t *tab) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.limits.bytes.Release(t.who, t.charged)
+	t.limits.calls.Release(t.who, 1)
+	t.charged, t.closed = 0, true
+}
+
+// keepTab is a grpc.StreamServerInterceptor.
+func keepTab(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if t, ok := stream.Context().Value(tabKey{}).(*tab); ok {
+		stream = &tabbedStream{ServerStream: stream, tab: t}
+	}
+	return handler(server, stream)
+}
+
+// A tabbedStream counts a message as dealt with when the next is asked for.
+type tabbedStream struct {
+	grpc.ServerStream
+	tab *tab
+
+	into any   // for the codec
+	cost int64 // of the last message
+}
+
+func (s *tabbedStream) RecvMsg(m any) error {
+	s.tab.refund(s.cost)
+	s.into, s.cost = m, 0
+	err := s.ServerStream.RecvMsg(s)
+	s.into = nil
+	return err
+}
+
+// admit charges for what a message will grow to as it is decoded.
+func (s *tabbedStream) admit(data []byte) error {
+	growth, err := growthOf(s.into, data)
+	if err == nil {
+		err = s.tab.charge(growth)
+	}
+	s.cost = messageHeader + int64(len(data)) + growth
+	return err
+}

@@ -1,0 +1,264 @@
+// Package transport connects a grid's processes: gRPC over mutual TLS 1.3.
+//
+// Both ends of every connection hold current certificates from the same grid,
+// and a dialer also knows that it reached the very node that it asked for. A
+// connection ends when its peer's certificate expires, or its peer is replaced.
+// They also agree on a version of the protocol, or no call is made (version.go).
+// What a client can make a server buffer is bounded for each account. What a
+// peer's role lets it do is for each service to decide, from Peer.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// MaxMessage is the largest message that either end accepts.
+const MaxMessage = 16 << 20
+
+const (
+	// Windows are fixed: gRPC's own estimate starts at 64 KiB and takes many
+	// round trips to grow. One stream can carry 7 Gb/s over 9 ms.
+	streamWindow = 8 << 20
+	connWindow   = 64 << 20
+	maxStreams   = 4096
+	maxHeaders   = 8 << 10
+	writeBuffer  = 256 << 10
+
+	// A TCP handshake needs only the peer's kernel, so a busy peer does not delay
+	// it. Giving up early, and trying afresh, ends an outage sooner than the
+	// kernel's doubling retransmissions would.
+	dialTimeout      = 1500 * time.Millisecond
+	handshakeTimeout = 5 * time.Second
+)
+
+var reconnect = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: 200 * time.Millisecond},
+	MinConnectTimeout: handshakeTimeout,
+}
+
+// Server is a gRPC server whose Stop waits for no peer.
+type Server struct {
+	*grpc.Server
+	hangUp context.CancelFunc
+	peers  *peers
+}
+
+// Stop closes every connection. By itself, gRPC would first wait out the
+// handshakes of peers that have fallen silent.
+func (s *Server) Stop() {
+	s.hangUp()
+	s.Server.Stop()
+}
+
+// NewServer returns a server that admits any current credential of cred's grid.
+// Options given here override the defaults.
+func NewServer(cred *auth.Credential, opts ...grpc.ServerOption) *Server {
+	return newServer(cred, newPeerLimits(), spoken(), opts...)
+}
+
+func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts ...grpc.ServerOption) *Server {
+	serving, hangUp := context.WithCancel(context.Background())
+	peers := newPeers(speaks)
+	return &Server{hangUp: hangUp, peers: peers, Server: grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(&handshaker{cred: cred, speaks: speaks, peers: peers, serving: serving, turnstile: newTurnstile(), limits: limits}),
+		grpc.InTapHandle(peers.admitCall),
+		grpc.StreamInterceptor(keepTab),
+		grpc.ConnectionTimeout(2 * handshakeTimeout),
+		grpc.ForceServerCodecV2(codec{}),
+		experimental.BufferPool(&buffers),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connWindow),
+		grpc.WriteBufferSize(writeBuffer),
+		grpc.ReadBufferSize(0), // the socket and TLS have one each
+		grpc.MaxConcurrentStreams(maxStreams),
+		grpc.MaxHeaderListSize(maxHeaders),
+		grpc.MaxRecvMsgSize(MaxMessage),
+		grpc.MaxSendMsgSize(MaxMessage),
+		// This only frees what a vanished client held, so it can be patient.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 5 * time.Second, Timeout: 15 * time.Second}),
+	}, opts...)...)}
+}
+
+// Crowded returns the options for a server that every client stays connected to.
+func Crowded() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		// It checks on quiet clients less often than resting connections check on it.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 2 * restTicks * watchTick, Timeout: 15 * time.Second}),
+		// gRPC takes a whole buffer for the least reply, and then yields before it sends.
+		// So a server that falls behind holds one for every client at once.
+		grpc.WriteBufferSize(recordBytes),
+	}
+}
+
+// Listen opens a node's port.
+func Listen(node config.Node) (net.Listener, error) {
+	address := cmp.Or(node.Listen, config.Bindable(node.Address))
+	l, err := net.Listen("tcp", address)
+	switch {
+	case errors.Is(err, syscall.EADDRINUSE):
+		return nil, fmt.Errorf("%s cannot listen on %s: %w; stop what holds the port, or change the node's address",
+			node.Name, address, syscall.EADDRINUSE)
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w; run it on the machine with that address, or set the node's listen address", node.Name, err)
+	}
+	return l, nil
+}
+
+// Peer returns who is at the other end of a call. Outside a call it returns the
+// zero Identity, which has no role.
+func Peer(ctx context.Context) auth.Identity {
+	if p, ok := peer.FromContext(ctx); ok {
+		if info, ok := p.AuthInfo.(peerInfo); ok {
+			return info.identity
+		}
+	}
+	return auth.Identity{}
+}
+
+// Dialer opens connections to a grid's nodes.
+type Dialer struct {
+	Grid *config.Grid
+	Cred *auth.Credential
+	Site string // where this process is
+
+	class  Class
+	idle   func() bool
+	speaks versions // if not this build's
+}
+
+// Resting returns a dialer whose connections are seldom probed while idle reports
+// that nothing is expected of the peer. That is for connections whose number grows
+// with the grid: a probe costs the server as much as a request.
+func (d *Dialer) Resting(idle func() bool) *Dialer {
+	resting := *d
+	resting.idle = idle
+	return &resting
+}
+
+// NewDialer loads a credential and checks that it is the grid's. An empty site
+// means the credential's own or, failing that, the grid's first.
+func NewDialer(grid *config.Grid, credentialPath, site string) (*Dialer, error) {
+	cred, err := auth.Load(credentialPath)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkGrid(grid, cred); err != nil {
+		return nil, fmt.Errorf("credential %s: %w", credentialPath, err)
+	}
+	if _, ok := grid.SiteIndex(site); site != "" && !ok {
+		return nil, fmt.Errorf("there is no site %q; choose %s or %s", site, grid.Sites[0], grid.Sites[1])
+	}
+	cred.SetScreen(func(peer auth.Identity) error { return checkReplaced(grid, peer) })
+	return &Dialer{Grid: grid, Cred: cred, Site: cmp.Or(site, cred.Identity().Site, grid.Sites[0])}, nil
+}
+
+// NodeDialer is how a server starts: it finds the node, which must have the
+// given role, and loads the credential that was issued to it.
+func NodeDialer(grid *config.Grid, name, role string) (config.Node, *Dialer, error) {
+	node, ok := grid.Node(name)
+	if !ok {
+		return node, nil, fmt.Errorf("there is no node %q in %s; check the name", name, grid.Path())
+	}
+	if node.Role != role {
+		return node, nil, fmt.Errorf("%s has the role %s, not %s; run it with `twinfs %[2]s`", name, node.Role, role)
+	}
+	d, err := NewDialer(grid, grid.Credential(name), "")
+	if err != nil {
+		return node, nil, err
+	}
+	if id := d.Cred.Identity(); !names(id, node) || id.Site != node.Site {
+		return node, nil, fmt.Errorf("credential %s is for %s at %q, not %s/%s at %q; copy the right file there",
+			grid.Credential(name), id.Holder(), id.Site, role, name, node.Site)
+	}
+	if err := checkReplaced(grid, d.Cred.Identity()); err != nil {
+		return node, nil, err
+	}
+	return node, d, nil
+}
+
+// checkReplaced refuses a machine whose place in the grid another has taken.
+func checkReplaced(grid *config.Grid, id auth.Identity) error {
+	if !id.Role.Server() || id.Issued.Unix() >= grid.Current(config.Node{Name: id.Name, Role: string(id.Role)}).Replaced {
+		return nil
+	}
+	return wire.Errorf(wire.Unauthorized, "%s has been replaced, and this credential is the old machine's", id.Holder())
+}
+
+func names(id auth.Identity, node config.Node) bool {
+	return string(id.Role) == node.Role && id.Name == node.Name
+}
+
+func checkGrid(grid *config.Grid, cred *auth.Credential) error {
+	if cred.Grid() != grid.ID {
+		return wire.Errorf(wire.Unauthorized, "the credential is from another grid (%s, not %s); use one issued with %s",
+			cred.Grid(), grid.ID, grid.Path())
+	}
+	return nil
+}
+
+// Dial returns a channel to a node, with a TCP connection of its own. It
+// connects at the first call, and again whenever the connection breaks or falls
+// silent. Calls wait during the first attempt, and fail at once after one that
+// failed. The caller closes the channel.
+func (d *Dialer) Dial(to config.Node) (*grpc.ClientConn, error) {
+	if err := checkGrid(d.Grid, d.Cred); err != nil {
+		return nil, err
+	}
+	var channel *grpc.ClientConn
+	probe := func(ctx context.Context) { Ping(ctx, channel) }
+	channel, err := grpc.NewClient("passthrough:///"+to.Name,
+		grpc.WithContextDialer(d.connector(to)),
+		grpc.WithTransportCredentials(&handshaker{
+			cred: d.Cred, speaks: cmp.Or(d.speaks, spoken()), to: to, probe: probe, idle: d.idle, meter: d.meterTo(to),
+		}),
+		grpc.WithUserAgent(agent+Build()),
+		grpc.WithConnectParams(reconnect),
+		grpc.WithIdleTimeout(0),
+		grpc.WithDisableServiceConfig(),
+		grpc.WithDisableRetry(),
+		experimental.WithBufferPool(&buffers),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(connWindow),
+		grpc.WithWriteBufferSize(writeBuffer),
+		grpc.WithReadBufferSize(0),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}),
+			grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
+	)
+	return channel, err
+}
+
+func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) {
+	if to.Role != config.RoleStore { // a store tells the primary where it is
+		to = d.Grid.Current(to)
+	}
+	dialer := net.Dialer{Timeout: dialTimeout}
+	from := cmp.Or(d.Site, d.Grid.Sites[0])
+	if d.Grid.Link == "" || from == to.Site {
+		return dialer.DialContext(ctx, "tcp", to.Address)
+	}
+	c, err := dialer.DialContext(ctx, "tcp", d.Grid.Link)
+	if err != nil {
+		return nil, fmt.Errorf("the emulated link is down; is `twinfs up` running? %w", err)
+	}
+	if _, err := c.Write(Crossing{From: from, To: to.Site, Address: to.Address}.Encode()); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}

@@ -1,0 +1,151 @@
+// Package crowd loads a grid with far more clients and stores than one machine
+// could run as processes, to show what their mere presence costs.
+//
+// Nothing in it is a stand-in. Each client is a Router with a user's credential,
+// four connections and a session. Each store is a whole store on a disk in memory,
+// and always full, so that no file is ever trusted to it.
+package crowd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/pace"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store"
+)
+
+const (
+	credentialLife = 24 * time.Hour
+	enrolAtOnce    = 1024
+	// startEvery keeps this process, which has all their handshakes to do, from
+	// being the slowest part.
+	startEvery = 5 * time.Millisecond
+	retryPause = time.Second
+)
+
+// A Crowd is clients and stores, dealt out between the two sites.
+type Crowd struct {
+	Grid      *config.Grid
+	Authority *auth.Authority
+
+	Users   int // of those that Enrol made, whom the clients act for
+	Clients int
+	Holding int // how many of the clients have a file open
+	// Stores are named for Name, and listen on loopback. They stay in the grid's
+	// table for good.
+	Stores int
+	Name   string
+	Host   string // where the stores listen; loopback if empty
+
+	connected atomic.Int64
+}
+
+func userName(i int) string { return fmt.Sprintf("crowd%d", i) }
+
+// Enrol adds the users, through an administrator's Router, unless the last of
+// them is there already.
+func (c *Crowd) Enrol(ctx context.Context, admin *metaclient.Router) error {
+	add := func(i int) error {
+		change := &wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: userName(i)}}}
+		_, err := admin.Do(ctx, &wire.Request{Op: &wire.Request_AccountChange{AccountChange: change}})
+		return err
+	}
+	if err := add(c.Users - 1); errors.Is(err, wire.Exists) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(enrolAtOnce)
+	for i := range c.Users - 1 {
+		group.Go(func() error {
+			if err := add(i); !errors.Is(err, wire.Exists) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Connected returns how many clients have opened their sessions.
+func (c *Crowd) Connected() int { return int(c.connected.Load()) }
+
+// Run starts them, and keeps them until ctx ends.
+func (c *Crowd) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i := 0; i < c.Stores+c.Clients && ctx.Err() == nil; i++ {
+		if i < c.Stores {
+			group.Go(func() error { return c.store(ctx, i) })
+		} else {
+			group.Go(func() error { return c.client(ctx, i-c.Stores) })
+		}
+		time.Sleep(startEvery)
+	}
+	return group.Wait()
+}
+
+func (c *Crowd) dialer(role auth.Role, name string, i int) (*transport.Dialer, error) {
+	site := c.Grid.Sites[i%len(c.Grid.Sites)]
+	cred, err := c.Authority.Issue(role, name, site, credentialLife)
+	return &transport.Dialer{Grid: c.Grid, Cred: cred, Site: site}, err
+}
+
+func (c *Crowd) client(ctx context.Context, i int) error {
+	dialer, err := c.dialer(auth.RoleUser, userName(rand.IntN(c.Users)), i)
+	if err != nil {
+		return err
+	}
+	router := metaclient.New(metaclient.Options{Dialer: dialer})
+	defer router.Close()
+	for {
+		session, err := router.Session(ctx)
+		switch {
+		case err == nil:
+			if i < c.Holding {
+				holds := []*wire.Hold{{Ino: session.NewIno()}}
+				router.SetHolds(func() []*wire.Hold { return holds })
+			}
+			c.connected.Add(1)
+			<-ctx.Done()
+			return nil
+		case errors.Is(err, wire.Unauthorized):
+			return err
+		}
+		if !wait.Sleep(ctx, retryPause) {
+			return nil
+		}
+	}
+}
+
+func (c *Crowd) store(ctx context.Context, i int) error {
+	dialer, err := c.dialer(auth.RoleStore, fmt.Sprintf("%s-store%d", c.Name, i+1), i)
+	if err != nil {
+		return err
+	}
+	l, err := net.Listen("tcp", net.JoinHostPort(cmp.Or(c.Host, "127.0.0.1"), "0"))
+	if err != nil {
+		return err
+	}
+	router := metaclient.New(metaclient.Options{Dialer: dialer})
+	defer router.Close()
+	pacer, stopPacing := pace.Start(dialer, slog.New(slog.DiscardHandler))
+	defer stopPacing()
+	return store.Serve(ctx, l, store.Options{Dialer: dialer, Meta: router, Pacer: pacer, FS: vfs.NewMem(), Dir: "store", Capacity: 1})
+}

@@ -1,0 +1,257 @@
+// Package lab runs a whole grid on one machine, and breaks it on request.
+//
+// Every node and mount is a child process that runs the same command as on a
+// real machine. The lab itself is their parent, the link between their sites,
+// and a control socket. A grid's folder holds:
+//
+//	cluster.toml, authority.pem, credentials/   as `twinfs init` makes them
+//	nodes/NAME   a node's whole disk, and nothing else
+//	mnt/NAME     a mount
+//	logs/        each process's output
+//	saved/       copies of disks, by label
+//	spares/      disks that have been swapped out
+//	faults/      each disk's faultfs.Switch, shared with its node
+//	lab.sock     the control socket
+//
+// One lab at a time holds a folder. No child outlives the lab, and the lab
+// never restarts one by itself: that would hide a crash.
+//
+// Lock order: lab.faults, then process.mu, then lab.outMu.
+package lab
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/admin/provision/ports"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
+	"github.com/twinfs/twinfs/internal/testing/lab/link"
+)
+
+const (
+	// DefaultStores is how many stores each site of a new grid has.
+	DefaultStores = 3
+	maxPerSite    = 256
+
+	// stopPatience is how long a process has to end in good order.
+	stopPatience = 8 * time.Second
+)
+
+// Options say what grid to run.
+type Options struct {
+	Dir    string
+	Link   link.Conditions
+	Stores int      // at each site; zero keeps what the grid has
+	Mounts int      // at each site
+	Tuning []string // KEY=VALUE; kept in the grid's configuration
+	// Out gets the lines that a person watches.
+	Out io.Writer
+	// Ready is called once, when everything is serving.
+	Ready func(grid *config.Grid, mounts []string)
+}
+
+func (o Options) validate() error {
+	if o.Stores < 0 || o.Stores > maxPerSite || o.Mounts < 0 || o.Mounts > maxPerSite {
+		return fmt.Errorf("a site can have 1 to %d stores and 0 to %[1]d mounts", maxPerSite)
+	}
+	return o.Link.Validate()
+}
+
+type lab struct {
+	grid     *config.Grid
+	link     *link.Link
+	direct   *transport.Dialer  // goes round the link, so that no cut hides anything
+	router   *metaclient.Router // on direct
+	servers  []*process
+	mounts   []*process
+	gateways []*process
+
+	ready   atomic.Bool
+	crashes chan error // holds the first exit before ready that nobody asked for
+
+	faults  sync.Mutex // one fault at a time
+	stopped bool       // guarded by faults
+
+	outMu sync.Mutex
+	out   io.Writer
+}
+
+// Up runs a grid until ctx ends, and then stops all of it.
+func Up(ctx context.Context, o Options) error {
+	if err := o.validate(); err != nil {
+		return err
+	}
+	dir, lock, err := claim(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	var reserved ports.Set
+	defer reserved.Release()
+	grid, err := prepare(dir, o, &reserved)
+	if err != nil {
+		return err
+	}
+	l, err := newLab(grid, o, &reserved)
+	if err != nil {
+		return err
+	}
+	defer l.router.Close()
+	stopServing, err := l.serve()
+	if err != nil {
+		return err
+	}
+	defer stopServing()
+	defer l.stop()
+
+	l.printf("starting %d servers in %s, with a link of %v", len(l.servers), dir, o.Link)
+	if err := l.boot(ctx); ctx.Err() == nil && err != nil {
+		return err
+	} else if err == nil {
+		l.announce(o.Ready)
+	}
+	<-ctx.Done()
+	l.printf("stopping; the data stays in %s", dir)
+	return nil
+}
+
+func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
+	unlinked := *grid
+	unlinked.Link = ""
+	direct, err := transport.NewDialer(&unlinked, grid.Credential(config.Admin), "")
+	if err != nil {
+		return nil, err
+	}
+	l := &lab{
+		grid: grid, direct: direct, out: o.Out, crashes: make(chan error, 1),
+		link: link.New([]string{grid.Sites[0], grid.Sites[1], config.WitnessSite}, o.Link),
+	}
+	for _, n := range grid.Nodes {
+		p := l.newProcess(n.Name, n.Site, n.Role, n.Name)
+		if n.Role == config.RoleWitness {
+			p = l.newProcess(n.Name, n.Site, n.Role)
+		}
+		p.node, p.metrics = n, n.Metrics
+		if err := l.attachDisk(p); err != nil {
+			return nil, err
+		}
+		l.servers = append(l.servers, p)
+	}
+	for _, w := range grid.Gateways {
+		p := l.newProcess(w.Name, w.Site, "gateway", w.Name)
+		p.web, p.metrics = w.Address, w.Metrics
+		l.gateways = append(l.gateways, p)
+	}
+	if o.Mounts > 0 {
+		if err := CheckFUSE(filepath.Join(grid.Dir, mountsDir)); err != nil {
+			l.printf("running without mounts, since FUSE does not work here: %v", err)
+			o.Mounts = 0
+		}
+	}
+	for _, site := range grid.Sites {
+		for i := range o.Mounts {
+			name, folder := site+"-mount", site
+			if i > 0 {
+				name, folder = name+strconv.Itoa(i+1), folder+"-"+strconv.Itoa(i+1)
+			}
+			point := filepath.Join(grid.Dir, mountsDir, folder)
+			metrics, err := reserved.Any()
+			if err != nil {
+				return nil, err
+			}
+			p := l.newProcess(name, site, "mount", point, "--site", site, "--credential", config.Admin, "--metrics", metrics)
+			p.mountPoint, p.metrics = point, metrics
+			l.mounts = append(l.mounts, p)
+		}
+	}
+	l.router = metaclient.New(metaclient.Options{Dialer: direct})
+	return l, nil
+}
+
+// clients returns the processes that keep no data, and outlive their site's servers.
+func (l *lab) clients() []*process { return slices.Concat(l.mounts, l.gateways) }
+
+// serve starts the link, the console and the control socket.
+func (l *lab) serve() (stop func(), err error) {
+	relay, relayErr := net.Listen("tcp", l.grid.Link)
+	console, consoleErr := net.Listen("tcp", l.grid.Console)
+	control, controlErr := listenControl(l.grid.Dir)
+	if err := cmp.Or(relayErr, consoleErr, controlErr); err != nil {
+		for _, listener := range []net.Listener{relay, console, control} {
+			if listener != nil {
+				listener.Close()
+			}
+		}
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var services sync.WaitGroup
+	services.Go(func() { l.link.Serve(ctx, relay) })
+	services.Go(func() { l.serveConsole(ctx, console) })
+	services.Go(func() { serveHTTP(ctx, control, http.HandlerFunc(l.serveOrder)) })
+	return func() {
+		cancel()
+		services.Wait()
+		os.Remove(filepath.Join(l.grid.Dir, controlSocket))
+	}, nil
+}
+
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler) {
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
+	context.AfterFunc(ctx, func() { server.Close() })
+	server.Serve(listener)
+}
+
+func (l *lab) announce(ready func(*config.Grid, []string)) {
+	var points []string
+	for _, p := range l.mounts {
+		points = append(points, p.mountPoint)
+	}
+	l.outMu.Lock()
+	defer l.outMu.Unlock()
+	ready(l.grid, points)
+}
+
+// stop ends the mounts while the servers can still hear their last words, and
+// then the servers.
+func (l *lab) stop() {
+	l.faults.Lock()
+	defer l.faults.Unlock()
+	l.stopped = true
+	l.link.Heal()
+	for _, p := range l.servers {
+		p.disk.Set(faultfs.None)
+	}
+	signalAll(l.servers, syscall.SIGCONT)
+	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir))
+	// No site is a majority, so with every path cut the last servers to stop
+	// cannot take the others' going for a failure and change the roster.
+	for _, p := range l.link.Paths() {
+		l.link.Cut(p.From, p.To)
+	}
+	if err = errors.Join(err, terminate(l.servers)); err != nil {
+		l.printf("while stopping: %v", err)
+	}
+}
+
+func (l *lab) printf(format string, args ...any) {
+	l.outMu.Lock()
+	defer l.outMu.Unlock()
+	fmt.Fprintf(l.out, format+"\n", args...)
+}

@@ -1,0 +1,266 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// soleSiteReturnsFromBackup leaves Southmere stopped and out of Northgate's reach, on disks
+// that say it is the only site in sync. Northgate has rejoined and saved since. The witness
+// is stopped too, and has a backup that is as old.
+func (s story) soleSiteReturnsFromBackup(afterBackup func()) {
+	s.t.Helper()
+	s.Kill(N1, N2)
+	s.saves(south, site, southOnly)
+	s.Backup(S1, S2, W)
+	afterBackup()
+	s.Start(N1, N2)
+	s.recovers()
+	s.saves(north, site, wire.BothSites)
+	s.Kill(W)
+	s.RollBack(S1, S2)
+	s.Cut(Northgate, Southmere|Witness)
+}
+
+// siteIsGivenUp leaves Northgate running, and unaware that Southmere was promoted over it.
+// The witness is stopped, and has a backup from before.
+func (s story) siteIsGivenUp() {
+	s.t.Helper()
+	s.Cut(Northgate, Southmere)
+	s.saves(north, site, northOnly)
+	s.Backup(W)
+	s.Cut(Northgate, Witness)
+	s.staysReadOnly()
+	s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+	s.saves(south, site, southOnly)
+	s.Kill(W)
+	s.Heal()
+	s.Cut(Southmere, Northgate|Witness)
+}
+
+// oldMajorityGoesOn starts a witness from its backup, and lets the given site take changes with it.
+func (s story) oldMajorityGoesOn(at int) {
+	s.t.Helper()
+	s.referee.amnesia = true
+	s.RollBack(W)
+	s.Start(all...)
+	s.expect(s.Until(site, func() bool { seat, ok := s.Primary(); return ok && seat.Site() == at }), "a second history")
+	s.Run(time.Second)
+}
+
+func (s story) journals() (records [W][]*wire.Record) {
+	for seat := range W {
+		records[seat] = s.nodes[seat].disk.records
+	}
+	return records
+}
+
+func (d *disk) last() *wire.Position {
+	epoch, seq := d.Last()
+	return &wire.Position{Epoch: epoch, Seq: seq}
+}
+
+func startsWith(records, prefix []*wire.Record) bool {
+	return len(records) >= len(prefix) && slices.Equal(records[:len(prefix)], prefix)
+}
+
+// keepsBothHistories heals the grid, and expects it to stop with every journal intact, even
+// if all then restart and the sites lose sight of each other again.
+func (s story) keepsBothHistories() {
+	s.t.Helper()
+	var before [W][]*wire.Record
+	for seat, records := range s.journals() {
+		before[seat] = records[:s.nodes[seat].disk.committed]
+	}
+	s.Heal()
+	s.Run(time.Second)
+	s.Kill(all...)
+	s.Cut(Northgate, Southmere)
+	s.Start(all...)
+	s.staysReadOnly()
+	s.Heal()
+	s.staysReadOnly()
+	s.flagsReads(N1, N2, S1, S2)
+	for seat, records := range s.journals() {
+		s.expect(s.nodes[seat].process.replica.InConflict(), names[seat]+" to tell of the conflict")
+		s.expect(startsWith(records, before[seat]), names[seat]+" to keep its journal")
+	}
+}
+
+// chooses expects all four servers to come to hold exactly the history that the given one has.
+func (s story) chooses(seat roster.Seat) {
+	s.t.Helper()
+	chosen := s.journals()[seat]
+	s.expect(s.Force(seat) == nil, "the operator's choice to be taken")
+	s.expect(s.Until(4*site, func() bool {
+		return !slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return !n.standing().Current(n.clock()) })
+	}), "all four to serve")
+	for other, records := range s.journals() {
+		s.expect(startsWith(records, chosen), names[other]+" to have the chosen history")
+	}
+}
+
+func TestAnEmptyWitnessDoesNotVouchForAFormerSoleSite(t *testing.T) {
+	tell(t, func(s story) {
+		s.soleSiteReturnsFromBackup(func() {})
+		s.Wipe(W)
+		s.Start(S1, S2, W)
+		s.staysReadOnly()
+		s.flagsReads(S1, S2)
+		s.Heal()
+		s.recovers()
+	})
+}
+
+func TestAnEmptyWitnessDoesNotVouchForASiteThatWasGivenUp(t *testing.T) {
+	tell(t, func(s story) {
+		s.siteIsGivenUp()
+		s.Wipe(W)
+		s.Start(W)
+		s.staysReadOnly()
+		s.Kill(N1, N2)
+		s.Start(N1, N2)
+		s.staysReadOnly()
+		s.Heal()
+		s.recovers()
+	})
+}
+
+func TestASoleSiteGoesOnWithAnEmptyWitnessOnAnOperatorsWord(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(N1, N2)
+		s.saves(south, site, southOnly)
+		s.Wipe(W)
+		s.Start(W)
+		s.staysReadOnly()
+		s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+		s.saves(south, site, southOnly)
+		s.Start(N1, N2)
+		s.recovers()
+	})
+}
+
+func TestASiteGivenUpWithAnEmptyWitnessIsNotAskedAboutAgain(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+		s.Kill(N1, N2)
+		s.Wipe(W)
+		s.Start(S1, S2, W)
+		s.staysReadOnly()
+		s.expect(s.Force(S1) == nil, "the operator's order to be taken")
+		s.saves(south, site, southOnly)
+		s.Start(N1, N2)
+		s.recovers()
+	})
+}
+
+func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
+	for name, part := range map[string]func(story){
+		"a site and the witness from backups": func(s story) {
+			s.soleSiteReturnsFromBackup(func() {})
+			s.oldMajorityGoesOn(south)
+		},
+		// Both histories then have an epoch of one number, which begins at the same record.
+		"backups taken while stopped": func(s story) {
+			s.soleSiteReturnsFromBackup(func() {
+				s.Kill(S1, S2)
+				s.Backup(S1, S2)
+				s.Start(S1, S2)
+			})
+			s.oldMajorityGoesOn(south)
+		},
+		"a site that was given up": func(s story) {
+			s.siteIsGivenUp()
+			s.oldMajorityGoesOn(north)
+		},
+	} {
+		for _, choice := range []roster.Seat{N1, S1} {
+			t.Run(name+"/"+names[choice], func(t *testing.T) {
+				tell(t, func(s story) {
+					part(s)
+					s.keepsBothHistories()
+					s.chooses(choice)
+				})
+			})
+		}
+	}
+}
+
+// The rosters agree here: only the journals show that the sole site has gone back in time.
+func TestCommitsThatOnlyAJoinerHasStopTheGrid(t *testing.T) {
+	tell(t, func(s story) {
+		s.Confine(southOnly)
+		s.expect(s.Until(2*site, func() bool { return roster.InSync(s.Roster()) == Southmere }), "Southmere alone")
+		s.saves(south, site, southOnly)
+		s.Backup(S1, S2, W)
+		s.Run(time.Second) // Northgate follows, though it is left out
+		s.Cut(Northgate, Southmere|Witness)
+		s.RollBack(S1, S2)
+		s.oldMajorityGoesOn(south)
+		s.keepsBothHistories()
+		s.chooses(N1)
+	})
+}
+
+// A site and the witness go back to a backup, again and again. Whatever comes of that, no
+// server may give up a commit unasked, and one order at most must mend the grid.
+func TestAnyDisksFromBackups(t *testing.T) {
+	eachSeed(t, func(c *chaos) error {
+		c.referee.amnesia = true
+		c.Until(10*time.Second, c.Healthy)
+		c.Backup(all...)
+		for range 6 + c.random.IntN(20) {
+			lower := roster.Seat(2 * c.random.IntN(2))
+			switch dice := c.random.IntN(100); {
+			case dice < 25:
+				c.Cut(roster.AtSite(lower.Site()), roster.AtSite(1-lower.Site())|Witness)
+			case dice < 50:
+				c.Heal()
+			case dice < 65:
+				c.Backup(all...)
+			case dice < 75:
+				c.Kill(lower, lower+1)
+				c.Start(lower, lower+1)
+			default:
+				c.RollBack(lower, lower+1, W)
+				c.Heal()
+				c.Cut(roster.AtSite(1-lower.Site()), roster.AtSite(lower.Site())|Witness)
+				c.Start(all...)
+			}
+			c.Run(c.oneOf(time.Second, 5*time.Second, 8*time.Second))
+		}
+		c.mend()
+		c.Run(10 * time.Second)
+		if _, ok := c.Primary(); !ok {
+			choice := all[c.random.IntN(int(W))]
+			for seat := range W {
+				// With no conflict, a sole site has lost its own commits, and the newest journal is best.
+				if n := c.nodes[seat]; !n.process.replica.InConflict() && n.disk.last().Compare(c.nodes[choice].disk.last()) > 0 {
+					choice = seat
+				}
+			}
+			if err := c.Force(choice); err != nil {
+				return err
+			}
+		}
+		current := func() bool {
+			return !slices.ContainsFunc(c.nodes[:W], func(n *node) bool { return !n.standing().Current(n.clock()) })
+		}
+		if !c.Until(30*time.Second, current) {
+			return errors.New("the grid did not recover")
+		}
+		for _, n := range c.nodes[:W] {
+			if ours := c.nodes[N1].disk; !startsWith(n.disk.records, ours.records[:ours.committed]) {
+				return fmt.Errorf("%s and N1 serve different histories", names[n.seat])
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// refusesSpace reports whether some primary would answer a create with ENOSPC.
+func (s story) refusesSpace() bool {
+	return slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return n.process != nil && n.standing().Full })
+}
+
+// settlesWith waits until just these servers are in sync, and sees that it lasts.
+func (s story) settlesWith(t *testing.T, seats ...roster.Seat) {
+	t.Helper()
+	settled := func() bool { return slices.Equal(slices.Collect(roster.InSync(s.Roster()).All()), seats) }
+	if !s.Until(2*site, settled) {
+		t.Fatalf("in sync are %b, want %v", s.Roster().InSync, seats)
+	}
+	s.Run(time.Second)
+	version := s.Roster().Version
+	if s.Run(10 * time.Second); s.Roster().Version != version {
+		t.Fatalf("the roster goes on changing: %v", s.Roster().Events)
+	}
+}
+
+func TestAServerWithAFullDiskStepsAsideAndNobodyIsRefused(t *testing.T) {
+	for seat := range roster.Servers.All() {
+		t.Run(names[seat], func(t *testing.T) {
+			tell(t, func(s story) {
+				s.FillDisks(true, seat)
+				if s.Until(server, s.refusesSpace) {
+					t.Fatal("new files were refused")
+				}
+				s.settlesWith(t, slices.Collect(roster.Servers.Without(seat).All())...)
+				s.saves(south, server, wire.BothSites)
+				s.FillDisks(false, seat)
+				s.recovers()
+			})
+		})
+	}
+}
+
+func TestFullDisksNeverCostASite(t *testing.T) {
+	tell(t, func(s story) {
+		for _, seat := range []roster.Seat{S1, N1, S2, N2} {
+			s.FillDisks(true, seat)
+			if s.Until(2*site, func() bool { return roster.InSync(s.Roster()).Sites() != wire.BothSites }) {
+				t.Fatalf("a site was dropped once %s was full", names[seat])
+			}
+			if refused, want := s.refusesSpace(), seat == S2 || seat == N2; refused != want {
+				t.Fatalf("once %s was full, refusing is %v", names[seat], refused)
+			}
+		}
+		s.settlesWith(t, N1, N2, S1, S2)
+		s.saves(south, server, wire.BothSites) // they stand for deletions here
+	})
+}
+
+func TestAFullServerReturnsWhenItsSiteNeedsIt(t *testing.T) {
+	tell(t, func(s story) {
+		s.FillDisks(true, N2)
+		s.settlesWith(t, N1, S1, S2)
+		s.Kill(S1, S2)
+		s.settlesWith(t, N1, N2)
+		if !s.refusesSpace() {
+			t.Fatal("new files are taken")
+		}
+	})
+}
+
+func TestChaosWithDisksThatFill(t *testing.T) {
+	for seed := range max(*seeds, 20) {
+		_, err := runChaos(*first+seed, nil, func(c *chaos) {
+			disk := c.nodes[c.random.IntN(int(W))].disk
+			disk.full, disk.suspect = c.chance(0.6), c.chance(0.2)
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", *first+seed, err)
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A node is a voter's machine.
+type node struct {
+	world   *World
+	seat    roster.Seat
+	rate    float64 // of its clock
+	disk    *disk
+	backup  *disk
+	stalled bool     // its journal's syncs do not finish
+	hung    bool     // and a write of the roster stops its process
+	process *process // nil while it is down
+
+	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
+}
+
+// A process is one life of a node's server, and the Host of its core.
+type process struct {
+	*node
+	began   time.Duration
+	replica *replica.Replica // or, at the witness:
+	voter   *roster.Voter
+
+	paused  bool
+	blocked bool // in a write of the roster: what it has sent since has yet to leave
+	backlog []func()
+	syncing bool
+	waiters []waiter
+	upkeep  *upkeep // nil unless it is primary
+}
+
+func (n *node) clock() time.Duration {
+	if n.process == nil {
+		return 0
+	}
+	return time.Second + time.Duration(float64(n.world.now-n.process.began)*n.rate)
+}
+
+func (n *node) standing() replica.Standing {
+	if n.process == nil || n.process.replica == nil {
+		return replica.Standing{}
+	}
+	return n.process.replica.Standing(n.clock())
+}
+
+func (n *node) recovering() bool {
+	if n.seat == W {
+		return n.process.voter.Recovering()
+	}
+	return n.process.replica.Recovering()
+}
+
+func (n *node) start() {
+	w := n.world
+	p := &process{node: n, began: w.now}
+	n.process = p
+	var err error
+	if boot, log := w.random.Uint64()|1, w.logger(n.seat); n.seat == W {
+		p.voter, err = roster.New(roster.Config{Seat: W, Boot: boot, Saved: n.disk.roster, Log: log}, p, n.clock())
+	} else {
+		p.replica, err = replica.New(replica.Config{Seat: n.seat, Boot: boot, Saved: n.disk.roster, Names: names, Log: log}, n.disk, p, n.clock())
+	}
+	if err != nil {
+		w.referee.fatalf("%s cannot start: %v", names[n.seat], err)
+	}
+	p.after(w.between(0, roster.Tick), p.tick)
+}
+
+// crash stops the process, and loses some of what it had not synced.
+func (n *node) crash() {
+	w, d := n.world, n.disk
+	n.process = nil
+	keep := d.synced + w.random.Uint64N(d.end()-d.synced+1)
+	n.disk = d.image(keep, max(d.first-1, d.committed-min(d.committed, w.random.Uint64N(4))))
+	w.referee.noteSynced(n.seat, n.disk)
+}
+
+// run does something in the process, when and if it is running.
+func (p *process) run(do func()) {
+	switch {
+	case p.process != p:
+	case p.paused:
+		p.backlog = append(p.backlog, do)
+	default:
+		do()
+		p.settle()
+	}
+}
+
+func (p *process) after(d time.Duration, do func()) { p.world.after(d, func() { p.run(do) }) }
+
+func (p *process) tick() {
+	if p.voter != nil {
+		p.voter.Tick(p.clock())
+	} else {
+		p.replica.Tick(p.clock())
+	}
+	p.after(roster.Tick, p.tick)
+}
+
+// settle follows up on whatever the core has just done.
+func (p *process) settle() {
+	w := p.world
+	if p.voter != nil {
+		if err := p.voter.Err(); err != nil {
+			w.referee.fatalf("the witness stopped: %v", err)
+		}
+		return
+	}
+	if err := p.replica.Err(); errors.Is(err, replica.ErrDiverged) && w.referee.forced {
+		w.notef("%s sets its journal aside", names[p.seat])
+		saved := p.disk.roster
+		p.disk = w.newDisk()
+		p.disk.roster = saved
+		p.start()
+		return
+	} else if err != nil {
+		w.referee.fatalf("%s stopped: %v", names[p.seat], err)
+	}
+	w.referee.inspect(p.node)
+	p.followOffice()
+	p.answerWaiters()
+	if !p.syncing && !p.stalled && p.disk.synced < p.disk.end() {
+		p.sync()
+	}
+}
+
+func (p *process) sync() {
+	w := p.world
+	delay := w.between(100*time.Microsecond, 3*time.Millisecond)
+	if w.chance(w.Weather.SlowSync) {
+		delay = w.between(0, 500*time.Millisecond)
+	}
+	epoch, seq := p.disk.Last()
+	p.syncing = true
+	p.after(delay, func() {
+		p.syncing = false
+		if p.disk.has(epoch, seq) {
+			p.disk.synced = max(p.disk.synced, seq)
+			w.referee.noteSynced(p.seat, p.disk)
+			p.replica.Synced(p.clock())
+		}
+	})
+}
+
+func (p *process) Send(to roster.Seat, m *wire.PeerMessage) {
+	if p.blocked {
+		p.run(func() { p.Send(to, m) })
+		return
+	}
+	p.world.carry(p.seat, to, func() {
+		if peer := p.world.nodes[to].process; peer != nil {
+			peer.run(func() { peer.step(m) })
+		}
+	})
+}
+
+func (p *process) step(m *wire.PeerMessage) {
+	if p.voter != nil {
+		p.voter.Step(p.clock(), m)
+	} else {
+		p.replica.Step(p.clock(), m)
+	}
+}
+
+func (p *process) SaveRoster(log *wire.RosterLog) error {
+	if p.hung {
+		p.paused, p.blocked = true, true
+	}
+	p.disk.roster = log
+	p.world.referee.noteRoster(p.seat, log.Base.Roster)
+	return nil
+}
+
+func (p *process) Fetch(follower roster.Seat, from uint64, _ int) {
+	records := p.disk.read(from)
+	p.after(p.world.between(0, 5*time.Millisecond), func() { p.replica.Fetched(p.clock(), follower, from, records) })
+}
+
+func (p *process) Restore(from roster.Seat) {
+	w, source := p.world, p.world.nodes[from]
+	p.disk.truncate(p.disk.committed)
+	state := source.disk.image(source.disk.committed, source.disk.committed)
+	p.after(w.between(10*time.Millisecond, time.Second), func() {
+		if source.process != nil && !w.cut[from][p.seat] && !w.cut[p.seat][from] && state.end() >= p.disk.end() {
+			state.roster, state.whole, state.first, state.retained = p.disk.roster, p.disk.whole, state.end()+1, p.disk.retained
+			*p.disk = *state
+			w.referee.noteSynced(p.seat, p.disk)
+		}
+		p.replica.Restored(p.clock())
+	})
+}
+
+func (p *process) OpenEpoch(r *wire.Roster) ([]byte, error) {
+	tx := kv.NewDraft(p.disk.view())
+	namespace.Format(tx, int64(p.world.now))
+	last, _ := p.disk.Last()
+	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
+	// The stores' first lives begin with the grid, so that their numbers are known.
+	for i := 0; i < storeCount && p.disk.end() == 0; i++ {
+		s := p.world.stores[i]
+		if _, err := catalog.Register(tx, s.name(), s.site(), &wire.RegisterStore{Boot: 1, Capacity: 1 << 40, Free: 1 << 40}); err != nil {
+			return nil, err
+		}
+	}
+	return tx.Changes(), nil
+}
+
+func (p *process) WallTime() time.Time { return time.Unix(0, int64(p.world.now)) }

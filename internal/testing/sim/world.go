@@ -1,0 +1,203 @@
+// Package sim runs the real roster, replication protocol, file system rules and
+// catalog under a simulated clock, network and disk, and checks the promises as it goes.
+//
+// Everything happens on one goroutine, in an order fixed by the seed, so a seed
+// replays a run exactly. The clocks drift, the network loses, repeats and reorders,
+// and the disks lose what was not synced and can be emptied or rolled back.
+// The stores also fill up and rot.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The seats, by their short names.
+const (
+	N1 roster.Seat = iota
+	N2
+	S1
+	S2
+	W
+)
+
+var names = [roster.Voters]string{"N1", "N2", "S1", "S2", "W"}
+
+// Weather is how badly the network and the disks behave short of a fault.
+type Weather struct {
+	Loss, Repeat float64 // shares of messages
+	Straggle     float64 // the share that is held up for as long as seconds
+	SlowSync     float64 // the share of syncs that take up to half a second
+}
+
+// A World is one simulated grid, with its clients.
+type World struct {
+	Weather Weather
+
+	now    time.Duration
+	events eventQueue
+	issued uint64
+	random *rand.Rand
+	trace  io.Writer
+	seal   *auth.Seal
+
+	nodes   [roster.Voters]*node
+	cut     [roster.Voters][roster.Voters]bool // from, to
+	stores  [storeCount]*store
+	clients []*client
+	quiet   bool // the clients start nothing new
+	referee referee
+	states  map[*wire.Record]*kv.Memory
+}
+
+// New starts a grid with empty disks. If trace is not nil, it gets the nodes' logs.
+func New(seed uint64, trace io.Writer) *World {
+	w := &World{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seal: auth.NewSeal(make([]byte, 32))}
+	w.referee, w.states = newReferee(w), map[*wire.Record]*kv.Memory{}
+	for seat := range roster.Seat(roster.Voters) {
+		w.nodes[seat] = &node{world: w, seat: seat, disk: w.newDisk(), rate: 0.975 + 0.05*w.random.Float64()}
+	}
+	for i := range w.stores {
+		w.stores[i] = newStore(w, i)
+	}
+	w.Start(N1, N2, S1, S2, W)
+	for i := range 4 {
+		w.clients = append(w.clients, newClient(w, i))
+	}
+	return w
+}
+
+// Run lets time pass, or stops at the first broken promise.
+func (w *World) Run(d time.Duration) { w.Until(d, func() bool { return false }) }
+
+// Until runs until done is true, for at most limit, and reports whether it was.
+func (w *World) Until(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for w.Err() == nil && !done() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			return false
+		}
+		next := heap.Pop(&w.events).(event)
+		w.now = next.at
+		next.do()
+	}
+	return w.Err() == nil
+}
+
+// Now returns the time since the world began.
+func (w *World) Now() time.Duration { return w.now }
+
+// Err returns the first promise that was broken.
+func (w *World) Err() error { return w.referee.err }
+
+// Digest sums up everything that clients were told, and when.
+func (w *World) Digest() uint64 { return w.referee.digest.Sum64() }
+
+func (w *World) after(d time.Duration, do func()) {
+	w.issued++
+	heap.Push(&w.events, event{at: w.now + d, order: w.issued, do: do})
+}
+
+func (w *World) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.random.Int64N(int64(hi-lo)))
+}
+
+func (w *World) chance(p float64) bool { return w.random.Float64() < p }
+
+// carry delivers something from one machine to another, or does not.
+func (w *World) carry(from, to roster.Seat, deliver func()) {
+	if w.cut[from][to] || w.chance(w.Weather.Loss) {
+		return
+	}
+	for again := true; again; again = w.chance(w.Weather.Repeat) {
+		delay := w.between(50*time.Microsecond, 500*time.Microsecond)
+		if from.Site() != to.Site() {
+			delay += 4500 * time.Microsecond
+		}
+		if w.chance(w.Weather.Straggle) {
+			delay += w.between(0, 4*time.Second)
+		}
+		w.after(delay, deliver)
+	}
+}
+
+func (w *World) notef(format string, args ...any) {
+	if w.trace != nil {
+		fmt.Fprintf(w.trace, "%9.3f  %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// logger returns a log whose lines go into the trace, with the simulated time.
+func (w *World) logger(seat roster.Seat) *slog.Logger {
+	if w.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(w.trace, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			switch a.Key {
+			case slog.TimeKey:
+				return slog.String("t", fmt.Sprintf("%.3f", w.now.Seconds()))
+			case slog.LevelKey:
+				return slog.String("node", names[seat])
+			}
+			return a
+		},
+	}))
+}
+
+// Primary returns the server that holds the write lease and takes changes.
+func (w *World) Primary() (roster.Seat, bool) {
+	for _, n := range w.nodes {
+		if n.standing().Writable {
+			return n.seat, true
+		}
+	}
+	return 0, false
+}
+
+// Role returns what a server can do for clients just now.
+func (w *World) Role(seat roster.Seat) wire.Standing_Role { return w.nodes[seat].standing().Role }
+
+// Roster returns the newest roster that has been committed.
+func (w *World) Roster() *wire.Roster { return w.referee.roster }
+
+// Healthy reports whether every voter is caught up and every server current.
+func (w *World) Healthy() bool {
+	for _, n := range w.nodes {
+		if n.process == nil || n.recovering() || n.seat != W && !n.standing().Current(n.clock()) {
+			return false
+		}
+	}
+	_, writable := w.Primary()
+	return writable && roster.InSync(w.Roster()) == roster.Servers
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q eventQueue) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+}
+func (q *eventQueue) Push(e any) { *q = append(*q, e.(event)) }
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}

@@ -31,6 +31,10 @@ func TestUsersAndTheirCredentials(t *testing.T) {
 	wantRefusal(t, g, "exists", "credential", "issue", "user/ada")
 	wantRefusal(t, g, "belongs to admin/admin", "credential", "renew", "user/admin")
 
+	wantRefusal(t, g, "knows no user/adda", "credential", "revoke", "user/adda")
+	wantRefusal(t, g, "knows no store/northgate-meta1", "credential", "revoke", "store/northgate-meta1")
+	wantRefusal(t, g, "serial abc123", "credential", "revoke", "user/ada", "abc123")
+	g.Run("credential", "revoke", "user/ada", "abc123", "--unlisted")
 	g.Run("credential", "revoke", "user/ada")
 	for _, site := range []string{gridtest.North, gridtest.South} {
 		wantRefusal(t, g, "revoked", "--credential=ada", "--site", site, "ls", "/")

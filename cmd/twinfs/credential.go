@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -32,12 +33,14 @@ func credentialCommand(a *app) *cobra.Command {
 			"The old one stays good until it expires or is revoked.",
 		Example: "  twinfs credential renew centre/harwell\n  twinfs credential renew store/northgate-store1",
 	})
+	var unlisted bool
 	revoke := a.registryCommand(&cobra.Command{
 		Use:     "revoke ROLE/NAME [SERIAL]",
 		Short:   "Refuse one of a holder's credentials from now on, or all that it has so far",
 		Example: "  twinfs credential revoke user/ada\n  twinfs credential revoke centre/harwell 5f3a9c0e71d2b844",
 		Args:    argCount(1, 2),
-	}, revokeCredential)
+	}, func(r *registry, args []string) error { return revokeCredential(r, args, unlisted) })
+	revoke.Flags().BoolVar(&unlisted, "unlisted", false, "accept a name or serial that the grid has no record of, such as one issued with --offline")
 	list := registryListing(a, &cobra.Command{
 		Use:     "list",
 		Short:   "List the credentials that were issued, renewed or revoked since the grid was made",
@@ -148,7 +151,7 @@ func (i issuance) checkFile(path, holder string) (site string, err error) {
 	return cmp.Or(i.site, old.Site), nil
 }
 
-func revokeCredential(r *registry, args []string) error {
+func revokeCredential(r *registry, args []string, unlisted bool) error {
 	op := &wire.AccountChange_Revoke{Holder: args[0]}
 	if len(args) > 1 {
 		// Other tools print a serial in capitals, with colons and leading zeros.
@@ -157,7 +160,69 @@ func revokeCredential(r *registry, args []string) error {
 			return fmt.Errorf("%q is not a serial; see `twinfs credential list`", args[1])
 		}
 	}
+	if !unlisted {
+		// Revoking what was mistyped would succeed, and leave the real credential good.
+		if err := checkKnown(r, op.Holder, op.Serial); err != nil {
+			return err
+		}
+	}
 	return r.change(&wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: op}})
+}
+
+// checkKnown makes sure that there is such a holder, and that it has the serial if one is given.
+func checkKnown(r *registry, holder, serial string) error {
+	role, name, _ := strings.Cut(holder, "/")
+	table, err := r.table(wire.AccountQuery_HOLDERS, "")
+	if err != nil {
+		return err
+	}
+	var serials []string
+	known := false
+	for _, h := range table.GetHolders() {
+		if h.Name == holder {
+			known = true
+			for _, c := range h.Certificates {
+				serials = append(serials, c.Serial)
+			}
+		}
+	}
+	// The credentials that a grid is made with are in no table.
+	if id, err := auth.Inspect(r.grid.Credential(name)); err == nil && id.Holder() == holder {
+		known, serials = true, append(serials, id.Serial)
+	}
+	if !known {
+		if known, err = exists(r, auth.Role(role), name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !known:
+		return fmt.Errorf("the grid knows no %s, so nothing was revoked; check the name, or give --unlisted", holder)
+	case serial != "" && !slices.Contains(serials, serial):
+		return fmt.Errorf("%s is not known to have the serial %s, so nothing was revoked; see `twinfs credential list`, or give --unlisted", holder, serial)
+	}
+	return nil
+}
+
+// exists reports whether the accounts or the configuration have a holder, whatever it was issued.
+func exists(r *registry, role auth.Role, name string) (bool, error) {
+	switch role {
+	case auth.RoleUser:
+		table, err := r.table(wire.AccountQuery_USERS, "")
+		return slices.ContainsFunc(table.GetUsers(), func(u *wire.User) bool { return u.Name == name }), err
+	case auth.RoleCentre:
+		table, err := r.table(wire.AccountQuery_CENTRES, "")
+		return slices.ContainsFunc(table.GetCentres(), func(c *wire.Centre) bool { return c.Name == name }), err
+	case auth.RoleAdmin:
+		return name == config.Admin, nil
+	case auth.RoleGuest:
+		return name == config.Guest, nil
+	case auth.RoleGateway:
+		_, listed := r.grid.Gateway(name)
+		return listed, nil
+	}
+	node, listed := r.grid.Node(name)
+	return listed && node.Role == string(role), nil
 }
 
 type credentialRow struct {

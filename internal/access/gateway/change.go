@@ -159,10 +159,23 @@ func (x *exchange) remove() error {
 	case err != nil:
 		return err
 	case info.IsDir():
-		err = x.grid.RemoveAll(x.ctx, x.path)
+		err = x.removeTree(x.path)
 	default:
 		err = x.grid.RemoveVersion(x.ctx, x.path, version)
 	}
 	x.w.WriteHeader(http.StatusNoContent)
 	return err
+}
+
+func (x *exchange) removeTree(p string) error {
+	return x.onTree(func() error { return x.grid.RemoveAll(x.ctx, p) })
+}
+
+// onTree does work on a whole tree, when the user's turn for that has come.
+func (x *exchange) onTree(work func() error) error {
+	if err := x.account.trees.Acquire(x.ctx, 1); err != nil {
+		return err
+	}
+	defer x.account.trees.Release(1)
+	return work()
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -10,9 +9,8 @@ import (
 	"path"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -80,7 +78,7 @@ func (x *exchange) move() error {
 	o := client.RenameOptions{NoReplace: !to.overwrite, IfVersion: version}
 	err = x.grid.RenameWith(x.ctx, from, to.path, o)
 	if to.old != nil && (errors.Is(err, wire.NotEmpty) || errors.Is(err, wire.IsDirectory) || errors.Is(err, wire.NotDirectory)) {
-		if err = x.grid.RemoveAll(x.ctx, to.path); err == nil {
+		if err = x.removeTree(to.path); err == nil {
 			err = x.grid.RenameWith(x.ctx, from, to.path, o)
 		}
 	}
@@ -90,17 +88,17 @@ func (x *exchange) move() error {
 	return cmp.Or(err, x.made(to.old != nil))
 }
 
+// copy is a plain `twinfs cp -r`, but to the very name, and in place of whatever has it.
 func (x *exchange) copy() error {
 	info, version, err := x.source(x.grid.Stat)
-	switch depth := x.Header.Get("Depth"); {
-	case err != nil:
+	if err != nil {
 		return err
-	case depth != "" && depth != "0" && depth != "infinity":
-		return refuse(http.StatusBadRequest, "send Depth: 0 or Depth: infinity")
-	case info.IsDir():
-		return x.copyDirectory(info, depth != "0")
 	}
-	from, err := x.resolve(x.path)
+	depth := x.Header.Get("Depth")
+	if depth != "" && depth != "0" && depth != "infinity" {
+		return refuse(http.StatusBadRequest, "send Depth: 0 or Depth: infinity")
+	}
+	from, err := x.realSource(info)
 	if err != nil {
 		return err
 	}
@@ -108,125 +106,69 @@ func (x *exchange) copy() error {
 	if err != nil {
 		return err
 	}
-	f, info, err := openCurrent(x.ctx, x.grid.Dir, from)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	if version != (client.Version{}) && info.Version() != version {
-		return errPrecondition
-	}
-	o := client.PutOptions{Exclusive: !to.overwrite}
-	if to.old == nil || to.old.IsDir() {
-		o.Mode = info.Mode().Perm()
-	}
-	if to.old != nil && to.old.IsDir() {
-		if err := x.grid.RemoveAll(x.ctx, to.path); err != nil {
+	if to.old != nil && (to.old.IsDir() || info.IsDir()) {
+		// Nothing gives way to a source that cannot be read.
+		if err := x.checkReadable(from, info); err != nil {
+			return err
+		}
+		if err := x.removeTree(to.path); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(creating(x.grid.Put(x.ctx, to.path, f, o), o.Exclusive), x.made(to.old != nil))
+	job := treecopy.New(x.grid, treecopy.Options{Recursive: true, Width: copiesAtOnce, Admit: admitter(version, depth != "0")})
+	work := func() error {
+		return job.CopyAs(x.ctx, treecopy.Scheme+from, treecopy.Scheme+to.path, to.overwrite && !info.IsDir())
+	}
+	if info.IsDir() {
+		err = x.onTree(work)
+	} else {
+		err = work()
+	}
+	return cmp.Or(creating(err, !to.overwrite), x.made(to.old != nil))
 }
 
-// openCurrent refuses a stale source: its copy would carry no flag.
-func openCurrent(ctx context.Context, dir *client.Dir, name string) (*client.File, *client.Info, error) {
-	f, err := dir.Open(ctx, name)
+// realSource returns the source's path, with no link in it that leads to a directory.
+func (x *exchange) realSource(info *client.Info) (string, error) {
+	if !info.IsDir() {
+		return x.resolve(x.path)
+	}
+	dir, err := x.grid.OpenDir(x.ctx, x.path)
 	if err != nil {
-		return nil, nil, err
+		return "", err
 	}
-	info, err := f.Stat()
-	if err == nil && info.Stale() {
-		err = client.ErrStale
-	}
-	if err != nil {
-		f.Close()
-		return nil, nil, err
-	}
-	return f, info, nil
+	return dir.Path(), nil
 }
 
-func (x *exchange) copyDirectory(info *client.Info, withContents bool) error {
-	from, err := x.grid.OpenDir(x.ctx, x.path)
-	if err != nil {
-		return err
-	}
-	to, err := x.destination(from.Path())
-	if err != nil {
-		return err
-	}
-	if to.old != nil {
-		for _, err = range from.ReadDir(x.ctx, ".") { // nothing gives way to a source that cannot be read
-			break
-		}
+func (x *exchange) checkReadable(p string, info *client.Info) error {
+	if !info.IsDir() {
+		f, err := x.grid.Open(x.ctx, p)
 		if err != nil {
 			return err
 		}
-		if err := x.grid.RemoveAll(x.ctx, to.path); err != nil {
-			return err
-		}
+		return f.Close()
 	}
-	made, err := makeLike(x.ctx, x.grid.Dir, to.path, info)
-	if err != nil || !withContents {
-		return cmp.Or(creating(err, !to.overwrite), x.made(to.old != nil))
-	}
-	files, ctx := errgroup.WithContext(x.ctx)
-	files.SetLimit(copiesAtOnce + 1)
-	files.Go(func() error { return copyTree(ctx, files, from, made, maxCopyDepth) })
-	return cmp.Or(files.Wait(), x.made(to.old != nil))
-}
-
-func makeLike(ctx context.Context, parent *client.Dir, name string, like *client.Info) (*client.Dir, error) {
-	if err := parent.Mkdir(ctx, name, like.Mode().Perm()|0o700); err != nil {
-		return nil, err
-	}
-	return parent.OpenDir(ctx, name)
-}
-
-// copyTree copies symbolic links as they are, and passes over special files.
-func copyTree(ctx context.Context, files *errgroup.Group, from, to *client.Dir, depth int) error {
-	if depth == 0 {
-		return refuse(http.StatusForbidden, "the tree is too deep to copy over HTTP; use `twinfs cp`")
-	}
-	for info, err := range from.ReadDir(ctx, ".") {
-		switch {
-		case err != nil:
-			return err
-		case info.Stale():
-			return client.ErrStale
-		case !info.IsDir():
-			files.Go(func() error { return copyEntry(ctx, from, to, info) })
-			continue
-		}
-		source, err := from.OpenDir(ctx, info.Name())
-		if err != nil {
-			return err
-		}
-		made, err := makeLike(ctx, to, info.Name(), info)
-		if err != nil {
-			return err
-		}
-		if err := copyTree(ctx, files, source, made, depth-1); err != nil {
-			return err
-		}
+	for _, err := range x.grid.ReadDir(x.ctx, p) {
+		return err
 	}
 	return nil
 }
 
-func copyEntry(ctx context.Context, from, to *client.Dir, info *client.Info) error {
-	if info.Type() == fs.ModeSymlink {
-		target, err := from.Readlink(ctx, info.Name())
-		if err != nil {
-			return err
+// admitter decides what a COPY takes. It passes over special files, which HTTP cannot show.
+func admitter(version client.Version, withContents bool) func(*client.Info, int) error {
+	return func(source *client.Info, depth int) error {
+		special := source.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0
+		switch {
+		case source.Stale(): // its copy would carry no flag
+			return client.ErrStale
+		case depth == 0 && version != (client.Version{}) && source.Version() != version:
+			return errPrecondition
+		case depth == 0 && special:
+			return wire.Errorf(wire.NotSupported, "not a regular file")
+		case depth > 0 && (special || !withContents):
+			return treecopy.ErrSkip
+		case depth >= maxCopyDepth && source.IsDir():
+			return refuse(http.StatusForbidden, "the tree is too deep to copy over HTTP; use `twinfs cp`")
 		}
-		return to.Symlink(ctx, target, info.Name())
-	}
-	if !info.Mode().IsRegular() {
 		return nil
 	}
-	f, opened, err := openCurrent(ctx, from, info.Name())
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return to.Put(ctx, info.Name(), f, client.PutOptions{Mode: opened.Mode().Perm(), Exclusive: true})
 }

@@ -8,8 +8,9 @@
 //   - A response's body, ETag and digests are all of one generation.
 //   - A condition on a file is checked again by the primary, in the change itself.
 //   - Nothing that a user has stored is ever shown as a page.
+//   - Work that can be far larger than its request is limited for each user.
 //
-// There is one lock, pool.mu, and it is never held while waiting.
+// No lock is held while waiting, or while taking another.
 package gateway
 
 import (
@@ -32,6 +33,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/auth/token/pass"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -79,7 +81,8 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	s := &server{pool: newPool(dialer, o.MaxClients), log: o.Log}
+	arrivals := newArrivals(dialer.Cred, pass.Follow(dialer.Grid, o.Log))
+	s := &server{pool: newPool(dialer, o.MaxClients, arrivals), log: o.Log}
 	web := &http.Server{
 		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),

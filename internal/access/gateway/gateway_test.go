@@ -39,7 +39,7 @@ func TestNoFailureReadsAsSomethingMoreCertain(t *testing.T) {
 }
 
 func TestOnlyIdleVisitorsGiveWay(t *testing.T) {
-	p := newPool(nil, userClients+1)
+	p := newPool(nil, userClients+1, nil)
 	arrive := func(user string) (v, loser *visitor, err error) {
 		v = &visitor{account: &account{name: user}, requests: 1, used: time.Now()}
 		loser, err = p.seat(v)

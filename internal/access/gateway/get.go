@@ -37,16 +37,38 @@ func (x *exchange) get() error {
 	if err := x.flag(info.Stale()); err != nil {
 		return err
 	}
-	if digests := wanted(x.Header); digests != nil {
-		if _, err := io.CopyBuffer(discard{}, summing(io.NewSectionReader(f, 0, info.Size()), digests), make([]byte, 256<<10)); err != nil {
-			return err
-		}
-		x.w.report(digests)
+	if err := x.sum(f, info); err != nil {
+		return err
 	}
 	if strings.Count(x.Header.Get("Range"), ",") >= maxRanges {
 		x.Header.Del("Range")
 	}
 	return x.send(info, f)
+}
+
+// Holes cost their owner nothing, and reading them waits for nothing. So these bound what
+// one user's digests can take of a processor for them.
+const (
+	holeRate = 64 << 20 // bytes a second
+	maxHoles = 4 << 30  // in one file
+)
+
+// sum reports the digests that were asked for. Both RFCs let a server leave them out.
+func (x *exchange) sum(f *client.File, info *client.Info) error {
+	digests, holes := wanted(x.Header), info.Size()-info.Stored()
+	if digests == nil || holes > maxHoles {
+		return nil
+	}
+	for ; holes > 0; holes -= holeRate {
+		if err := x.account.holes.WaitN(x.ctx, int(min(holes, holeRate))); err != nil {
+			return err
+		}
+	}
+	if _, err := io.CopyBuffer(discard{}, summing(io.NewSectionReader(f, 0, info.Size()), digests), make([]byte, 256<<10)); err != nil {
+		return err
+	}
+	x.w.report(digests)
+	return nil
 }
 
 // discard is io.Discard without its small reads.
@@ -151,7 +173,7 @@ func (x *exchange) gather(l *listing) error {
 		name := info.Name()
 		if info.Type() == fs.ModeSymlink {
 			info, err = x.grid.Stat(x.ctx, path.Join(x.path, name))
-			if missing(err) || errors.Is(err, wire.AccessDenied) {
+			if leadsNowhere(err) {
 				continue
 			} else if err != nil {
 				return err
@@ -162,6 +184,12 @@ func (x *exchange) gather(l *listing) error {
 		}
 	}
 	return nil
+}
+
+// leadsNowhere reports whether a failure to follow a link is the link's own. Anyone who
+// may write a directory can put such a link there.
+func leadsNowhere(err error) bool {
+	return missing(err) || errors.Is(err, wire.AccessDenied) || errors.Is(err, wire.NameTooLong) || errors.Is(err, wire.Gone)
 }
 
 func missing(err error) bool {

@@ -10,7 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/auth/token/pass"
@@ -28,12 +30,11 @@ const (
 	userRequests = 64
 	userClients  = 16 // one for each token or certificate
 	userEntries  = 250_000
+	userTrees    = 4        // being copied or deleted; further requests wait
 	clientMemory = 16 << 20 // of uploads; more goes to temporary files
 )
 
 const (
-	// maxArrivals bounds the proofs that are being checked, which anyone can send.
-	maxArrivals  = 64
 	arrivalLimit = 15 * time.Second
 	idleLimit    = time.Minute
 )
@@ -43,6 +44,12 @@ type account struct {
 	name     string
 	requests int          // guarded by pool.mu
 	entries  atomic.Int64 // of listings that are held in memory
+	trees    *semaphore.Weighted
+	holes    *rate.Limiter // bytes of them that go into digests
+}
+
+func newAccount(name string) *account {
+	return &account{name: name, trees: semaphore.NewWeighted(userTrees), holes: rate.NewLimiter(holeRate, holeRate)}
 }
 
 // A visitor is the client that acts for one token or certificate.
@@ -60,16 +67,16 @@ type visitor struct {
 type pool struct {
 	dialer      *transport.Dialer
 	maxVisitors int
-	arrivals    singleflight.Group
-	checking    chan struct{}
+	admissions  singleflight.Group
+	arrivals    *arrivals
 
 	mu       sync.Mutex
 	visitors []*visitor
 	closed   bool
 }
 
-func newPool(dialer *transport.Dialer, maxVisitors int) *pool {
-	return &pool{dialer: dialer, maxVisitors: maxVisitors, checking: make(chan struct{}, maxArrivals)}
+func newPool(dialer *transport.Dialer, maxVisitors int, arrivals *arrivals) *pool {
+	return &pool{dialer: dialer, maxVisitors: maxVisitors, arrivals: arrivals}
 }
 
 // Ready implements monitor.Subject. A gateway is of use even at a cut-off site.
@@ -94,7 +101,8 @@ func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*visitor, error) {
 	// Other requests may share the arrival, so this one's end must not cancel it.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), arrivalLimit)
 	defer cancel()
-	if _, err, _ := p.arrivals.Do(digest, func() (any, error) { return nil, p.admit(ctx, digest, proof) }); err != nil {
+	admit := func() error { return p.admit(ctx, digest, proof) }
+	if _, err, _ := p.admissions.Do(digest, func() (any, error) { return nil, p.arrivals.inTurn(ctx, proof, admit) }); err != nil {
 		return nil, err
 	}
 	if v, err := p.claim(digest); v != nil || err != nil {
@@ -129,12 +137,6 @@ func (p *pool) leave(v *visitor) {
 }
 
 func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) error {
-	select {
-	case p.checking <- struct{}{}:
-		defer func() { <-p.checking }()
-	case <-ctx.Done():
-		return errCrowded
-	}
 	dialer, err := pass.Dialer(ctx, p.dialer, func(context.Context) (*wire.Proof, error) { return proof, nil })
 	if err != nil {
 		return err
@@ -147,7 +149,7 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err != nil {
 		return err
 	}
-	loser, err := p.seat(&visitor{proof: digest, expires: id.Expires, account: &account{name: id.Account()}, client: c, used: time.Now()})
+	loser, err := p.seat(&visitor{proof: digest, expires: id.Expires, account: newAccount(id.Account()), client: c, used: time.Now()})
 	if loser != nil {
 		loser.client.Close()
 	}

@@ -12,8 +12,6 @@ import (
 	"context"
 	"crypto/x509"
 	"log/slog"
-	"os"
-	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -36,16 +34,12 @@ const (
 type Desk struct {
 	wire.UnimplementedPassesServer
 
-	cred   *auth.Credential
-	admit  func(auth.Identity) error
-	clocks Clocks
-	log    *slog.Logger
-	tokens token.Verifier
-	places chan struct{}
-
-	mu   sync.Mutex
-	grid *config.Grid
-	read time.Time // when the file that grid came from was written
+	cred     *auth.Credential
+	admit    func(auth.Identity) error
+	clocks   Clocks
+	tokens   token.Verifier
+	places   chan struct{}
+	settings *Settings
 }
 
 // Clocks are a metadata server's time of day, and the steady clock that its passes end by.
@@ -57,7 +51,7 @@ type Clocks struct {
 // NewDesk returns a desk that signs with a metadata server's credential. Admit
 // refuses whoever is unknown or revoked.
 func NewDesk(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, clocks Clocks, log *slog.Logger) *Desk {
-	d := &Desk{grid: grid, cred: cred, admit: admit, clocks: clocks, log: log, places: make(chan struct{}, maxAtOnce)}
+	d := &Desk{settings: Follow(grid, log), cred: cred, admit: admit, clocks: clocks, places: make(chan struct{}, maxAtOnce)}
 	d.tokens.Wall = clocks.Wall
 	return d
 }
@@ -102,7 +96,7 @@ func (d *Desk) redeem(ctx context.Context, peer auth.Identity, proof *wire.Proof
 
 // identify returns whom a proof stands for, with the life that the proof has left.
 func (d *Desk) identify(ctx context.Context, peer auth.Identity, proof *wire.Proof) (auth.Identity, error) {
-	grid := d.configuration()
+	grid := d.settings.Current()
 	if proof.Token != "" {
 		return d.tokens.Verify(ctx, grid, proof.Token)
 	}
@@ -121,22 +115,4 @@ func (d *Desk) identify(ctx context.Context, peer auth.Identity, proof *wire.Pro
 	}
 	id.Term.Life = id.Expires.Sub(d.clocks.Wall())
 	return id, err
-}
-
-// configuration follows the file, so that issuers and their users change with no
-// restart. A file with a mistake in it changes nothing.
-func (d *Desk) configuration() *config.Grid {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	info, err := os.Stat(d.grid.Path())
-	if err != nil || info.ModTime().Equal(d.read) {
-		return d.grid
-	}
-	d.read = info.ModTime()
-	if grid, err := config.Load(d.grid.Path()); err != nil {
-		d.log.Warn("keeping the old issuers and gateways", "error", err)
-	} else if grid.ID == d.grid.ID {
-		d.grid = grid
-	}
-	return d.grid
 }

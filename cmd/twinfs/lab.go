@@ -100,7 +100,7 @@ func (v *labVerbs) onDisks(name, short string, act func(*lab.Remote, context.Con
 
 func (v *labVerbs) cut() *cobra.Command {
 	var oneWay bool
-	cmd := v.verb("cut A B", "Silence the path between two of northgate, southmere and witness", 2, 2,
+	cmd := v.verb("cut A B", "Silence the path between two of northgate, southmere, witness and centre", 2, 2,
 		func(ctx context.Context, r *lab.Remote, args []string) error {
 			return r.Cut(ctx, args[0], args[1], oneWay)
 		})

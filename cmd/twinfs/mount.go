@@ -15,6 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 func init() { register(groupNodes, mountCommand) }
@@ -25,6 +26,7 @@ type mountFlags struct {
 	spool   string
 	metrics string
 	detach  bool
+	place   string
 }
 
 func mountCommand(a *app) *cobra.Command {
@@ -48,6 +50,8 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
 	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
 	flags.MarkHidden("detach")
+	flags.StringVar(&f.place, lab.PlaceFlag, "", "where on a lab's link the mount is, if not at its site")
+	flags.MarkHidden(lab.PlaceFlag)
 	return cmd
 }
 
@@ -59,6 +63,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if err != nil {
 		return err
 	}
+	dialer.Place = f.place
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
 	procs.WidenDescriptors()
 	defer procs.Fit(1)()

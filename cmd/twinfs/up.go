@@ -53,6 +53,7 @@ emulated link. Run again on the same folder, the grid resumes with its data.`,
 	flags.StringVar(&o.Dir, "dir", defaultLabDir, "the folder that holds the whole grid")
 	flags.IntVar(&o.Stores, "stores", lab.DefaultStores, "stores at each site")
 	flags.IntVar(&o.Mounts, "mounts", 1, "mounts at each site")
+	flags.IntVar(&o.Centres, "centres", 0, "mounts at a computing centre, which is one --rtt from each site")
 	flags.StringArrayVar(&o.Tuning, "set", nil, "put `KEY=VALUE` in the configuration's tuning, as in grace=2s")
 	linkFlags(cmd, &o.Link)
 	return cmd
@@ -104,7 +105,7 @@ func printReady(w io.Writer, grid *config.Grid, mounts []string) {
 	if len(mounts) > 0 {
 		steps = append(steps,
 			"echo hello > "+shellPath(mounts[0]+"/hello"),
-			"cat "+shellPath(mounts[len(mounts)/2]+"/hello"))
+			"cat "+shellPath(mounts[len(mounts)-1]+"/hello"))
 	} else {
 		steps = append(steps, "echo hello > hello", program+" cp hello twinfs:/", program+" cat --site "+grid.Sites[1]+" /hello")
 	}

@@ -89,7 +89,8 @@ func (g *Grid) TryUp(flags ...string) error {
 	if len(flags) > 0 {
 		g.flags = flags
 	}
-	if !slices.Contains(g.flags, "--mounts=0") {
+	atCentre := func(flag string) bool { return strings.HasPrefix(flag, "--centres") }
+	if !slices.Contains(g.flags, "--mounts=0") || slices.ContainsFunc(g.flags, atCentre) {
 		NeedFUSE(g.t)
 	}
 	g.launch()
@@ -198,7 +199,7 @@ func (g *Grid) finish() {
 	}
 }
 
-// Mount returns the path of a mount: "northgate", "northgate-2", and so on.
+// Mount returns the path of a mount: "northgate", "northgate-2", "centre", and so on.
 func (g *Grid) Mount(name string) string { return filepath.Join(g.Dir, "mnt", name) }
 
 // Disk returns the folder that is a node's whole disk.

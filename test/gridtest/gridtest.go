@@ -28,6 +28,7 @@ const (
 	North   = "northgate"
 	South   = "southmere"
 	Witness = "witness"
+	Centre  = "centre" // only with --centres; it has mounts and no servers
 )
 
 // Patience is how long a test waits for anything before it fails.

@@ -135,7 +135,9 @@ func Peer(ctx context.Context) auth.Identity {
 type Dialer struct {
 	Grid *config.Grid
 	Cred *auth.Credential
-	Site string // where this process is
+	Site string // where this process is, or the site that it prefers
+	// Place is where on the emulated link the process is, if that is at neither site.
+	Place string
 
 	class  Class
 	idle   func() bool
@@ -248,7 +250,7 @@ func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) 
 		to = d.Grid.Current(to)
 	}
 	dialer := net.Dialer{Timeout: dialTimeout}
-	from := cmp.Or(d.Site, d.Grid.Sites[0])
+	from := cmp.Or(d.Place, d.Site, d.Grid.Sites[0])
 	if d.Grid.Link == "" || from == to.Site {
 		return dialer.DialContext(ctx, "tcp", to.Address)
 	}

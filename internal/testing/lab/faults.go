@@ -126,7 +126,7 @@ func startAll(processes []*process) (map[*process]*life, error) {
 
 func (l *lab) cut(from, to string, oneWay bool) error {
 	if err := l.link.Cut(from, to); err != nil {
-		return fmt.Errorf("%w; name two of %s, %s and witness", err, l.grid.Sites[0], l.grid.Sites[1])
+		return fmt.Errorf("%w; name two of %s, %s, witness and, with --centres, centre", err, l.grid.Sites[0], l.grid.Sites[1])
 	}
 	if oneWay {
 		return nil

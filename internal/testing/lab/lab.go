@@ -49,17 +49,23 @@ const (
 	DefaultStores = 3
 	maxPerSite    = 256
 
+	// Centre is the place of the mounts that are at neither site.
+	Centre = "centre"
+	// PlaceFlag tells `twinfs mount` that it is there.
+	PlaceFlag = "lab-place"
+
 	// stopPatience is how long a process has to end in good order.
 	stopPatience = 8 * time.Second
 )
 
 // Options say what grid to run.
 type Options struct {
-	Dir    string
-	Link   link.Conditions
-	Stores int      // at each site; zero keeps what the grid has
-	Mounts int      // at each site
-	Tuning []string // KEY=VALUE; kept in the grid's configuration
+	Dir     string
+	Link    link.Conditions
+	Stores  int      // at each site; zero keeps what the grid has
+	Mounts  int      // at each site
+	Centres int      // mounts at Centre
+	Tuning  []string // KEY=VALUE; kept in the grid's configuration
 	// Out gets the lines that a person watches.
 	Out io.Writer
 	// Ready is called once, when everything is serving.
@@ -69,6 +75,9 @@ type Options struct {
 func (o Options) validate() error {
 	if o.Stores < 0 || o.Stores > maxPerSite || o.Mounts < 0 || o.Mounts > maxPerSite {
 		return fmt.Errorf("a site can have 1 to %d stores and 0 to %[1]d mounts", maxPerSite)
+	}
+	if o.Centres < 0 || o.Centres > maxPerSite {
+		return fmt.Errorf("the centre can have 0 to %d mounts", maxPerSite)
 	}
 	return o.Link.Validate()
 }
@@ -138,9 +147,13 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 	if err != nil {
 		return nil, err
 	}
+	places := []string{grid.Sites[0], grid.Sites[1], config.WitnessSite}
+	if o.Centres > 0 {
+		places = append(places, Centre)
+	}
 	l := &lab{
 		grid: grid, direct: direct, out: o.Out, crashes: make(chan error, 1),
-		link: link.New([]string{grid.Sites[0], grid.Sites[1], config.WitnessSite}, o.Link),
+		link: link.New(places, o.Link),
 	}
 	for _, n := range grid.Nodes {
 		p := l.newProcess(n.Name, n.Site, n.Role, n.Name)
@@ -158,30 +171,49 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 		p.web, p.metrics = w.Address, w.Metrics
 		l.gateways = append(l.gateways, p)
 	}
-	if o.Mounts > 0 {
-		if err := CheckFUSE(filepath.Join(grid.Dir, mountsDir)); err != nil {
-			l.printf("running without mounts, since FUSE does not work here: %v", err)
-			o.Mounts = 0
-		}
-	}
-	for _, site := range grid.Sites {
-		for i := range o.Mounts {
-			name, folder := site+"-mount", site
-			if i > 0 {
-				name, folder = name+strconv.Itoa(i+1), folder+"-"+strconv.Itoa(i+1)
-			}
-			point := filepath.Join(grid.Dir, mountsDir, folder)
-			metrics, err := reserved.Any()
-			if err != nil {
-				return nil, err
-			}
-			p := l.newProcess(name, site, "mount", point, "--site", site, "--credential", config.Admin, "--metrics", metrics)
-			p.mountPoint, p.metrics = point, metrics
-			l.mounts = append(l.mounts, p)
-		}
+	if err := l.addMounts(o, reserved); err != nil {
+		return nil, err
 	}
 	l.router = metaclient.New(metaclient.Options{Dialer: direct})
 	return l, nil
+}
+
+func (l *lab) addMounts(o Options, reserved *ports.Set) error {
+	if o.Mounts+o.Centres == 0 {
+		return nil
+	}
+	if err := CheckFUSE(filepath.Join(l.grid.Dir, mountsDir)); err != nil {
+		l.printf("running without mounts, since FUSE does not work here: %v", err)
+		return nil
+	}
+	var errs []error
+	for _, site := range l.grid.Sites {
+		for i := range o.Mounts {
+			errs = append(errs, l.addMount(site, i, reserved, "--site", site))
+		}
+	}
+	for i := range o.Centres { // they prefer each site in turn
+		errs = append(errs, l.addMount(Centre, i, reserved, "--site", l.grid.Sites[i%2], "--"+PlaceFlag, Centre))
+	}
+	return cmp.Or(errs...)
+}
+
+// addMount adds the mount that has the given index among those at its place.
+func (l *lab) addMount(place string, index int, reserved *ports.Set, flags ...string) error {
+	name, folder := place+"-mount", place
+	if index > 0 {
+		name, folder = name+strconv.Itoa(index+1), folder+"-"+strconv.Itoa(index+1)
+	}
+	point := filepath.Join(l.grid.Dir, mountsDir, folder)
+	metrics, err := reserved.Any()
+	if err != nil {
+		return err
+	}
+	args := append([]string{"mount", point, "--credential", config.Admin, "--metrics", metrics}, flags...)
+	p := l.newProcess(name, place, args...)
+	p.mountPoint, p.metrics = point, metrics
+	l.mounts = append(l.mounts, p)
+	return nil
 }
 
 // clients returns the processes that keep no data, and outlive their site's servers.

@@ -38,7 +38,7 @@ func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transp
 		return nil, err
 	}
 	ctx = context.WithoutCancel(ctx) // for the renewals
-	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site}, nil
+	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, nil
 }
 
 type answer struct {

@@ -93,7 +93,7 @@ func remap(e *exam, maker *door, dir string) {
 // saveMapped requires that a new mapping shows the last save, and that msync alone makes the next.
 func (e *exam) saveMapped(path string, old version) (version, bool) {
 	d, mount := e.anyMount()
-	v := version{versions.Add(1), old.size}
+	v := versionOfSize(old.size)
 	var mapping []byte
 	var f *os.File
 	defer func() { unix.Munmap(mapping); f.Close() }()
@@ -185,7 +185,7 @@ func crowd(e *exam, maker *door, dir string) {
 	var winner atomic.Pointer[func()]
 	for _, d := range e.doors {
 		savers.Go(func() {
-			path, v := dir+"/"+d.name, version{versions.Add(1), size}
+			path, v := dir+"/"+d.name, versionOfSize(size)
 			switch err := e.change(d, "saving "+path, syscall.EDQUOT, func() error { return d.Save(path, v.bytes(), false) }); {
 			case err == nil:
 				won.Add(1)
@@ -193,8 +193,8 @@ func crowd(e *exam, maker *door, dir string) {
 				winner.Store(new(func() { e.overwriteAtLimit(path, v, byBytes) }))
 			case !errors.Is(err, syscall.EDQUOT):
 				unknown.Add(1)
-			case byBytes && d.kind == "mount":
-				e.settle(path, version{}, version{number: v.number}) // open may have made it
+			case byBytes:
+				e.settle(path, leftBy(d, version{}, v, err)...)
 			default:
 				e.settle(path, version{})
 			}
@@ -209,20 +209,18 @@ func crowd(e *exam, maker *door, dir string) {
 }
 
 func (e *exam) overwriteAtLimit(path string, old version, byBytes bool) {
-	d, v, fits := pick(e.doors), version{versions.Add(1), old.size}, !byBytes || rand.N(2) == 0
+	d, v, fits := pick(e.doors), versionOfSize(old.size), !byBytes || rand.N(2) == 0
 	var expected error
 	if !fits {
 		v.size, expected = v.size+1, syscall.EDQUOT
 	}
-	e.settle(path, old, v)
-	switch err := e.change(d, "overwriting "+path, expected, func() error { return d.Save(path, v.bytes(), false) }); {
-	case err == nil && !fits:
+	err := e.change(d, "overwriting "+path, expected, func() error { return d.Save(path, v.bytes(), false) })
+	possible := leftBy(d, old, v, err)
+	e.settle(path, possible...)
+	if err == nil && !fits {
 		e.violation("%s grew %s past its quota", d.name, path)
-	case err == nil:
-		e.settle(path, v)
-	case errors.Is(err, syscall.EDQUOT):
-		e.settle(path, old)
-		e.expect(pick(e.doors), path, "after a refused save by "+d.name, old)
+	} else if errors.Is(err, syscall.EDQUOT) {
+		e.expect(pick(e.doors), path, "after a refused save by "+d.name, possible...)
 	}
 }
 

@@ -24,7 +24,7 @@ func TestMarksAndCountsAreRightStraightAfterAClose(t *testing.T) {
 				count := 0
 				for _, d := range e.doors {
 					for _, size := range []int{16, 4096, 200 << 10} {
-						path, v := fmt.Sprint(prefix, d.name, size), version{versions.Add(1), size}
+						path, v := fmt.Sprint(prefix, d.name, size), versionOfSize(size)
 						e.change(d, "saving "+path, nil, func() error { return d.Save(path, v.bytes(), false) })
 						saved[path], count = v, count+countEach
 						wantMark(path, mark)

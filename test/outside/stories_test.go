@@ -1,6 +1,7 @@
 package outside
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -56,16 +58,7 @@ func (e *exam) mkdir(d *door, path string) bool {
 func (e *exam) save(d *door, path string, old version) (version, bool) {
 	v := newVersion()
 	err := e.change(d, "saving "+path, nil, func() error { return d.Save(path, v.bytes(), false) })
-	possible := []version{v}
-	if errors.Is(err, syscall.EROFS) {
-		possible = []version{old}
-	} else if err != nil {
-		possible = []version{old, v}
-	}
-	if err != nil && old == (version{}) && d.kind == "mount" {
-		possible = append(possible, version{number: v.number}) // open made it, empty
-	}
-	e.settle(path, possible...)
+	e.settle(path, leftBy(d, old, v, err)...)
 	return v, err == nil
 }
 
@@ -179,38 +172,101 @@ func moveDirectory(e *exam, maker *door, dir string) {
 	}
 }
 
+// A racer is one of several saves of one name.
+type racer struct {
+	door         *door
+	version      version
+	began, ended time.Time
+	err          error
+}
+
 // race has every door create one name at once.
 func race(e *exam, _ *door, dir string) {
 	path, exclusive := dir+"/prize", rand.N(2) == 0
-	var (
-		racers       sync.WaitGroup
-		mu           sync.Mutex
-		won, unknown []version
-	)
-	for _, d := range e.doors {
-		racers.Go(func() {
-			v := newVersion()
+	var expected error
+	if exclusive {
+		expected = fs.ErrExist
+	}
+	racers := make([]racer, len(e.doors))
+	var running sync.WaitGroup
+	for i, d := range e.doors {
+		running.Go(func() {
+			r := racer{door: d, version: newVersion()}
+			r.version.size = min(r.version.size, largestWrite) // so that nothing can come between its pieces
 			time.Sleep(rand.N(20 * time.Millisecond))
-			var expected error
-			if exclusive {
-				expected = fs.ErrExist
-			}
-			err := e.change(d, "racing for "+path, expected, func() error { return d.Save(path, v.bytes(), exclusive) })
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				won = append(won, v)
-			} else if !errors.Is(err, fs.ErrExist) {
-				unknown = append(unknown, v)
-			}
+			r.began = time.Now()
+			r.err = e.change(d, "racing for "+path, expected, func() error { return d.Save(path, r.version.bytes(), exclusive) })
+			r.ended = time.Now()
+			racers[i] = r
 		})
 	}
-	racers.Wait()
-	if exclusive && len(won) > 1 || len(won)+len(unknown) == 0 {
+	running.Wait()
+	racers = slices.DeleteFunc(racers, func(r racer) bool { return errors.Is(r.err, fs.ErrExist) })
+	won := slices.DeleteFunc(slices.Clone(racers), func(r racer) bool { return r.err != nil })
+	if exclusive && len(won) > 1 || len(racers) == 0 {
 		e.violation("%d creators won %s (exclusive: %v)", len(won), path, exclusive)
 	} else if len(won) > 0 {
-		e.settle(path, slices.Concat(won, unknown)...)
-		e.expect(pick(e.doors), path, fmt.Sprintf("after a race (exclusive: %v)", exclusive), slices.Concat(won, unknown)...)
+		if exclusive {
+			racers = won
+		}
+		possible := outcomes(racers)
+		e.settle(path, possible...)
+		e.expect(pick(e.doors), path, fmt.Sprintf("after a race (exclusive: %v)", exclusive), possible...)
+	}
+}
+
+// outcomes returns all that a local disk could hold after some overlapping saves. A mount
+// writes over whatever came after its truncation, so the end of a longer save can show
+// after its bytes. The others replace the file whole.
+func outcomes(racers []racer) (possible []version) {
+	bySize := slices.SortedFunc(slices.Values(racers), func(a, b racer) int { return b.version.size - a.version.size })
+	emptied := false
+	for _, r := range bySize {
+		overtakes := func(later racer) bool { return r.err == nil && later.err == nil && r.ended.Before(later.began) }
+		if slices.ContainsFunc(racers, overtakes) {
+			continue
+		}
+		left := leftBy(r.door, version{}, r.version, r.err)
+		emptied = emptied || slices.Contains(left, empty)
+		if !slices.Contains(left, r.version) {
+			continue
+		}
+		for _, longer := range possible {
+			if r.door.kind == "mount" && longer.size > r.version.size {
+				possible = append(possible, version{r.version.number, r.version.size, &longer})
+			}
+		}
+		possible = append(possible, r.version)
+	}
+	if emptied {
+		possible = append(possible, empty)
+	}
+	return possible
+}
+
+func TestOnlyAMountLeavesTheEndOfAnotherSaveOrAnEmptyFile(t *testing.T) {
+	mount, gateway := &door{kind: "mount"}, &door{kind: "gateway"}
+	short, long := versionOfSize(20), versionOfSize(40)
+	mixed := version{short.number, short.size, &long}
+	at := func(began int64, d *door, v version, err error) racer {
+		return racer{d, v, time.Unix(began, 0), time.Unix(began+1, 0), err}
+	}
+	refused := errors.Join(way.ErrAfterOpen, syscall.EROFS)
+	for name, test := range map[string]struct {
+		second racer // the first saves long through a gateway, at time 0
+		want   []version
+	}{
+		"a mount":           {at(0, mount, short, nil), []version{long, mixed, short}},
+		"a gateway":         {at(0, gateway, short, nil), []version{long, short}},
+		"a later mount":     {at(2, mount, short, nil), []version{short}},
+		"a refused open":    {at(0, mount, short, syscall.EROFS), []version{long}},
+		"a refused close":   {at(0, mount, short, refused), []version{long, empty}},
+		"a failing gateway": {at(0, gateway, short, syscall.EIO), []version{long, short}},
+	} {
+		got := outcomes([]racer{at(0, gateway, long, nil), test.second})
+		if !slices.EqualFunc(got, test.want, func(a, b version) bool { return bytes.Equal(a.bytes(), b.bytes()) }) {
+			t.Errorf("beside %s: got %v, want %v", name, got, test.want)
+		}
 	}
 }
 

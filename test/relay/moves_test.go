@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 const stampBytes = 8
@@ -29,6 +31,10 @@ type move struct {
 	done effect
 	// begun is what a move of several calls may have done, though its last call failed.
 	begun effect
+	// emptied is set if the move opens a file on a mount with O_TRUNC or O_EXCL. That is a
+	// change of its own, and written can follow it only if the open succeeds.
+	emptied, written effect
+	file             int
 }
 
 // edit is the effect of changing a file, which must exist unless it is to be created.
@@ -45,6 +51,8 @@ func edit(i int, create bool, change func(*file)) effect {
 }
 
 func creation(i int) effect { return edit(i, true, func(*file) {}) }
+
+func emptying(i int, create bool) effect { return edit(i, create, func(f *file) { f.data = "" }) }
 
 func either(effects ...effect) effect {
 	return func(s state) (states []state) {
@@ -77,7 +85,7 @@ func (r *runner) choose(d *door) move {
 	}
 	i := rand.N(2)
 	m := pick(moves)(d, i)
-	m.what = fmt.Sprint(m.what, " #", i)
+	m.what, m.file = fmt.Sprint(m.what, " #", i), i
 	return m
 }
 
@@ -88,11 +96,12 @@ func (r *runner) save(d *door, i int) move {
 		do:   func() error { return d.Save(r.path(i), []byte(data), exclusive) },
 		done: edit(i, true, func(f *file) { f.data = data }),
 	}
+	emptied := emptying(i, true)
 	if exclusive {
-		m.what, m.done = "exclusive "+m.what, ifFree(i, m.done)
+		m.what, m.done, emptied = "exclusive "+m.what, ifFree(i, m.done), ifFree(i, emptied)
 	}
 	if d.mount != nil {
-		m.begun = creation(i)
+		m.emptied, m.written = emptied, edit(i, true, func(f *file) { f.data = data })
 	}
 	return m
 }
@@ -141,6 +150,9 @@ func (r *runner) write(d *door, i int) move {
 	if create {
 		flag, m.begun = flag|os.O_CREATE, creation(i)
 	}
+	if how == "replace" && d.mount != nil {
+		m.emptied, m.written = emptying(i, create), m.done
+	}
 	m.what = fmt.Sprintf("%s (flags %#o) %s", how, flag, sketch(data))
 	m.do = func() error {
 		f, err := d.files.open(r.path(i), flag)
@@ -149,11 +161,11 @@ func (r *runner) write(d *door, i int) move {
 		}
 		if _, err := f.Write([]byte(data)); err != nil {
 			f.Close()
-			return fmt.Errorf("write: %w", err)
+			return fmt.Errorf("%w: write: %w", way.ErrAfterOpen, err)
 		}
 		if err := f.Sync(); err != nil {
 			r.leftOpen = append(r.leftOpen, f)
-			return fmt.Errorf("sync: %w", err)
+			return fmt.Errorf("%w: sync: %w", way.ErrAfterOpen, err)
 		}
 		f.Close() // it has nothing to save
 		return nil

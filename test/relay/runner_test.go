@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 const (
@@ -87,20 +89,39 @@ func (r *runner) attempt() error {
 	case err == nil:
 		r.count("confirmed")
 		r.require(r.belief.confirm(m.done), "that change could not have succeeded")
+	case m.emptied != nil && errors.Is(err, way.ErrAfterOpen):
+		r.failedAfterOpen(m, err)
 	case declined(err) && calm:
 		r.require(r.belief.observe(func(s state) bool { return m.done(s) == nil }), "that change should have succeeded")
-	case declined(err) || errors.Is(err, syscall.EROFS):
-		if m.begun != nil {
+	case refused(err):
+		if m.begun != nil && m.emptied == nil {
 			r.belief.doubt(m.begun)
 		}
+	case m.emptied != nil:
+		r.count("unknown")
+		r.belief.doubt(m.emptied)
 	default:
 		r.count("unknown")
 		r.belief.doubt(either(m.done, m.begun))
-		if d.dead.Load() {
-			time.Sleep(lastWords)
-		}
+	}
+	if err != nil && !refused(err) && d.dead.Load() {
+		time.Sleep(lastWords)
 	}
 	return err
+}
+
+func refused(err error) bool { return declined(err) || errors.Is(err, syscall.EROFS) }
+
+// failedAfterOpen judges a move whose open emptied the file, and whose bytes then failed.
+// The old contents must be gone. A file that was only created need not exist yet.
+func (r *runner) failedAfterOpen(m move, err error) {
+	r.require(!declined(err), "an open file cannot be absent, or in the way")
+	r.belief.doubt(m.emptied)
+	r.require(r.belief.observe(func(s state) bool { return s[m.file].data == "" }), "that open could not have succeeded")
+	if !refused(err) {
+		r.count("unknown")
+		r.belief.doubt(m.written)
+	}
 }
 
 // call makes a call, and reports whether no fault overlapped it. Then it may not fail.

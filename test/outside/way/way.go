@@ -41,6 +41,10 @@ type Way interface {
 	Remove(path string) error
 }
 
+// ErrAfterOpen marks the failure of a mount's Save whose open had succeeded, and so had
+// made or emptied the file.
+var ErrAfterOpen = errors.New("after the open")
+
 // Mount is the way through a mount.
 type Mount struct {
 	Root    string
@@ -60,7 +64,10 @@ func (m *Mount) Save(path string, data []byte, exclusive bool) error {
 		return err
 	}
 	_, err = f.Write(data)
-	return errors.Join(err, f.Close())
+	if err = errors.Join(err, f.Close()); err != nil {
+		return fmt.Errorf("%w: %w", ErrAfterOpen, err)
+	}
+	return nil
 }
 
 func (m *Mount) Read(path string) (Answer, error) {

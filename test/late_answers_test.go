@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -54,8 +55,11 @@ func TestAMakerWhoseAnswerIsLateStillTruncates(t *testing.T) {
 		}
 	}
 	time.Sleep(2200 * time.Millisecond)
-	for _, name := range names {
+	madeFirst := make([]bool, len(names))
+	for i, name := range names {
 		rivals.Go(func() {
+			_, err := south.Stat(ctx, name)
+			madeFirst[i] = err == nil
 			if err := writeInPlace(ctx, south, name, []byte("a much longer save")); err != nil {
 				t.Error(err)
 			}
@@ -64,9 +68,14 @@ func TestAMakerWhoseAnswerIsLateStillTruncates(t *testing.T) {
 	rivals.Wait()
 	g.Heal()
 	makers.Wait()
-	for _, name := range names {
-		data, err := north.ReadFile(ctx, name)
-		if string(data) != "short" && (!strings.HasPrefix(name, "mount") || string(data) != "shorth longer save") {
+	for i, name := range names {
+		want := []string{"short"}
+		if strings.HasPrefix(name, "mount") && madeFirst[i] {
+			want = []string{"shorth longer save"}
+		} else if strings.HasPrefix(name, "mount") {
+			want = append(want, "shorth longer save")
+		}
+		if data, err := north.ReadFile(ctx, name); !slices.Contains(want, string(data)) {
 			t.Errorf("%s holds %q (%v)", name, data, err)
 		}
 	}

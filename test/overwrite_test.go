@@ -30,9 +30,8 @@ func TestAnEarlierTruncationErasesNoLaterSave(t *testing.T) {
 			t.Fatal(err)
 		}
 		_, first := f.WriteAt([]byte("the other's"), other.offset)
-		closed := f.Close()
 		_, second := maker.WriteString("maker")
-		if err := errors.Join(first, closed, second, maker.Close()); err != nil {
+		if err := errors.Join(first, second, f.Close(), maker.Close()); err != nil {
 			t.Fatal(err)
 		}
 		if got, err := os.ReadFile(f.Name()); string(got) != other.want {

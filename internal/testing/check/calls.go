@@ -233,6 +233,7 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 			return err
 		})
 		if isAbsent(err) {
+			c.Absent = true
 			return nil, nil
 		}
 	}

@@ -60,6 +60,8 @@ type Call struct {
 	Size    int      `json:"size,omitempty"`    // of a save
 	// Partial marks a read that found only the first part of a save.
 	Partial bool `json:"partial,omitempty"`
+	// Absent marks a read that found no file, as opposed to an empty one.
+	Absent bool `json:"absent,omitempty"`
 	// InPlace marks a save that is written over whatever the file has by then.
 	InPlace bool     `json:"in_place,omitempty"`
 	Sites   []string `json:"sites,omitempty"`

@@ -33,10 +33,10 @@ func (j *judge) file(calls []*Call) {
 		case c.Value != 0 && (save == nil || j.before(c, save)):
 			j.broke(Whole, "nobody had saved what was read: %v", c)
 		case c.Partial:
-			j.partial(c, save)
+			j.partial(c, save, calls)
 		case c.Value != 0 && save.refused():
 			j.broke(Refusal, "%v, and yet %v", save, c)
-		case !j.explainsTails(c, saves):
+		case !j.explainsTails(c, saves, changes):
 		default:
 			j.fresh(c, changes)
 		}
@@ -47,10 +47,20 @@ func (j *judge) file(calls []*Call) {
 }
 
 // partial checks a read that found the first part of a save. A mount's writer may have had
-// that saved before its close, but nobody who is owed the whole may be given less.
-func (j *judge) partial(read, save *Call) {
+// that saved before its close, but nobody who is owed the whole may be given less, and
+// what has been read once does not go back.
+func (j *judge) partial(read, save *Call, calls []*Call) {
 	if save == nil || !save.InPlace || save.confirmed() && save.End < j.owed(read) {
 		j.broke(Whole, "%v found only part of %v", read, save)
+	}
+	for _, c := range calls {
+		switch {
+		case c.Op != Read || !c.answered() || c.Stale || read.Stale:
+		case c.Value == read.Value && !c.Partial && j.before(c, read):
+			j.broke(Current, "%v found only a part, after %v", read, c)
+		case c.Value == 0 && !c.Absent && j.before(read, c):
+			j.broke(Current, "%v, after %v had found a part", c, read)
+		}
 	}
 }
 
@@ -64,17 +74,26 @@ func (j *judge) owed(read *Call) int64 {
 
 // explainsTails checks that each save whose end a read saw had been made, and that the one
 // before it in the file was written in place, at a time when the other could have been there.
-func (j *judge) explainsTails(read *Call, saves map[uint64]*Call) bool {
+func (j *judge) explainsTails(read *Call, saves map[uint64]*Call, changes []*Call) bool {
 	over := saves[read.Value]
 	for _, value := range read.Records {
 		under := saves[value]
-		if under == nil || under.refused() || !over.InPlace || j.orderedBy(over) < under.Start {
+		if under == nil || under.refused() || !over.InPlace || j.orderedBy(over) < under.Start ||
+			j.before(read, under) || j.emptiedBetween(under, over, changes) {
 			j.broke(Whole, "%v, which %v cannot have left", read, over)
 			return false
 		}
 		over = under
 	}
 	return true
+}
+
+// emptiedBetween reports whether a truncation surely came after one save and before another.
+func (j *judge) emptiedBetween(first, second *Call, changes []*Call) bool {
+	return slices.ContainsFunc(changes, func(c *Call) bool {
+		precedes := j.before(c, second) || c.Client == second.Client && c.End <= second.Start
+		return c.Op == Empty && c.confirmed() && j.orderedBy(first) < c.Start && precedes
+	})
 }
 
 // fresh checks that what a read saw had not been replaced long before.
@@ -85,7 +104,7 @@ func (j *judge) fresh(read *Call, changes []*Call) {
 	}
 	madeBy := int64(0) // any change that began after this has replaced the state read
 	for _, c := range changes {
-		if c.Value != read.Value || j.before(read, c) {
+		if c.Value != read.Value || j.before(read, c) || c.Op == Empty && (read.Absent || read.Op == Remove) {
 			continue
 		}
 		madeBy = max(madeBy, j.orderedBy(c))

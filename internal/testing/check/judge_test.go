@@ -25,6 +25,7 @@ func audited(c *Call)  { c.Audit = true }
 func south(c *Call)    { c.Site = "south" }
 func torn(c *Call)     { c.Torn = "wrong from byte 9" }
 
+func absent(c *Call) { c.Absent = true }
 func partly(c *Call) { c.Partial = true }
 
 func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
@@ -66,8 +67,12 @@ var histories = []struct {
 	{"a replacement shows an empty file", Current, calls(at(1, 2, Save, 7), at(3, 9, Save, 8), at(6, 7, Read, 0))},
 	{"two overwrites mix", sound, calls(at(1, 2, Empty, 0), at(3, 4, Save, 7, inPlace(32)), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
 	{"an earlier truncation erases a later save", Current, calls(at(1, 2, Empty, 0), at(3, 4, Save, 7, inPlace(32)), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8))},
-	{"a truncation leaves an end", Current, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
+	{"a truncation leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
 	{"a replacement leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Save, 8, replacing(16)), at(5, 6, Read, 8, holds(7), stale))},
+	{"an overwrite shows no file", Current, calls(at(1, 2, Save, 7), at(3, 4, Empty, 0), at(5, 9, Save, 8, inPlace(16)), at(6, 7, Read, 0, absent))},
+	{"a truncation leaves an end in a flagged read", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7), stale))},
+	{"half of a save shows after all of it", Current, calls(at(1, 9, Save, 7, inPlace(32)), at(3, 4, Read, 7), at(5, 6, Read, 7, partly))},
+	{"half of a save comes and goes", Current, calls(at(1, 9, Save, 7, inPlace(32)), at(3, 4, Read, 7, partly), at(5, 6, Read, 0))},
 	{"half of a failed save shows", sound, calls(at(101, 102, Save, 7, inPlace(32), eio), at(103, 104, Read, 7, partly)).in(refusals)},
 	{"half of a confirmed save shows", Whole, calls(at(1, 2, Save, 7, inPlace(32)), at(3, 4, Read, 7, partly))},
 	{"half of a replacement shows", Whole, calls(at(1, 9, Save, 7, replacing(32)), at(3, 4, Read, 7, partly))},

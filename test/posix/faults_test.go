@@ -1,8 +1,10 @@
 package posix
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -30,6 +32,7 @@ func TestMountsUnderFaults(t *testing.T) {
 		{"hundreds of waiting closes starve nobody", waitingClosesStarveNobody},
 		{"Ctrl-C ends a call that no server answers", ctrlCEndsCall},
 		{"a cut-off site flags or refuses reads", cutOffSiteFlagsReads},
+		{"a lost lock stops a save through a new descriptor", lostLockStopsRedirection},
 		{"locks and open files survive a failover", locksSurviveFailover},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -162,6 +165,17 @@ func cutOffSiteFlagsReads(t *testing.T, g *gridtest.Grid, mounts twins) {
 
 	g.Heal()
 	g.WaitHealthy()
+	gridtest.Eventually(t, "a later open to have no flag, beside the one that is held", func() error {
+		later := open(t, file.here, os.O_RDONLY)
+		defer later.Close()
+		if got := fileXattr(t, later, "user.twinfs.stale"); got != "0" {
+			return fmt.Errorf("it is %s", got)
+		}
+		if got, err := io.ReadAll(later); string(got) != "new" {
+			t.Fatalf("an open with no flag read %q, %v", got, err)
+		}
+		return nil
+	})
 	if fileXattr(t, f, "user.twinfs.stale") != "1" {
 		t.Error("a file that was opened while stale lost its flag")
 	}
@@ -173,6 +187,36 @@ func cutOffSiteFlagsReads(t *testing.T, g *gridtest.Grid, mounts twins) {
 		return nil
 	})
 	wantContents(t, file.here, "new")
+}
+
+// The shell opens the file anew, so its descriptor never had the lock that flock(1) lost.
+func lostLockStopsRedirection(t *testing.T, g *gridtest.Grid, mounts twins) {
+	gridtest.Need(t, "flock")
+	file := mounts.fresh(t).join("file")
+	save(t, file.here, "first")
+	holder := exec.Command("flock", file.here, "sh", "-c", `echo locked; read line; echo late >"$0" || echo late >>"$0"`, file.here)
+	goAhead, inErr := holder.StdinPipe()
+	said, outErr := holder.StdoutPipe()
+	must(t, errors.Join(inErr, outErr, holder.Start()))
+	defer goAhead.Close()
+	_, err := bufio.NewReader(said).ReadString('\n')
+	must(t, err)
+
+	g.Cut(gridtest.South, gridtest.Witness)
+	g.Cut(gridtest.South, gridtest.North)
+	rival := open(t, file.there, os.O_RDWR)
+	gridtest.Eventually(t, "the lock to be lost", func() error { return flock(rival, unix.LOCK_EX|unix.LOCK_NB) })
+	write(t, rival, "the rival's")
+	must(t, rival.Close())
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the mount to save other files", func() error { return os.WriteFile(file.here+".other", []byte("x"), 0o644) })
+
+	must(t, goAhead.Close())
+	_ = holder.Wait() // a shell need not report a failed close
+	wantContents(t, file.there, "the rival's")
+	gridtest.Eventually(t, "saves to work once the holder has gone", func() error { return os.WriteFile(file.here, []byte("next"), 0o644) })
+	wantContents(t, file.there, "next")
 }
 
 func locksSurviveFailover(t *testing.T, g *gridtest.Grid, mounts twins) {

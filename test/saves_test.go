@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -24,7 +25,7 @@ import (
 func engineAt(t *testing.T, g *gridtest.Grid, site string) *files.Engine {
 	dialer := g.Dialer(site)
 	router := metaclient.New(metaclient.Options{Dialer: dialer})
-	e := files.New(files.Options{Router: router, Dialer: dialer, SpoolDir: t.TempDir()})
+	e := files.New(files.Options{Router: router, Dialer: dialer, Spool: spool.In(t.TempDir())})
 	t.Cleanup(func() {
 		e.Close()
 		router.Close()

@@ -13,6 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/testing/lab"
@@ -80,7 +81,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
 		return fmt.Errorf("cannot learn the grid's users: %w; see `twinfs status`", err)
 	}
-	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, SpoolDir: f.spool, Log: a.log})
+	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), Log: a.log})
 	defer o.Engine.Close()
 
 	var refresher sync.WaitGroup

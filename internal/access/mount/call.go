@@ -78,7 +78,7 @@ func (c *call) systemCall() systemCall {
 	if !c.fs.seeSyscall {
 		return unknownCall
 	}
-	return c.fs.syscalls.of(c.thread(), c.stepAside)
+	return systemCallOf(c.fs.threads, c.from.Pid, c.stepAside)
 }
 
 // Done implements context.Context.
@@ -126,7 +126,7 @@ func (c *call) abandoned() bool {
 	}
 	select {
 	case <-c.interrupted:
-		signals := thread(c.from.Pid).signals()
+		signals := parseSignals(c.fs.threads.Status(c.from.Pid))
 		return signals.fatal() || c.patience == untilCtrlC && signals.askToStop()
 	default:
 		return false
@@ -137,7 +137,7 @@ func (c *call) abandoned() bool {
 func (c *call) caller() *wire.Caller {
 	var groups []uint32
 	if c.from.Uid != 0 && c.fs.ids.NeedsGroups() {
-		groups = thread(c.from.Pid).groups()
+		groups = parseGroups(c.fs.threads.Status(c.from.Pid))
 	}
 	return c.fs.ids.Caller(c.from.Uid, c.from.Gid, groups)
 }

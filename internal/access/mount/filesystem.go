@@ -8,7 +8,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/internal/access/mount/device"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -20,14 +19,15 @@ import (
 type fileSystem struct {
 	fuse.RawFileSystem // refuses what is not implemented here
 
-	router *metaclient.Router
-	engine *files.Engine
-	ids    *idmap.Map
-	sites  [2]string
-	log    *slog.Logger
+	router  *metaclient.Router
+	engine  *files.Engine
+	ids     *idmap.Map
+	threads Threads
+	sites   [2]string
+	log     *slog.Logger
 
 	// Set before the first request.
-	kernel     *device.Device
+	kernel     Kernel
 	direct     bool // reads and writes bypass the page cache
 	seeSyscall bool // it is safe to ask which system call a caller is in
 
@@ -38,7 +38,6 @@ type fileSystem struct {
 	writable  fileSet
 	locked    fileSet // through which a lock has been asked for
 	lookups   lastLookups
-	syscalls  syscallFiles
 	rematches rematches
 	following trails // to the name after a symbolic link
 
@@ -46,12 +45,13 @@ type fileSystem struct {
 	stopping atomic.Bool  // they are to give up
 }
 
-func newFileSystem(o Options) *fileSystem {
+func newFileSystem(o Options, threads Threads) *fileSystem {
 	fs := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		router:        o.Router,
 		engine:        o.Engine,
 		ids:           o.IDs,
+		threads:       threads,
 		sites:         o.Sites,
 		log:           o.Log,
 		direct:        !o.PageCache,
@@ -64,7 +64,7 @@ func newFileSystem(o Options) *fileSystem {
 func (fs *fileSystem) String() string { return subtype }
 
 // adapt learns what the kernel can do.
-func (fs *fileSystem) adapt(kernel *device.Device) {
+func (fs *fileSystem) adapt(kernel Kernel) {
 	settings := kernel.Settings()
 	fs.kernel = kernel
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0

@@ -31,7 +31,6 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -86,22 +85,18 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if err != nil {
 		return err
 	}
-	fs := newFileSystem(o)
+	threads := &procFS{}
+	fs := newFileSystem(o, threads)
 	kernel, err := device.Attach(dir, fs, kernelOptions(o), o.Log)
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}
 	fs.adapt(kernel)
-	o.Router.OnLockQuestion(fs.releaseClosed)
-	defer o.Router.OnLockQuestion(nil)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
-		var pruner sync.WaitGroup
-		pruner.Go(fs.prune)
-		kernel.Serve()
-		pruner.Wait()
-		fs.syscalls.close()
+		fs.serve()
+		threads.close()
 	}()
 	o.Log.Info("mounted", "dir", dir, "page_cache", !fs.direct)
 	if o.Mounted != nil {

@@ -89,7 +89,7 @@ func TestGroupsAreThoseOfTheProcess(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got := thread(os.Getpid()).groups()
+	got := parseGroups(new(procFS).Status(uint32(os.Getpid())))
 	if !slices.EqualFunc(got, want, func(a uint32, b int) bool { return int(a) == b }) {
 		t.Errorf("got %v, want %v", got, want)
 	}

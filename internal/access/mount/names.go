@@ -23,7 +23,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	fs.fillEntry(out, dir, name, attr, stale).trails.set(c.thread(), c.step(dir, name, attr, stale, toLink))
+	fs.fillEntry(out, dir, name, attr, stale).trails.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
 }
 

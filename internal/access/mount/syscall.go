@@ -85,10 +85,6 @@ func (c systemCall) needs() uint32 {
 	return unix.R_OK | unix.W_OK
 }
 
-// syscallFiles keeps /proc/TID/syscall open for the threads that called last, since every
-// write needs it, and opening it costs several times what reading it does.
-type syscallFiles [251]syscallFile
-
 type syscallFile struct {
 	mu     sync.Mutex
 	thread thread // zero if it is not open
@@ -103,12 +99,12 @@ const (
 	sleepWithin = time.Second
 )
 
-// of returns the call that a thread is in. A request can get here before its sender has gone
+// systemCallOf returns the call that a thread is in. A request can get here before its sender has gone
 // to sleep, and until then /proc says only that it is running.
-func (files *syscallFiles) of(t thread, beforeWaiting func()) systemCall {
+func systemCallOf(threads Threads, tid uint32, beforeWaiting func()) systemCall {
 	var text [256]byte
-	for try, began := 0, time.Now(); t != 0; try++ {
-		line := files[int(t)%len(files)].read(t, text[:])
+	for try, began := 0, time.Now(); tid != 0; try++ {
+		line := threads.Syscall(tid, text[:])
 		switch waited := time.Since(began); {
 		case !bytes.HasPrefix(line, []byte("running")):
 			return parseSystemCall(line)
@@ -147,13 +143,5 @@ func (f *syscallFile) close() {
 	if f.thread != 0 {
 		unix.Close(f.fd)
 		f.thread = 0
-	}
-}
-
-func (files *syscallFiles) close() {
-	for i := range files {
-		files[i].mu.Lock()
-		files[i].close()
-		files[i].mu.Unlock()
 	}
 }

@@ -11,8 +11,27 @@ import (
 
 // thread is the caller of a request, about which /proc tells what FUSE does not.
 // It is zero if the caller is in a process namespace that the mount cannot see.
-// Every method gives the cautious answer when /proc gives none.
 type thread uint32
+
+// procFS is this machine's Threads. It keeps /proc/TID/syscall open for the threads that called
+// last, since every write needs it, and opening it costs several times what reading it does.
+type procFS struct{ syscalls [251]syscallFile }
+
+func (p *procFS) Status(tid uint32) []byte { return thread(tid).read("status") }
+
+func (p *procFS) Syscall(tid uint32, into []byte) []byte {
+	return p.syscalls[int(tid)%len(p.syscalls)].read(thread(tid), into)
+}
+
+func (p *procFS) Ended(tid uint32) bool { return tid != 0 && unix.Kill(int(tid), 0) == unix.ESRCH }
+
+func (p *procFS) close() {
+	for i := range p.syscalls {
+		p.syscalls[i].mu.Lock()
+		p.syscalls[i].close()
+		p.syscalls[i].mu.Unlock()
+	}
+}
 
 func (t thread) path(name string) string {
 	return "/proc/" + strconv.FormatUint(uint64(t), 10) + "/" + name
@@ -47,9 +66,9 @@ func field(text []byte, name string) string {
 	return string(bytes.TrimSpace(line))
 }
 
-func (t thread) groups() []uint32 {
+func parseGroups(status []byte) []uint32 {
 	var groups []uint32
-	for word := range strings.FieldsSeq(field(t.read("status"), "Groups")) {
+	for word := range strings.FieldsSeq(field(status, "Groups")) {
 		if gid, err := strconv.ParseUint(word, 10, 32); err == nil {
 			groups = append(groups, uint32(gid))
 		}
@@ -72,8 +91,6 @@ func signalMask(list ...unix.Signal) (mask uint64) {
 
 var harmless = signalMask(unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH, unix.SIGCONT,
 	unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
-
-func (t thread) signals() signals { return parseSignals(t.read("status")) }
 
 func parseSignals(status []byte) signals {
 	mask := func(name string) uint64 {

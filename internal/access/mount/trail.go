@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -54,8 +53,9 @@ func (ts *trails) of(t thread) *trail {
 	return nil
 }
 
-// set gives the thread a trail, or none.
-func (ts *trails) set(t thread, next *trail) {
+// set gives a call's thread a trail, or none.
+func (ts *trails) set(c *call, next *trail) {
+	t := c.thread()
 	if next == nil && !ts.some.Load() {
 		return
 	}
@@ -69,7 +69,7 @@ func (ts *trails) set(t thread, next *trail) {
 		ts.byThread[t] = next
 	}
 	if len(ts.byThread) > 2*ts.pruned+16 {
-		maps.DeleteFunc(ts.byThread, func(t thread, old *trail) bool { return old.sound.Load() || t.ended() })
+		maps.DeleteFunc(ts.byThread, func(t thread, old *trail) bool { return old.sound.Load() || c.fs.threads.Ended(uint32(t)) })
 		ts.pruned = len(ts.byThread)
 	}
 	ts.some.Store(len(ts.byThread) > 0)
@@ -81,7 +81,7 @@ func (c *call) follow(link *node) {
 	if toLink := link.trails.of(c.thread()); toLink != nil {
 		next = &trail{toLink: toLink}
 	}
-	c.fs.following.set(c.thread(), next)
+	c.fs.following.set(c, next)
 }
 
 // linkBehind returns the trail of the link that has led the thread to a name, if any. That
@@ -92,9 +92,9 @@ func (c *call) linkBehind(dir *node, name string) *trail {
 	case next == nil:
 		return nil
 	case next.dir == nil:
-		c.fs.following.set(c.thread(), &trail{dir: dir.ref(), name: name, toLink: next.toLink})
+		c.fs.following.set(c, &trail{dir: dir.ref(), name: name, toLink: next.toLink})
 	case next.dir.Ino != dir.ino || next.name != name:
-		c.fs.following.set(c.thread(), nil)
+		c.fs.following.set(c, nil)
 		return nil
 	}
 	return next.toLink
@@ -176,13 +176,10 @@ func (c *call) retrace(t *trail, toChange bool) (stale bool, err error) {
 		t.sound.Store(true)
 		return false, nil
 	case err == nil, errors.Is(err, wire.NotFound):
-		c.fs.following.set(c.thread(), nil)
+		c.fs.following.set(c, nil)
 		return false, astray
 	}
 	return false, err
 }
 
 func (c *call) thread() thread { return thread(c.from.Pid) }
-
-// ended reports whether there is surely no such thread.
-func (t thread) ended() bool { return t != 0 && unix.Kill(int(t), 0) == unix.ESRCH }

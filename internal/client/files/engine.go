@@ -47,8 +47,8 @@ import (
 type Options struct {
 	Router      *metaclient.Router
 	Dialer      *transport.Dialer
-	SpoolDir    string // for unsaved data that outgrows memory; the default is os.TempDir
-	MemoryBytes int64  // of unsaved data, over all files; the default is 128 MiB
+	Spool       func() (spool.File, error) // for unsaved data that outgrows memory; the default is files in os.TempDir
+	MemoryBytes int64                      // of unsaved data, over all files; the default is 128 MiB
 	Log         *slog.Logger
 }
 
@@ -90,18 +90,21 @@ type Engine struct {
 
 // New returns an Engine, which must be closed before its Router is.
 func New(o Options) *Engine {
+	if o.Spool == nil {
+		o.Spool = spool.In("")
+	}
 	e := &Engine{
 		router: o.Router,
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		limits: defaultLimits,
-		space:  &space{disk: spool.New(spool.In(o.SpoolDir)), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
+		space:  &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
 		ahead:  newCache(1<<20, 64<<20),
 		recent: newCache(64<<10, 32<<20),
 		scraps: newCache(4<<10, 8<<20),
 		shared: map[uint64]*view{},
 		views:  map[*view]int{},
 	}
-	e.scratch = spool.In(o.SpoolDir)
+	e.scratch = o.Spool
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.blobs = storeclient.New(storeclient.Options{Dialer: o.Dialer, Stores: e.Stores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
 	o.Router.SetHolds(e.holds)

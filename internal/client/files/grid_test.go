@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/cluster/witness"
 	"github.com/twinfs/twinfs/internal/meta"
@@ -63,7 +64,7 @@ func startGrid(t *testing.T) *grid {
 func (g *grid) engine(t *testing.T) *Engine {
 	dialer := g.Dialer(config.Admin)
 	router := metaclient.New(metaclient.Options{Dialer: dialer})
-	e := New(Options{Router: router, Dialer: dialer, SpoolDir: t.TempDir()})
+	e := New(Options{Router: router, Dialer: dialer, Spool: spool.In(t.TempDir())})
 	t.Cleanup(func() {
 		e.Close()
 		router.Close()

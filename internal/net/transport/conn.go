@@ -30,6 +30,7 @@ const (
 // conn is an authenticated connection.
 type conn struct {
 	*tls.Conn
+	host    *Host
 	socket  *socket
 	alerted func() // if not nil, hears when the peer's TLS gives up on us
 	expiry  *time.Timer
@@ -39,7 +40,7 @@ type conn struct {
 }
 
 func newConn(secure *tls.Conn, s *socket, lifetime time.Duration) *conn {
-	c := &conn{Conn: secure, socket: s, expiry: time.AfterFunc(lifetime, func() { s.Close() })}
+	c := &conn{Conn: secure, host: ThisHost(), socket: s, expiry: time.AfterFunc(lifetime, func() { s.Close() })}
 	c.open, c.shut = context.WithCancel(context.Background())
 	return c
 }
@@ -71,8 +72,8 @@ func (c *conn) Write(p []byte) (int, error) {
 func (c *conn) Close() error {
 	c.expiry.Stop()
 	c.shut()
-	watching.remove(c)
-	screening.remove(c)
+	c.host.watching.remove(c)
+	c.host.screening.remove(c)
 	err := c.socket.Close()
 	c.probing.Lock()
 	defer c.probing.Unlock()
@@ -84,7 +85,7 @@ func (c *conn) screen(cred *auth.Credential, peer auth.Identity) {
 	if !peer.Role.Server() {
 		return
 	}
-	screening.add(c, func() {
+	c.host.screening.add(c, func() {
 		if cred.Screen(peer) != nil {
 			c.socket.Close()
 		}
@@ -108,14 +109,14 @@ type watch struct {
 func (c *conn) watch(probe func(context.Context), idle func() bool) {
 	w := &watch{conn: c, probe: probe, idle: idle, rest: restTicks/2 + rand.N(restTicks)}
 	backoff := &backoffWatch{socket: c.socket}
-	watching.add(c, func() {
+	c.host.watching.add(c, func() {
 		backoff.tick()
 		w.tick()
 	})
 }
 
 // watchBackoff is a server's share of the watch. Probing is left to its clients.
-func (c *conn) watchBackoff() { watching.add(c, (&backoffWatch{socket: c.socket}).tick) }
+func (c *conn) watchBackoff() { c.host.watching.add(c, (&backoffWatch{socket: c.socket}).tick) }
 
 func (w *watch) tick() {
 	reads, writes := w.socket.reads.Load(), w.socket.writes.Load()

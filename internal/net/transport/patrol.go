@@ -9,12 +9,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
-// The process's two patrols. Screening may wait for a disk, so it has its own.
-var (
-	watching  = &patrol{every: watchTick}
-	screening = &patrol{every: screenEvery}
-)
-
 // A patrol makes a regular visit to many connections. A goroutine and a timer for
 // each cost far more than the visits do. It has no goroutine between its rounds, and
 // no timer while there is nobody to visit.

@@ -18,8 +18,6 @@ const (
 	longestRedial = handshakeTimeout - dialTimeout - 500*time.Millisecond
 )
 
-var storeRedials redials
-
 // redials counts the channels that are waiting to try again.
 type redials struct{ waiting atomic.Int64 }
 
@@ -36,7 +34,7 @@ func (d *Dialer) connector(to config.Node) func(context.Context, string) (net.Co
 	var failed atomic.Bool
 	return func(ctx context.Context, _ string) (net.Conn, error) {
 		if failed.Load() && to.Role == config.RoleStore {
-			storeRedials.await(ctx)
+			ThisHost().storeRedials.await(ctx)
 		}
 		c, err := d.connect(ctx, to)
 		failed.Store(err != nil)

@@ -109,7 +109,7 @@ func Crowded() []grpc.ServerOption {
 // Listen opens a node's port.
 func Listen(node config.Node) (net.Listener, error) {
 	address := cmp.Or(node.Listen, config.Bindable(node.Address))
-	l, err := net.Listen("tcp", address)
+	l, err := ThisHost().network.Listen(address)
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
 		return nil, fmt.Errorf("%s cannot listen on %s: %w; stop what holds the port, or change the node's address",
@@ -249,12 +249,14 @@ func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) 
 	if to.Role != config.RoleStore { // a store tells the primary where it is
 		to = d.Grid.Current(to)
 	}
-	dialer := net.Dialer{Timeout: dialTimeout}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	network := ThisHost().network
 	from := cmp.Or(d.Place, d.Site, d.Grid.Sites[0])
 	if d.Grid.Link == "" || from == to.Site {
-		return dialer.DialContext(ctx, "tcp", to.Address)
+		return network.Dial(ctx, to.Address)
 	}
-	c, err := dialer.DialContext(ctx, "tcp", d.Grid.Link)
+	c, err := network.Dial(ctx, d.Grid.Link)
 	if err != nil {
 		return nil, fmt.Errorf("the emulated link is down; is `twinfs up` running? %w", err)
 	}

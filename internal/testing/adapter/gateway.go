@@ -1,0 +1,119 @@
+package adapter
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+)
+
+// Gateway is a folder of the grid, through a gateway.
+type Gateway struct {
+	url  string
+	http *http.Client
+}
+
+// gatewayRequests stays under what one user may have in flight.
+const gatewayRequests = 48
+
+// DialGateway returns the client for the folder at a URL. It takes the files of the user's
+// credential and of the gateway's certificate. The caller closes the client's Gateway.
+func DialGateway(name, site, url, credentialFile, certificateFile string) (*Client, error) {
+	identity, identityErr := tls.LoadX509KeyPair(credentialFile, credentialFile)
+	certificate, err := os.ReadFile(certificateFile)
+	if err := errors.Join(identityErr, err); err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(certificate)
+	g := &Gateway{strings.TrimSuffix(url, "/"), &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{identity}},
+		MaxIdleConnsPerHost: gatewayRequests,
+		MaxConnsPerHost:     gatewayRequests,
+	}}}
+	return &Client{Name: name, Site: site, Kind: KindGateway, Objects: g, Gateway: g}, nil
+}
+
+// Close ends the connections.
+func (g *Gateway) Close() { g.http.CloseIdleConnections() }
+
+func (g *Gateway) do(method, name string, body []byte, header http.Header) (Answer, error) {
+	request, err := http.NewRequest(method, g.url+"/"+name, bytes.NewReader(body))
+	if err != nil {
+		return Answer{}, err
+	}
+	if header != nil {
+		request.Header = header
+	}
+	response, err := g.http.Do(request)
+	if err != nil {
+		return Answer{}, fmt.Errorf("%w: %v", syscall.EIO, err)
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return Answer{}, fmt.Errorf("%w: %v", syscall.EIO, err)
+	}
+	a := Answer{
+		Sites: strings.Split(response.Header.Get("Twinfs-Sites"), ","),
+		Stale: response.Header.Get("Twinfs-Stale") == "1",
+		ETag:  response.Header.Get("ETag"),
+	}
+	if response.StatusCode >= 300 {
+		return a, fmt.Errorf("%w: %s %s: %s %s", errnoOf(response), method, name, response.Status, bytes.TrimSpace(data))
+	}
+	a.Data = data
+	return a, nil
+}
+
+func errnoOf(response *http.Response) syscall.Errno {
+	switch response.Header.Get("Twinfs-Error") {
+	case "read-only":
+		return syscall.EROFS
+	case "over-quota":
+		return syscall.EDQUOT
+	case "unreachable", "unknown-outcome":
+		return syscall.EIO
+	}
+	switch response.StatusCode {
+	case http.StatusNotFound, http.StatusConflict:
+		return syscall.ENOENT
+	case http.StatusPreconditionFailed:
+		return syscall.EEXIST
+	case http.StatusInsufficientStorage:
+		return syscall.ENOSPC
+	}
+	return syscall.EPROTO
+}
+
+func (g *Gateway) change(method, name string, body []byte, header http.Header) error {
+	_, err := g.do(method, name, body, header)
+	return err
+}
+
+func (g *Gateway) Put(name string, data []byte, exclusive bool) error {
+	if exclusive {
+		return g.change("PUT", name, data, http.Header{"If-None-Match": {"*"}})
+	}
+	return g.change("PUT", name, data, nil)
+}
+
+func (g *Gateway) Get(name string) (Answer, error) { return g.do("GET", name, nil, nil) }
+func (g *Gateway) Mkdir(name string) error         { return g.change("MKCOL", name, nil, nil) }
+func (g *Gateway) Remove(name string) error        { return g.change("DELETE", name, nil, nil) }
+func (g *Gateway) Rmdir(name string) error         { return g.Remove(name) }
+
+func (g *Gateway) Rename(from, to string) error {
+	return g.change("MOVE", from, nil, http.Header{"Destination": {g.url + "/" + to}})
+}
+
+// Replace saves only if the file still has an ETag, and otherwise fails with EEXIST.
+func (g *Gateway) Replace(name string, data []byte, etag string) error {
+	return g.change("PUT", name, data, http.Header{"If-Match": {etag}})
+}

@@ -163,6 +163,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	s.tasks.Go(func() { s.retireOn(stop) })
 	s.damagedLedgers.Store(new(damagedLedgers(holder)))
 	s.tasks.Go(s.listDamagedLedgers)
+	s.tasks.Go(func() { s.ledger.Scrub(s.ctx, grid.Tuning.ScrubRate, grid.Tuning.ScrubRest) })
 	unwatch := holder.Watch(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
 

@@ -180,6 +180,7 @@ func ledgerFigures(sheet monitor.Sheet, l *ledger.Ledger) {
 	sheet.Counter("twinfs_ledger_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))
 	sheet.Counter("twinfs_ledger_cache_misses_total", "Blocks read from disk.", float64(st.CacheMisses))
 	sheet.Counter("twinfs_ledger_keys_read_total", "Keys read from the namespace.", float64(st.KeysRead))
+	sheet.Counter("twinfs_ledger_scrubs_total", "Passes of the scrub over the namespace.", float64(st.Scrubs))
 	sheet.Counter("twinfs_ledger_syncs_total", "Syncs of the journal.", float64(st.Syncs))
 	sheet.Counter("twinfs_ledger_sync_seconds_total", "Time spent in them.", st.SyncTime.Seconds())
 	sheet.Counter("twinfs_ledger_export_bytes_total", "State sent to servers that were catching up.", float64(st.ExportBytesSent))

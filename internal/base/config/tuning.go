@@ -35,9 +35,10 @@ type Tuning struct {
 	StoreCapacity int64 `key:"store_capacity"`
 	// ScrubPeriod is the time in which a store reads all that it holds, in search of rot.
 	ScrubPeriod time.Duration `key:"scrub_period"`
-	// ScrubRate is the fewest bytes a second at which it does so. Zero turns the scrub off.
+	// ScrubRate is the fewest bytes a second at which it does so, and the rate at which
+	// a metadata server reads its tables. Zero turns both scrubs off.
 	ScrubRate int64 `key:"scrub_rate"`
-	// ScrubRest is how long a store waits between passes over its copies.
+	// ScrubRest is how long either waits between passes.
 	ScrubRest time.Duration `key:"scrub_rest"`
 	// Pace shares out the link. Turn it off only to measure what it does.
 	Pace bool `key:"pace"`

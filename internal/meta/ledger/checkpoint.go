@@ -71,7 +71,7 @@ func (l *Ledger) Checkpoint() error {
 	end := position{era: l.base.era, seq: l.tail.last()}
 	unapplied := l.tail.records(l.base.seq+1, end.seq, math.MaxInt)
 	l.mu.Unlock()
-	name := fmt.Sprintf("%016x", end.seq)
+	name := checkpointName(end.seq)
 	if slices.ContainsFunc(c.list, func(old checkpoint) bool { return old.name == name }) {
 		return nil
 	}
@@ -131,6 +131,7 @@ func (l *Ledger) buildCheckpoint(dir string, end position, unapplied []*wire.Rec
 			}
 		})
 	}
+	_ = batch.Set(positionKey, end.encode(), nil)
 	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return err
 	}
@@ -156,6 +157,8 @@ func (l *Ledger) checkpointOptions() *pebble.Options {
 	return o
 }
 
+func checkpointName(seq uint64) string { return fmt.Sprintf("%016x", seq) }
+
 func (l *Ledger) checkpointPath(name string) string {
 	return l.fs.PathJoin(l.path(checkpointDir), name)
 }
@@ -180,6 +183,10 @@ func (l *Ledger) openCheckpoint(name string) error {
 	db, err := pebble.Open(l.checkpointPath(name), l.checkpointOptions())
 	if err != nil {
 		return err
+	}
+	// Pebble takes damage at the end of a manifest for a torn write, and opens an earlier state.
+	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || checkpointName(p.seq) != name {
+		return errors.Join(cmp.Or(err, fmt.Errorf("it ends at record %d", p.seq)), db.Close())
 	}
 	l.checkpoints.set(append(l.checkpoints.list, checkpoint{name, db}))
 	return nil

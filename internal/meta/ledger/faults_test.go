@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 )
 
 func valueOf(seq uint64) string { return strings.Repeat(fmt.Sprint(seq, " "), 60) }
@@ -125,7 +127,10 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 	must(t, err)
 	defer l.Close()
 	must(t, l.SetWhole())
-	extend(l, 400)
+	extend(l, 305)
+	checkpointed := contents(t, l, Latest)
+	must(t, l.Checkpoint())
+	extend(l, 100)
 	random := rand.New(rand.NewPCG(1, 1))
 	image := func() *vfs.MemFS { return whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}) }
 	whole = image()
@@ -154,6 +159,15 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 					wantPrefix(t, l, got, 0)
 				} else if l.reason() == nil {
 					t.Errorf("%s %s: a read failed, and the ledger went on: %v", path, how, v.Err())
+				}
+				var kept map[string]string
+				unread := l.ReadCheckpoints(func(readers []kv.Reader) {
+					for _, r := range readers {
+						kept = dump(r)
+					}
+				})
+				if unread == nil && kept != nil && !maps.Equal(kept, checkpointed) {
+					t.Errorf("%s %s: the checkpoint has %d keys, not %d", path, how, len(kept), len(checkpointed))
 				}
 				err = l.Close()
 			}
@@ -190,4 +204,27 @@ func (d *noRoomToCompact) Create(name string, category vfs.DiskWriteCategory) (v
 		return nil, syscall.ENOSPC
 	}
 	return d.FS.Create(name, category)
+}
+
+func TestTheScrubFindsRotThatNobodyReadsAndNothingElse(t *testing.T) {
+	disk := vfs.NewMem()
+	l := openLedger(t, disk, small)
+	go l.Scrub(t.Context(), 1<<30, time.Millisecond)
+	// Meanwhile tables are flushed, ingested, compacted and deleted.
+	fill(t, l, "a", 2000)
+	tidy(t, l)
+	passes := l.Stats().Scrubs
+	eventually(t, "two more passes", func() bool { must(t, l.reason()); return l.Stats().Scrubs > passes+1 })
+
+	eventually(t, "the rot is found", func() bool {
+		// A compaction may be replacing the table, so it may take another.
+		if f, err := disk.OpenReadWrite(l.tables()[0], vfs.WriteCategoryUnspecified); err == nil {
+			f.WriteAt([]byte("rot"), 10)
+			f.Close()
+		}
+		return l.reason() != nil
+	})
+	if !errors.Is(l.reason(), ErrDamaged) {
+		t.Fatal(l.reason())
+	}
 }

@@ -9,7 +9,7 @@ type counters struct {
 	syncs, syncNanos                     atomic.Uint64
 	exportKeys, exportBytes, importBytes atomic.Uint64
 	viewKeys                             atomic.Uint64
-	tables                               atomic.Uint64
+	scrubs, tables                       atomic.Uint64
 }
 
 // Stats are a ledger's figures. The totals count from when it was opened.
@@ -30,6 +30,7 @@ type Stats struct {
 	ExportKeysRead  uint64 // from the index and from the state
 	ExportBytesSent uint64
 	ImportBytes     uint64
+	Scrubs          uint64 // passes that found nothing
 }
 
 // Stats returns the figures. It is too slow for a hot path.
@@ -48,6 +49,7 @@ func (l *Ledger) Stats() Stats {
 		ExportKeysRead:  l.counters.exportKeys.Load(),
 		ExportBytesSent: l.counters.exportBytes.Load(),
 		ImportBytes:     l.counters.importBytes.Load(),
+		Scrubs:          l.counters.scrubs.Load(),
 	}
 	l.mu.Unlock()
 	if l.enter() == nil {

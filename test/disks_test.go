@@ -123,6 +123,22 @@ func TestAVoterThatStartsOnABrokenDiskSaysSoAndWaits(t *testing.T) {
 	g.WaitHealthy()
 }
 
+func TestStatusSaysWhyEvenIfEveryMetadataDiskHasFailed(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g := gridtest.Start(t, "--mounts=0", "--stores=2")
+	saveAtBothSites(t, g, "before")
+	g.BreakDisk(faultfs.Fail, "northgate-meta1", "northgate-meta2", "southmere-meta1", "southmere-meta2")
+	g.WaitFor("word of all four disks", func(r *status.Report) bool {
+		return strings.HasPrefix(r.Summary, "Nothing can be read") && strings.Count(strings.Join(r.Why, " "), "is failing") == 4
+	})
+	g.MendDisk(gridtest.North, gridtest.South)
+	g.WaitHealthy()
+	if data, err := g.Client(gridtest.North).ReadFile(t.Context(), "before"); err != nil || len(data) != 300<<10 {
+		t.Errorf("read %d bytes: %v", len(data), err)
+	}
+}
+
 func TestWithEveryMetadataDiskFullFilesCanStillBeReadAndDeleted(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()

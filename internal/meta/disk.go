@@ -78,7 +78,7 @@ func badSector(holder *seat.Holder, failure error) bool {
 	// The disk may have failed again as a whole, or have been mended, in the meantime.
 	for range 2 {
 		_, err := io.Copy(io.Discard, io.NewSectionReader(file, 0, 1<<62))
-		if !errors.Is(err, syscall.EIO) || config.CheckStamped(holder.FS, holder.Node.Data) != nil {
+		if !errors.Is(err, syscall.EIO) || holder.Disk.Check() != nil {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/base/human"
@@ -16,25 +17,29 @@ type DiskFault struct {
 // mostDiskFaults is how many are told one by one.
 const mostDiskFaults = 5
 
-// withDisk adds to a node what any server has heard of its disk. A node that has stepped
-// aside counts as down, since that is what the rest of the grid must make of it.
+func (s *survey) noteDisks(faults map[string]*wire.DiskFault) {
+	if s.diskFaults == nil {
+		s.diskFaults = map[string]*wire.DiskFault{}
+	}
+	maps.Copy(s.diskFaults, faults)
+}
+
+// withDisk adds to a node what it says of its disk. A node that has stepped aside counts
+// as down, since that is what the rest of the grid must make of it.
 func (s *survey) withDisk(n Node) Node {
 	if care := s.best.DiskCare[n.Name]; care != nil {
 		n.QuarantinedFiles, n.QuarantinedBytes, n.ScrubAgeSeconds = care.QuarantinedFiles, care.QuarantinedBytes, care.ScrubAgeSeconds
 	}
-	for _, answer := range s.answers {
-		fault := answer.DiskFaults[n.Name]
-		if fault == nil {
-			continue
-		}
-		n.Disk = &DiskFault{Kind: fault.Kind.Word(), Reason: fault.Reason}
-		switch full := fault.Kind == wire.DiskFault_FULL; {
-		case n.Role == "store" && !full && n.State == Up:
-			n.State = Down
-		case n.Role == "meta" && full && n.State == CatchingUp && !n.InSync:
-			n.State = LeftOut
-		}
-		break
+	fault := s.diskFaults[n.Name]
+	if fault == nil {
+		return n
+	}
+	n.Disk = &DiskFault{Kind: fault.Kind.Word(), Reason: fault.Reason}
+	switch full := fault.Kind == wire.DiskFault_FULL; {
+	case n.Role == "store" && !full && n.State == Up, n.Role == "meta" && n.State == Unknown:
+		n.State = Down
+	case n.Role == "meta" && full && n.State == CatchingUp && !n.InSync:
+		n.State = LeftOut
 	}
 	return n
 }

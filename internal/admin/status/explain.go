@@ -72,6 +72,11 @@ func (s *survey) explain(r *Report) {
 
 func (s *survey) explainSilence(r *Report) {
 	r.Summary = "No metadata server answers from here, so the grid's state is not known."
+	if len(s.diskFaults) > 0 {
+		r.Summary = "Nothing can be read or written: every metadata server within reach has stepped aside for its disk."
+		s.explainDisks(r)
+		return
+	}
 	if s.refusal != nil {
 		r.why("The servers refuse this credential (%v).", s.refusal)
 		r.todo("Name a valid credential of this grid with --credential.")

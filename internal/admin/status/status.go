@@ -55,6 +55,8 @@ type survey struct {
 	refusal error        // set if a server turned the credential away
 	// incompatible has the servers that cannot work with this build, by name.
 	incompatible map[string]error
+	// diskFaults has what the nodes say of their disks, through any server or by themselves.
+	diskFaults map[string]*wire.DiskFault
 }
 
 func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
@@ -78,7 +80,9 @@ func ask(ctx context.Context, grid *config.Grid, asker Asker) *survey {
 	for range servers {
 		o := <-outcomes
 		if o.status == nil {
-			if errors.Is(o.err, transport.ErrIncompatible) {
+			if fault := wire.DiskFaultIn(o.err); fault != nil {
+				s.noteDisks(map[string]*wire.DiskFault{o.server: fault})
+			} else if errors.Is(o.err, transport.ErrIncompatible) {
 				s.incompatible[o.server] = o.err
 			} else if o.err != nil && refused(o.err) {
 				s.refusal = o.err
@@ -100,6 +104,7 @@ func refused(err error) bool {
 
 func (s *survey) add(answer *wire.Status) {
 	s.answers = append(s.answers, answer)
+	s.noteDisks(answer.DiskFaults)
 	if len(s.answers) == 1 || newer(answer, s.best) {
 		s.best = answer
 	}

@@ -130,6 +130,14 @@ func TestDataFolderServesOneNodeOfOneGrid(t *testing.T) {
 			}
 		}
 	}
+	// A running node does the same, but never stamps a folder afresh.
+	for _, name := range []string{StampFile, stampCopy} {
+		os.Remove(filepath.Join(dir, name))
+		if err := CheckDataDir(vfs.Default, dir, "g1", "n1"); err != nil {
+			t.Errorf("without %s: %v", name, err)
+		}
+	}
+	wantError(t, CheckDataDir(vfs.Default, t.TempDir(), "g1", "n1"), "empty or gone")
 	os.Remove(filepath.Join(dir, stampCopy))
 	os.WriteFile(path, []byte(withChecksum("twinfs disk 2\n")), 0o644)
 	wantError(t, claim("g1", "n1"), "disk format 2")

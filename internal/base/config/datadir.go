@@ -51,7 +51,7 @@ func ClaimDataDir(disk vfs.FS, dir, gridID, nodeName string) (io.Closer, error) 
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
-	if err := checkStamp(disk, dir, stamp{gridID, nodeName}); err != nil {
+	if err := checkStamp(disk, dir, stamp{gridID, nodeName}, func() error { return checkEmpty(disk, dir, nodeName) }); err != nil {
 		lock.Close()
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
@@ -99,18 +99,19 @@ func (l dirLock) Close() error {
 	return errors.Join(syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN), l.dir.Close())
 }
 
-// CheckStamped reads either of a data folder's stamps, and says why it cannot, if it cannot.
-func CheckStamped(disk vfs.FS, dir string) (err error) {
-	for _, name := range []string{stampCopy, StampFile} {
-		if _, err = durable.ReadFile(disk, disk.PathJoin(dir, name)); err == nil {
-			break
-		}
-	}
-	return err
+// errUnstamped says that a folder has neither stamp.
+var errUnstamped = fmt.Errorf("its data folder is empty or gone; put the disk back, or restart the node to begin on an empty one: %w", fs.ErrNotExist)
+
+// CheckDataDir makes sure that a folder which was claimed is still the node's, and mends
+// either stamp from the other. It keeps a node whose disk has been unmounted from starting
+// afresh on the file system below.
+func CheckDataDir(disk vfs.FS, dir, gridID, nodeName string) error {
+	return checkStamp(disk, dir, stamp{gridID, nodeName}, func() error { return errUnstamped })
 }
 
 // checkStamp makes sure that the folder is the node's, and then that both its stamps say so.
-func checkStamp(disk vfs.FS, dir string, want stamp) error {
+// If it has neither, mayStamp decides.
+func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) error {
 	var lacking []string
 	var damage error
 	for _, name := range []string{StampFile, stampCopy} {
@@ -132,7 +133,7 @@ func checkStamp(disk vfs.FS, dir string, want stamp) error {
 		if damage != nil {
 			return fmt.Errorf("%w: %w", ErrForeignDisk, damage)
 		}
-		if err := checkEmpty(disk, dir, want.node); err != nil {
+		if err := mayStamp(); err != nil {
 			return err
 		}
 	}

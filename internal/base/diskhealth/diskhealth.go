@@ -97,8 +97,9 @@ func Figures(sheet monitor.Sheet, fault *wire.DiskFault) {
 
 // A Monitor knows the health of one node's disk.
 type Monitor struct {
-	// Space must be set before the first probe.
+	// These may be set before the first probe.
 	Space Space
+	Check func() error // begins each probe, and says whether the disk is the right one
 
 	fs  vfs.FS
 	dir string
@@ -115,7 +116,7 @@ type Monitor struct {
 
 // New returns the monitor of the disk that holds a node's data folder.
 func New(fs vfs.FS, dir string, log *slog.Logger) *Monitor {
-	return &Monitor{fs: fs, dir: dir, log: log}
+	return &Monitor{Check: func() error { return nil }, fs: fs, dir: dir, log: log}
 }
 
 // Run probes the disk until ctx ends. If the disk hangs, so does Run.
@@ -204,11 +205,15 @@ func (m *Monitor) Probe() error {
 	m.mu.Unlock()
 
 	err := m.Time(func() error {
-		if err := m.writeAndRead(); err != nil {
+		err := m.Check()
+		if err == nil {
+			err = m.writeAndRead()
+		}
+		if err != nil {
 			m.Note(err)
 			return err
 		}
-		err := m.checkSpace()
+		err = m.checkSpace()
 		m.record(err)
 		return err
 	})

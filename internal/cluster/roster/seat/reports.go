@@ -2,8 +2,10 @@ package seat
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -36,6 +38,27 @@ func (s *supervisor) report(ctx context.Context, dialer *transport.Dialer, to co
 		conn.Close()
 	}
 }
+
+// rest passes the time until the disk is next tried. Meanwhile clients are turned away
+// with the reason, so that it is known even if no server is left to pass reports on.
+func (s *supervisor) rest(ctx context.Context, cred *auth.Credential, d time.Duration) {
+	if listener, err := transport.Listen(s.node); err == nil {
+		server := transport.NewServer(cred)
+		wire.RegisterMetaServer(server, refuser{fault: s.fault()})
+		var serving sync.WaitGroup
+		serving.Go(func() { server.Serve(listener) })
+		defer serving.Wait()
+		defer server.Stop()
+	}
+	wait.Sleep(ctx, d)
+}
+
+type refuser struct {
+	wire.UnimplementedMetaServer
+	fault *wire.DiskFault
+}
+
+func (r refuser) Calls(wire.Meta_CallsServer) error { return transport.Error(r.fault.Refusal()) }
 
 // A diskReport is what another voter last said of its disk.
 type diskReport struct {

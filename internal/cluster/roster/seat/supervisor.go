@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"sync"
@@ -56,6 +55,7 @@ func Supervise(ctx context.Context, o Options, serve func(context.Context, *Hold
 	}
 	s := &supervisor{Options: o, node: node, disk: diskhealth.New(o.FS, node.Data, o.Log)}
 	s.disk.Space = o.Space
+	s.disk.Check = func() error { return config.CheckDataDir(o.FS, node.Data, o.Grid.ID, o.Name) }
 	defer s.stopWatching()
 
 	var reporters sync.WaitGroup
@@ -79,10 +79,10 @@ func Supervise(ctx context.Context, o Options, serve func(context.Context, *Hold
 			rest = shortestRest
 		}
 		if ran == 0 {
-			wait.Sleep(ctx, diskhealth.ProbeEvery)
+			s.rest(ctx, dialer.Cred, diskhealth.ProbeEvery)
 			continue
 		}
-		wait.Sleep(ctx, rest)
+		s.rest(ctx, dialer.Cred, rest)
 		rest = min(2*rest, longestRest)
 	}
 	return nil
@@ -105,8 +105,10 @@ type supervisor struct {
 func (s *supervisor) runOnce(ctx context.Context, serve func(context.Context, *Holder) error) (ran time.Duration, err error) {
 	var h *Holder
 	err = s.disk.Time(func() (err error) {
-		if err := s.checkSameDisk(); err != nil {
-			return err
+		if s.claimed {
+			if err := s.disk.Check(); err != nil {
+				return err
+			}
 		}
 		h, err = Take(s.Grid, s.Name, s.Role, s.FS, s.Log)
 		return err
@@ -132,19 +134,6 @@ func (s *supervisor) runOnce(ctx context.Context, serve func(context.Context, *H
 	began := time.Now()
 	err = serve(ctx, h)
 	return max(time.Since(began), 1), err
-}
-
-// checkSameDisk keeps a voter whose disk has been unmounted from starting afresh on the
-// file system below.
-func (s *supervisor) checkSameDisk() error {
-	if !s.claimed {
-		return nil
-	}
-	err := config.CheckStamped(s.FS, s.node.Data)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("its data folder is empty or gone; put the disk back, or restart the node to begin on an empty one: %w", err)
-	}
-	return err
 }
 
 // blamesDisk leaves it to whoever starts a node to put right a folder that is wrong from

@@ -56,6 +56,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 ## Contents and repair
 
 - [packs-are-the-log](packs-are-the-log.md): one sync makes a group of copies and their index entries durable.
+- [harming-every-file](harming-every-file.md): each kind of file on each kind of node is damaged in turn; why metadata needs a scrub too.
 - [copies-are-named-by-serial](copies-are-named-by-serial.md): every upload is a copy of its own.
 - [deleting-copies](deleting-copies.md): an unused upload is deleted only once it can no longer be committed.
 - [comparing-inventories](comparing-inventories.md): which copies exist is measured, not inferred; incarnations, orphans, and the one test for deletion.

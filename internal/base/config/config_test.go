@@ -139,8 +139,8 @@ func TestDataFolderServesOneNodeOfOneGrid(t *testing.T) {
 	}
 	wantError(t, CheckDataDir(vfs.Default, t.TempDir(), "g1", "n1"), "empty or gone")
 	os.Remove(filepath.Join(dir, stampCopy))
-	os.WriteFile(path, []byte(withChecksum("twinfs disk 2\n")), 0o644)
-	wantError(t, claim("g1", "n1"), "disk format 2")
+	os.WriteFile(path, []byte(withChecksum("twinfs disk 99\n")), 0o644)
+	wantError(t, claim("g1", "n1"), "disk format 99")
 	os.WriteFile(path, []byte(strings.Replace(good, "n1", "n2", 1)), 0o644)
 	wantError(t, claim("g1", "n2"), "damaged")
 	os.Rename(path, filepath.Join(dir, "thesis.tex"))

@@ -23,7 +23,7 @@ const (
 	// ProbeFile is what a node writes and reads back, to see that its disk works.
 	ProbeFile = "probe"
 
-	diskVersion = 1
+	diskVersion = 2
 
 	// A process that was just killed holds its locks until the kernel has torn
 	// it down, and its replacement should not fail for that.

@@ -99,16 +99,11 @@ func (v *volume) auditPack(ctx context.Context, number uint64) error {
 			v.findings.Add(1)
 		}
 	}
-	short := size < use.size
-	if !short && !v.shortPack[number] {
+	seen, wasShort := v.shortPacks[number]
+	if wasShort && size == seen || !wasShort && size >= use.size {
 		return nil
 	}
-	if short {
-		v.shortPack[number] = true
-	} else {
-		delete(v.shortPack, number)
-	}
-	return v.index.eachMember(number, func(members []place) error {
+	err = v.index.eachMember(number, func(members []place) error {
 		// The pack may have grown, and these may be its newest.
 		size, err := v.measure(v.packPath(number))
 		if err != nil {
@@ -116,6 +111,14 @@ func (v *volume) auditPack(ctx context.Context, number uint64) error {
 		}
 		return v.auditCopies(ctx, members, size)
 	})
+	if err != nil {
+		return err
+	}
+	v.shortPacks[number] = size
+	if size >= use.size {
+		delete(v.shortPacks, number)
+	}
+	return nil
 }
 
 // auditCopies compares copies with the size of the file that should hold them.

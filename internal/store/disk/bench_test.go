@@ -19,7 +19,7 @@ import (
 )
 
 // BenchmarkFillAndRestart puts b.N tiny copies on the real disk, and times a restart
-// with none of them in the kernel's cache.
+// and a rebuild with none of them in the kernel's cache.
 func BenchmarkFillAndRestart(b *testing.B) {
 	check := func(err error) {
 		if err != nil {
@@ -59,6 +59,42 @@ func BenchmarkFillAndRestart(b *testing.B) {
 	_, err = fmt.Sscan(string(pages), &size, &resident)
 	check(err)
 	b.ReportMetric(float64(resident*os.Getpagesize()>>20), "resident-MiB")
+	check(d.Close())
+
+	check(errors.Join(os.RemoveAll(filepath.Join(dir, indexDir)), filepath.WalkDir(dir, uncache)))
+	began = time.Now()
+	d, err = Open(vfs.Default, dir, Options{})
+	check(err)
+	d.Check(b.Context())
+	b.ReportMetric(time.Since(began).Seconds(), "rebuild-s")
+	check(errors.Join(d.Verify(b.Context(), first[0].Name), d.Close()))
+}
+
+// BenchmarkRebuildAndAuditFiles times both on b.N large copies, which are only holes.
+func BenchmarkRebuildAndAuditFiles(b *testing.B) {
+	check := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	dir := b.TempDir()
+	d, err := Open(vfs.Default, dir, Options{})
+	check(err)
+	f := d.volume.Load().folder
+	check(errors.Join(d.Close(), os.RemoveAll(f.path(indexDir))))
+	for n := range uint64(b.N) {
+		p := place{Copy: Copy{Name: Name{Blob{n, 1, n}, 1<<wire.LifeShift + n}, Size: 1 << 20}}
+		check(os.MkdirAll(f.groupPath(p.Serial>>groupShift), 0o700))
+		check(errors.Join(os.WriteFile(f.pathOf(p), nil, 0o600), os.Truncate(f.pathOf(p), p.end())))
+	}
+	b.ResetTimer()
+	d, err = Open(vfs.Default, dir, Options{})
+	check(err)
+	d.Check(b.Context())
+	b.StopTimer()
+	began := time.Now()
+	check(d.Audit(b.Context()))
+	b.ReportMetric(float64(b.N)/time.Since(began).Seconds(), "audited/s")
 	check(d.Close())
 }
 

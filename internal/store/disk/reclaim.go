@@ -182,7 +182,7 @@ func (v *volume) removeEmptyPacks(ctx context.Context) error {
 	return v.index.update(func(u *update) error {
 		for _, number := range empty {
 			u.packs[number] = nil
-			delete(v.shortPack, number)
+			delete(v.shortPacks, number)
 		}
 		return nil
 	})

@@ -36,7 +36,7 @@ func (v *volume) catchUp(ctx context.Context) error {
 }
 
 func (v *volume) checkMemory() error {
-	if s := v.index.summarize(); s.disk == 0 && s.copies > maxCopiesInMemory {
+	if s := v.index.summarize(); s.rebuilding() && s.copies > maxCopiesInMemory {
 		return v.index.fs.detached()
 	}
 	return nil
@@ -80,10 +80,6 @@ func (v *volume) replayPack(number uint64) (found bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if v.index.summarize().disk == 0 {
-		// In a rebuild the files speak for themselves. The record that deleted one may be gone.
-		records = slices.DeleteFunc(records, func(r record) bool { return r.op == opFile })
-	}
 	for _, gap := range gaps {
 		v.logger.Error("part of a pack is damaged or torn; any copies in that part are lost", "file", path, "from", gap.from, "to", gap.to)
 	}
@@ -109,7 +105,12 @@ func (v *volume) applyFound(u *update, pack uint64, records []record) error {
 	u.pack(pack)
 	for i := range records {
 		r := &records[i]
-		if r.op == opFrame && r.marks.frame > u.summary.frame+1 && u.summary.disk != 0 {
+		if r.op == opFile && u.summary.rebuilding() {
+			// The files speak for themselves. The record that deleted this one may be gone.
+			u.summary.raise(marks{lastSerial: r.Serial})
+			continue
+		}
+		if r.op == opFrame && r.marks.frame > u.summary.frame+1 && !u.summary.rebuilding() {
 			v.logger.Error("part of the log is missing; any copies in that part are lost", "before", v.packPath(pack))
 			u.summary.doubted = 1
 		}
@@ -235,7 +236,7 @@ func (v *volume) adopt(c Copy) (ok bool, err error) {
 	if size, err := v.sizeOf(v.pathOf(place{Copy: c})); err == nil && size < 0 {
 		return true, nil
 	}
-	if v.index.summarize().disk != 0 {
+	if !v.index.summarize().rebuilding() {
 		v.logger.Warn("a copy that the index lacked was found", "inode", c.Ino, "serial", c.Serial)
 	}
 	defer v.findings.Add(1)
@@ -244,7 +245,7 @@ func (v *volume) adopt(c Copy) (ok bool, err error) {
 		u.backlog.unlogged = true
 		// Otherwise it is for the log to say how far the serials had got: if its end is
 		// lost, a lower last serial is the only sign of that.
-		if u.summary.disk == 0 {
+		if u.summary.rebuilding() {
 			u.summary.raise(marks{lastSerial: c.Serial})
 		}
 		return nil

@@ -81,6 +81,8 @@ type summary struct {
 	doubted  uint64 // 1 from when copies may have been lost without trace until the next life begins
 }
 
+func (s summary) rebuilding() bool { return s.disk == 0 }
+
 func (s *summary) fields() []*uint64 {
 	return []*uint64{&s.frame, &s.lastSerial, &s.epoch, &s.disk, &s.lastPack, &s.copies, &s.used, &s.damaged, &s.doubted}
 }

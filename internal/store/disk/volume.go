@@ -36,9 +36,9 @@ type volume struct {
 	// in the index, and for writing by whatever must not see a deletion half done.
 	deleting sync.RWMutex
 	// chores is held while packs are reclaimed, or one is audited.
-	chores    sync.Mutex
-	reclaimer reclaimer
-	shortPack map[uint64]bool // those that the last audit found wanting; guarded by chores
+	chores     sync.Mutex
+	reclaimer  reclaimer
+	shortPacks map[uint64]int64 // the sizes of those that the last audit found wanting; guarded by chores
 
 	reopened     atomic.Bool   // and Suspend has not been called since
 	groupMade    atomic.Uint64 // one more than a folder of large copies that is known to be durable
@@ -47,7 +47,7 @@ type volume struct {
 }
 
 func newVolume(f *folder, claim io.Closer, capacity *atomic.Int64, onDamage func(Name)) *volume {
-	v := &volume{folder: f, claim: claim, onDamage: onDamage, shortPack: map[uint64]bool{}}
+	v := &volume{folder: f, claim: claim, onDamage: onDamage, shortPacks: map[uint64]int64{}}
 	v.space = &space{folder: f, capacity: capacity, used: func() int64 { return int64(v.index.summarize().used) }}
 	v.reclaimer.failedAt = map[uint64]time.Time{}
 	v.closing, v.cancel = context.WithCancel(context.Background())

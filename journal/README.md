@@ -24,6 +24,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [grants-without-a-primary](grants-without-a-primary.md): grants, passes and the trash do not go by one machine's time of day.
 - [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
 - [changes-that-arrive-late](changes-that-arrive-late.md): a save that failed in a cut could overwrite a later one when the cut healed.
+- [locks-expire-before-sessions](locks-expire-before-sessions.md): a long cut takes a client's locks, but not its open files.
 - [pauses-after-a-heal](pauses-after-a-heal.md): TCP's back-off outlasted a cut, and a glimpse of the primary restarted a client's wait.
 - [slow-restarts](slow-restarts.md): a metadata server cleared its whole row cache before it answered.
 - [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.

@@ -15,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/ledger"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/repair"
-	"github.com/twinfs/twinfs/internal/meta/tenancy"
+	"github.com/twinfs/twinfs/internal/meta/sessions"
 	"github.com/twinfs/twinfs/internal/meta/valve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -23,7 +23,7 @@ import (
 // An office is everything that a server does as primary, for one epoch.
 type office struct {
 	*server
-	*tenancy.Keeper
+	*sessions.Manager
 	epoch    uint64
 	began    time.Time
 	ctx      context.Context
@@ -46,7 +46,7 @@ func newOffice(s *server, epoch uint64) *office {
 	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: fairqueue.New[job](), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
 	o.valve = valve.New(s.grid.Tuning)
-	o.Keeper = tenancy.New(o, s.grid.Tuning, s.log)
+	o.Manager = sessions.New(o, s.grid.Tuning, s.log)
 	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)
 	return o
 }
@@ -56,7 +56,7 @@ func (o *office) run() {
 	duties.Go(o.sequence)
 	duties.Go(o.confirm)
 	duties.Go(o.regulate)
-	duties.Go(func() { o.Keeper.Run(o.ctx) })
+	duties.Go(func() { o.Manager.Run(o.ctx) })
 	duties.Go(func() { o.repairer.Run(o.ctx) })
 	for seat := range roster.Witness {
 		duties.Go(func() { o.surveyLink(seat) })
@@ -156,6 +156,9 @@ func (o *office) change(c call, repairs int) {
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
+			if c.GetSetLock() != nil && reply.Failure == nil {
+				o.Heard(c.Session) // so that a lock is good for the whole of session_timeout
+			}
 		},
 		done: func(err error) {
 			o.changesTook.Add(int64(time.Since(began)))

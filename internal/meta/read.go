@@ -102,8 +102,8 @@ func (s *server) ListStores(r kv.Reader, req *wire.ListStores, reply *wire.Reply
 // steps, and each primary passes it on to the followers and the stores.
 func (s *server) steadyTime() gridclock.Reading { return s.clocks.Own(s.wall) }
 
-// Today implements tenancy.Primary.
+// Today implements sessions.Primary.
 func (s *server) Today() int64 { return min(s.wall().UnixNano(), s.steadyTime().Now) }
 
-// AgreedToday implements tenancy.Primary.
+// AgreedToday implements sessions.Primary.
 func (s *server) AgreedToday(ctx context.Context) int64 { return s.clocks.Earliest(ctx, s.Today()) }

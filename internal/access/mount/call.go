@@ -37,6 +37,7 @@ type call struct {
 	from        fuse.Caller
 	patience    patience
 	interrupted <-chan struct{}
+	lockChecks  []func() error // see guard
 
 	mu      sync.Mutex
 	waiting context.Context // nil until Done is asked for, or the call ends

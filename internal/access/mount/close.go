@@ -69,7 +69,7 @@ func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 // saveBeforeChange saves all that this mount has written to a file, before its names or
 // attributes change.
 func (c *call) saveBeforeChange(n *node) error {
-	if err := c.fs.engine.CheckLocks(n.ino); err != nil {
+	if err := c.guardFile(n.ino); err != nil {
 		return err
 	}
 	if err := c.savePages(n); err != nil {
@@ -89,7 +89,7 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 	if found == nil {
 		return err
 	}
-	if err := c.fs.engine.CheckLocks(found.Ino); err != nil {
+	if err := c.guardFile(found.Ino); err != nil {
 		return err
 	}
 	seen := map[*node]bool{}
@@ -109,7 +109,33 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 	return nil
 }
 
-// checkLocksAt refuses to take a name from a file whose lock has been lost.
+// guard makes a check for lost locks now, and again whenever the call's change is sent.
+// The loss may come to light only when the primary refuses the first attempt.
+func (c *call) guard(check func() error) error {
+	c.lockChecks = append(c.lockChecks, check)
+	return check()
+}
+
+// CheckLocks implements metaclient.LockChecker.
+func (c *call) CheckLocks() error {
+	for _, check := range c.lockChecks {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// guardFile refuses to change a file whose lock has been lost.
+func (c *call) guardFile(ino uint64) error {
+	return c.guard(func() error { return c.fs.engine.CheckLocks(ino) })
+}
+
+// guardName refuses to take a name from a file whose lock has been lost.
+func (c *call) guardName(dir *node, name string) error {
+	return c.guard(func() error { return c.checkLocksAt(dir, name) })
+}
+
 func (c *call) checkLocksAt(dir *node, name string) error {
 	for _, f := range c.fs.locked.list() {
 		if c.fs.engine.CheckLocks(f.node.ino) == nil {

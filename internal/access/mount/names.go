@@ -133,7 +133,7 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	if status := c.retraceToChange(dir); !status.Ok() {
 		return status
 	}
-	if err := c.checkLocksAt(dir, string(remove.Name)); err != nil {
+	if err := c.guardName(dir, string(remove.Name)); err != nil {
 		return fs.dirStatus(err)
 	}
 	remove.Dir = dir.ref()
@@ -159,7 +159,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	case exchange:
 		err = c.saveBeforeRename(toDir, to, fromDir, &moves)
 	default:
-		err = c.checkLocksAt(toDir, to)
+		err = c.guardName(toDir, to)
 	}
 	if err != nil {
 		return fs.dirStatus(err)

@@ -15,8 +15,12 @@ import (
 type Tuning struct {
 	// Grace is how long dead blobs and nameless inodes are kept at least.
 	Grace time.Duration `key:"grace"`
-	// SessionTimeout is how long a silent client keeps its session and locks.
+	// SessionTimeout is how long a silent client keeps its locks, and its session if it has
+	// no file open.
 	SessionTimeout time.Duration `key:"session_timeout"`
+	// SessionAutoclose is how long a silent client keeps its open files, and what it has
+	// uploaded for them. It counts as no less than SessionTimeout.
+	SessionAutoclose time.Duration `key:"session_autoclose"`
 	// StoreGoneAfter is how long a store may be silent before its copies are
 	// made again elsewhere.
 	StoreGoneAfter time.Duration `key:"store_gone_after"`
@@ -47,16 +51,17 @@ type Tuning struct {
 // DefaultTuning returns the values that hold where the file gives none.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Grace:          30 * time.Second,
-		SessionTimeout: 30 * time.Second,
-		StoreGoneAfter: 10 * time.Minute,
-		JournalBytes:   256 << 20,
-		InlineBytes:    64 << 10,
-		InlineRate:     192 << 20,
-		ScrubPeriod:    14 * 24 * time.Hour,
-		ScrubRate:      16 << 20,
-		Pace:           true,
-		ScrubRest:      time.Hour,
+		Grace:            30 * time.Second,
+		SessionTimeout:   30 * time.Second,
+		SessionAutoclose: 10 * time.Minute,
+		StoreGoneAfter:   10 * time.Minute,
+		JournalBytes:     256 << 20,
+		InlineBytes:      64 << 10,
+		InlineRate:       192 << 20,
+		ScrubPeriod:      14 * 24 * time.Hour,
+		ScrubRate:        16 << 20,
+		Pace:             true,
+		ScrubRest:        time.Hour,
 	}
 }
 

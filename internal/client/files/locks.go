@@ -37,26 +37,26 @@ func coversEverything(l *wire.Lock) bool { return l.Flock || l.Start == 0 && l.E
 // heldLock says that an owner may have locks on the file. The primary knows
 // which. Each request for a lock replaces the owner's heldLock with a new one.
 type heldLock struct {
-	session   *metaclient.Session
+	epoch     metaclient.LockEpoch
 	handle    *Handle
 	exclusive bool // some of them may be
 	granted   bool // else it has only been asked for
-	lost      bool // its session has ended, and its owner has not let go since
+	lost      bool // its epoch has ended, and its owner has not let go since
 	// leaving is set once all are to be released. From then on it is not replaced, only
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
 	leaving bool
 }
 
-var errLocksLost = wire.Errorf(wire.Unknown, "the file's locks were lost when the session expired")
+var errLocksLost = wire.Errorf(wire.Unknown, "the file's locks were lost while the client was out of touch")
 
-// forfeitLocks notes the locks that went with an ended session. Others may have taken
+// forfeitLocks notes the locks that went with an ended epoch. Others may have taken
 // them since, so the handles that could have relied on them can save no more. An fcntl
 // lock covers all of a process's descriptors, so that is every writer.
 func (v *view) forfeitLocks() {
 	for owner, held := range v.locks {
 		switch {
-		case held.lost || !held.session.Ended():
+		case held.lost || !held.epoch.Ended():
 		case held.granted:
 			held.lost = true
 			v.failOpen(errLocksLost)
@@ -128,7 +128,9 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 		if errors.Is(err, wire.SessionExpired) && held == nil && pause < lastLockPoll {
 			continue // nothing was lost with it
 		}
-		if !errors.Is(err, wire.Locked) || !r.Wait {
+		// The primary may take a moment over releasing the locks of an earlier epoch.
+		early := errors.Is(err, wire.LocksExpired) && held == nil
+		if !early && (!errors.Is(err, wire.Locked) || !r.Wait) {
 			return err
 		}
 		if l.Flock && held != nil {
@@ -192,6 +194,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if err != nil {
 		return err
 	}
+	epoch := session.LockEpoch()
 	patient, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lockGrace, cancel) })()
@@ -201,7 +204,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v.ordering.Lock()
 	v.mu.Lock()
 	v.forfeitLocks()
-	held := heldLock{session: session, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
+	held := heldLock{epoch: epoch, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
 	before := v.locks[owner]
 	if before != nil && (before.leaving || before.lost) {
 		leaving := before.leaving
@@ -224,7 +227,7 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	v.locks[owner] = &held
 	v.mu.Unlock()
 	asked := time.Now()
-	call := h.startSetLock(patient, session, l)
+	call := h.startSetLock(patient, epoch, l)
 	v.ordering.Unlock()
 
 	reply, err := call.Wait(patient)
@@ -238,15 +241,15 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if err != nil {
 		return err
 	}
-	if session.Ended() {
+	if epoch.Ended() {
 		return errLocksLost
 	}
 	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0).askedAt(asked))
 }
 
-func (h *Handle) startSetLock(ctx context.Context, session *metaclient.Session, l *wire.Lock) *metaclient.Call {
+func (h *Handle) startSetLock(ctx context.Context, epoch metaclient.LockEpoch, l *wire.Lock) *metaclient.Call {
 	set := &wire.SetLock{File: h.access.ref(), Lock: l, Grant: h.access.held()}
-	req := &wire.Request{Session: session.ID(), Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
+	req := &wire.Request{Session: epoch.Session.ID(), LockEpoch: epoch.Number, Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
 	return h.view.engine.router.Start(ctx, req)
 }
 
@@ -351,13 +354,13 @@ func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
 		v.ordering.Unlock()
 		return nil
 	}
-	call := h.startSetLock(v.engine.ctx, now.session, l)
+	call := h.startSetLock(v.engine.ctx, now.epoch, l)
 	v.ordering.Unlock()
 
 	_, err := call.Wait(v.engine.ctx)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.Gone) {
+	if errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired) || errors.Is(err, wire.Gone) {
 		err = nil
 	}
 	if err == nil && coversEverything(l) && v.locks[owner] == now {

@@ -193,7 +193,7 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 		var uploads []*upload
 		reply, uploads, err = s.round(ctx)
 		switch {
-		case errors.Is(err, wire.SessionExpired):
+		case errors.Is(err, wire.SessionExpired), errors.Is(err, wire.LocksExpired):
 		case errors.Is(err, wire.NeedsCopy) && s.inline:
 			s.refused = true
 		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
@@ -268,12 +268,13 @@ func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*uploa
 	return uploads, nil
 }
 
-// request builds the commit. It is bound to the session, so that the primary
+// request builds the commit. It is bound to the lock epoch, so that the primary
 // refuses it if locks have been lost that the client does not yet know of.
 func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Request, error) {
 	v, d := s.view, s.draft
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	epoch := session.LockEpoch()
 	v.forfeitLocks()
 	switch {
 	case d.lost, v.private && v.engine.CheckLocks(v.ino) != nil:
@@ -288,7 +289,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}
-	req := &wire.Request{Session: session.ID(), Caller: s.author.access.caller, Expect: d.expect}
+	req := &wire.Request{Session: session.ID(), LockEpoch: epoch.Number, Caller: s.author.access.caller, Expect: d.expect}
 	if v.creation != nil {
 		req.Op = &wire.Request_Create{Create: v.creation.request(v.ino, body)}
 	} else {

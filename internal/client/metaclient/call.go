@@ -10,15 +10,16 @@ import (
 
 // Call is a request on its way.
 type Call struct {
-	router  *Router
-	req     *wire.Request
-	class   wire.Class
-	only    *line // the one server that may answer, if it matters
-	current bool  // no stale answer will do, as a change is to rest on it
-	session uint64
-	cost    int64 // of a change, in the Router's window
-	started time.Time
-	done    chan struct{}
+	router    *Router
+	req       *wire.Request
+	class     wire.Class
+	only      *line // the one server that may answer, if it matters
+	current   bool  // no stale answer will do, as a change is to rest on it
+	session   uint64
+	lockEpoch uint64 // of a change
+	cost      int64  // of a change, in the Router's window
+	started   time.Time
+	done      chan struct{}
 
 	// Guarded by Router.mu, and constant once done is closed.
 	id       uint64
@@ -30,7 +31,7 @@ type Call struct {
 }
 
 func (r *Router) newCall(req *wire.Request) *Call {
-	return &Call{router: r, req: req, class: req.Class(), session: req.Session, started: time.Now(), done: make(chan struct{})}
+	return &Call{router: r, req: req, class: req.Class(), session: req.Session, lockEpoch: req.LockEpoch, started: time.Now(), done: make(chan struct{})}
 }
 
 func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()) }
@@ -68,7 +69,7 @@ func (c *Call) mayHaveHappened() bool {
 // attempt returns the request as it is to be sent this time.
 func (c *Call) attempt() *wire.Request {
 	return &wire.Request{
-		Id: c.id, Session: c.session, Secret: c.router.secrets[c.session], Retry: c.doubt,
+		Id: c.id, Session: c.session, Secret: c.router.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.doubt,
 		Caller: c.req.Caller, Expect: c.req.Expect, Op: c.req.Op,
 	}
 }
@@ -81,6 +82,7 @@ func (c *Call) complete(reply *wire.Reply, err error) {
 
 // finish takes a queued call out of the Router. Queues drop it when they next run.
 func (r *Router) finish(c *Call, reply *wire.Reply, err error) {
+	r.noteLockEpoch(c.session, reply)
 	if c.at != nil {
 		c.at.release(c)
 	}

@@ -59,7 +59,14 @@ func (r *Router) prepare(ctx context.Context, c *Call) error {
 	if err != nil {
 		return err
 	}
-	c.session = cmp.Or(c.session, s.id)
+	if c.session == 0 {
+		c.session, c.lockEpoch = s.id, s.LockEpoch().Number
+	}
+	if checker, ok := ctx.(LockChecker); ok {
+		if err := checker.CheckLocks(); err != nil {
+			return err
+		}
+	}
 	if unnumbered {
 		create = create.CloneVT()
 		create.Ino = s.NewIno()

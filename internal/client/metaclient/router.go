@@ -200,12 +200,12 @@ var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
 // caller must not modify req afterwards. If a server answered, Do returns its
 // reply even with an error, so that a stale NotFound can be told from a sure one.
 //
-// A change that names no session moves to a new one if the old one has expired.
+// A change that names no session moves on if its session, or its lock epoch, has ended.
 // One that finds its name reserved waits for that to end. A Create without an inode
 // number is given one.
 func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	reply, err := r.Start(ctx, req).Wait(ctx)
-	if req.Session == 0 && errors.Is(err, wire.SessionExpired) {
+	if req.Session == 0 && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)) {
 		reply, err = r.Start(ctx, req).Wait(ctx)
 	}
 	for waited := time.Duration(0); errors.Is(err, wire.Reserved) && waited < reservedLimit; waited += reservedPause {

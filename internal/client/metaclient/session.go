@@ -31,11 +31,12 @@ const (
 // Session is the client's standing at the primary. It owns the client's locks
 // and uncommitted uploads, and numbers its inodes and blobs.
 type Session struct {
-	id    uint64
-	blobs atomic.Uint64
-	grant atomic.Pointer[wire.Grant]
-	ended atomic.Bool
-	low   wait.Bell // asks for another range
+	id        uint64
+	blobs     atomic.Uint64
+	grant     atomic.Pointer[wire.Grant]
+	ended     atomic.Bool
+	lockEpoch atomic.Uint64 // the highest that a primary has told
+	low       wait.Bell     // asks for another range
 
 	mu      sync.Mutex
 	ranges  []uint64 // of inode numbers, in order
@@ -111,6 +112,36 @@ func (s *Session) Grant() *wire.Grant { return s.grant.Load() }
 
 // Ended reports whether the session is known to be over.
 func (s *Session) Ended() bool { return s.ended.Load() }
+
+// A LockEpoch is a stretch of a session in which it loses no lock. A silent session loses
+// all its locks at once, and goes on in the next epoch.
+type LockEpoch struct {
+	Session *Session
+	Number  uint64
+}
+
+// LockEpoch returns the latest that is known. Take it before checking that no lock has been
+// lost, and name it in the change that relies on the check: the primary then refuses the
+// change if locks have been lost that the check did not know of.
+func (s *Session) LockEpoch() LockEpoch { return LockEpoch{s, s.lockEpoch.Load()} }
+
+// Ended reports whether the locks that were taken in the epoch are known to be gone.
+func (e LockEpoch) Ended() bool { return e.Session.Ended() || e.Session.lockEpoch.Load() > e.Number }
+
+// A LockChecker is a context whose changes must not be made once certain locks are lost. A
+// change that names no session is sent, or sent again, only if CheckLocks returns nil.
+type LockChecker interface {
+	context.Context
+	CheckLocks() error
+}
+
+// noteLockEpoch learns from any reply. The caller holds r.mu.
+func (r *Router) noteLockEpoch(id uint64, reply *wire.Reply) {
+	if s := r.session.Load(); s != nil && s.id == id && reply.GetLockEpoch() > s.lockEpoch.Load() {
+		r.log.Warn("the session was silent for too long, and has lost its locks", "session", id)
+		s.lockEpoch.Store(reply.LockEpoch)
+	}
+}
 
 // Session returns the open session, opening one if need be.
 func (r *Router) Session(ctx context.Context) (*Session, error) {

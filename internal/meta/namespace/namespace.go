@@ -92,16 +92,17 @@ func KeepAlive(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 
 // A call is one request being answered.
 type call struct {
-	r       kv.Reader
-	tx      *quota.Books // the same as r during a change, and otherwise nil
-	env     Env
-	holder  string
-	who     accounts.Principal
-	session uint64 // as claimed; a change has checked it
-	secret  uint64 // likewise
-	reply   *wire.Reply
-	brief   bool // layouts are to be mere summaries
-	guessed bool // some decision turned on groups that the caller left out
+	r         kv.Reader
+	tx        *quota.Books // the same as r during a change, and otherwise nil
+	env       Env
+	holder    string
+	who       accounts.Principal
+	session   uint64 // as claimed; a change has checked it
+	secret    uint64 // likewise
+	reply     *wire.Reply
+	brief     bool // layouts are to be mere summaries
+	guessed   bool // some decision turned on groups that the caller left out
+	unlocking bool // the session is in the state SessionUnlocking
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
@@ -123,7 +124,7 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 		c.reply.Id = req.GetId()
 		return c.reply
 	}
-	reply := &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err)}
+	reply := &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err), LockEpoch: c.reply.LockEpoch}
 	if wire.KindOf(err) == wire.NeedsRepair {
 		reply.Attr = c.reply.Attr
 	}
@@ -172,6 +173,9 @@ func (c *call) read(req *wire.Request) (err error) {
 
 // change runs the rules for one change, and says what its reply is to show.
 func (c *call) change(req *wire.Request) (result, error) {
+	if err := c.checkLockEpoch(req); err != nil {
+		return result{}, err
+	}
 	if err := c.checkScope(req); err != nil {
 		return result{}, err
 	}

@@ -119,7 +119,7 @@ func isRetired(r kv.Reader, session, ino uint64) bool {
 
 func retire(tx kv.Txn, ino uint64) error {
 	session := sessionOf(tx, ino)
-	if s, found, err := loadSession(tx, session); err != nil || !found || s.ended {
+	if s, found, err := loadSession(tx, session); err != nil || !found || s.state == SessionEnded {
 		return err
 	}
 	k, index, bit := retiredBit(session, ino)

@@ -32,10 +32,29 @@ const (
 	sweepBatch            = 1024 // keys that one EndSession deletes
 )
 
+// A SessionState is stored. Both kinds of clearing away take many transactions.
+//
+//	           ExpireLocks
+//	SessionLive ─────────▶ SessionUnlocking
+//	     │      ◀─────────        │
+//	     │      no lock left      │
+//	     └─────▶ SessionEnded ◀───┘   EndSession, which in the end deletes it
+type SessionState uint32
+
+// The states of a session.
+const (
+	SessionLive      SessionState = iota
+	SessionEnded                  // it takes no more changes
+	SessionUnlocking              // it takes no new lock, which would be released with the old
+)
+
 // A session is one client's run. It numbers inodes and changes, and owns locks.
 type session struct {
-	ended  bool // it takes no more changes, and is being cleared away
+	state  SessionState
 	holder []byte
+	// lockEpoch counts the times that it has lost its locks. A change that names another
+	// epoch was sent by a client that may believe in locks that others have taken since.
+	lockEpoch uint64
 }
 
 func loadSession(r kv.Reader, id uint64) (s session, found bool, err error) {
@@ -44,12 +63,19 @@ func loadSession(r kv.Reader, id uint64) (s session, found bool, err error) {
 		return s, false, nil
 	}
 	fields := codec.NewReader(value)
-	s = session{fields.Uint() != 0, fields.Bytes()}
+	s = session{state: SessionState(fields.Uint32()), holder: fields.Bytes()}
+	if fields.More() {
+		s.lockEpoch = fields.Uint()
+	}
 	return s, true, fields.Close("session")
 }
 
 func (s session) store(tx kv.Txn, id uint64) {
-	tx.Put(key(sessionTable, id, nil), codec.NewWriter(4+len(s.holder)).Uint(flag(1, s.ended)).Bytes(s.holder))
+	value := codec.NewWriter(4 + len(s.holder)).Uint32(uint32(s.state)).Bytes(s.holder)
+	if s.lockEpoch > 0 {
+		value = value.Uint(s.lockEpoch)
+	}
+	tx.Put(key(sessionTable, id, nil), value)
 }
 
 // loadNumber returns zero for a missing key.
@@ -78,10 +104,21 @@ func (c *call) checkSession() error {
 		return err
 	case found && string(s.holder) != c.holder:
 		return wire.Errorf(wire.Unauthorized, "session %d belongs to another credential", c.session)
-	case !found || s.ended:
+	case !found || s.state == SessionEnded:
 		return wire.SessionExpired
 	case c.secret != c.env.Seal.SessionSecret(c.holder, c.session):
 		return wire.Errorf(wire.Unauthorized, "session %d belongs to another client", c.session)
+	}
+	c.reply.LockEpoch, c.unlocking = s.lockEpoch, s.state == SessionUnlocking
+	return nil
+}
+
+// checkLockEpoch fences a client that has yet to learn that its locks are gone. It follows
+// the search for an earlier outcome, so a change that happened under the locks is still
+// reported as done.
+func (c *call) checkLockEpoch(req *wire.Request) error {
+	if req.LockEpoch != c.reply.LockEpoch || c.unlocking && req.GetSetLock() != nil {
+		return wire.LocksExpired
 	}
 	return nil
 }
@@ -196,8 +233,36 @@ func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
 }
 
 // Sessions visits, in order, the sessions that EndSession has not finished with.
-func Sessions(r kv.Reader, visit func(id uint64) bool) {
-	r.Scan([]byte{sessionTable}, []byte{sessionTable + 1}, func(key, _ []byte) bool { return visit(idOf(key)) })
+func Sessions(r kv.Reader, visit func(id uint64, state SessionState) bool) {
+	r.Scan([]byte{sessionTable}, []byte{sessionTable + 1}, func(key, value []byte) bool {
+		fields := codec.NewReader(value)
+		return visit(idOf(key), SessionState(fields.Uint32()))
+	})
+}
+
+// HasLocks reports whether a session has any.
+func HasLocks(r kv.Reader, id uint64) bool { return locks.Any(r, id) }
+
+// ExpireLocks begins a session's next lock epoch, and does a bounded share of the work of
+// releasing its locks. Call it until it is done. The epoch moves with the first release, so no
+// change that relied on a lock can follow another client's taking it.
+func ExpireLocks(tx kv.Txn, id uint64) (done bool, err error) {
+	s, found, err := loadSession(tx, id)
+	if !found || err != nil || s.state == SessionEnded {
+		return err == nil, err
+	}
+	if s.state == SessionLive {
+		s.lockEpoch++
+	}
+	if done, err = locks.ReleaseSession(tx, id); err != nil {
+		return false, err
+	}
+	s.state = SessionUnlocking
+	if done {
+		s.state = SessionLive
+	}
+	s.store(tx, id)
+	return done, nil
 }
 
 // EndSession ends a session at once, and does a bounded share of the work of
@@ -213,7 +278,7 @@ func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
 	done = done && sweep(tx, key(outcomeTable, id, nil), key(outcomeTable, id+1, nil)) &&
 		sweep(tx, key(retiredTable, id, nil), key(retiredTable, id+1, nil))
 	if !done {
-		s.ended = true
+		s.state = SessionEnded
 		s.store(tx, id)
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -155,7 +156,7 @@ func TestAnEndedSessionLosesItsLocksAndCannotSave(t *testing.T) {
 	g.expire(holder)
 	holder.ok(&wire.CloseSession{})
 	other.ok(take)
-	Sessions(g.keys, func(id uint64) bool { equal(t, "the session left", id, other.session); return true })
+	Sessions(g.keys, func(id uint64, _ SessionState) bool { equal(t, "the session left", id, other.session); return true })
 }
 
 func TestAUserOfAForsakenHistoryIsNotNumberedAgain(t *testing.T) {
@@ -237,4 +238,42 @@ func TestAFurtherRangeOfInodesIsAsMuchTheSessionsAsItsFirst(t *testing.T) {
 	taker.ok(&wire.Remove{Dir: &wire.Ref{Ino: wire.RootIno}, Name: create.Name})
 	g.reclaimAll()
 	taker.refused(wire.Invalid, create)
+}
+
+func TestASessionOutlivesItsLocks(t *testing.T) {
+	g := newGrid(t)
+	holder, other := g.connect(auth.RoleAdmin, "admin"), g.root
+	var take *wire.SetLock
+	for i := range 2000 {
+		file := holder.create(string(numbered(i)), 0o644).Attr.Ref()
+		take = &wire.SetLock{File: file, Lock: &wire.Lock{Kind: wire.Lock_EXCLUSIVE, End: 9}}
+		holder.ok(take)
+	}
+	want := func(req *wire.Request, epoch uint64, want error) {
+		t.Helper()
+		req.LockEpoch = epoch
+		if reply, err := holder.send(req); !errors.Is(err, want) || reply.LockEpoch != 1 {
+			t.Fatalf("%v: got %v in lock epoch %d, want %v", req, err, reply.LockEpoch, want)
+		}
+	}
+	done := holder.request(holder.appendOf(take.File, nil, "in time"))
+	_, err := holder.send(done)
+	g.must(err)
+
+	expire := func(tx kv.Txn) (bool, error) { return ExpireLocks(tx, holder.session) }
+	g.update(func(tx kv.Txn) error { _, err := expire(tx); return err })
+	other.refused(wire.Locked, take) // one step is bounded, and has not got this far
+	want(done, 0, nil)
+	want(holder.request(holder.appendOf(take.File, nil, "late")), 0, wire.LocksExpired)
+	want(holder.request(&wire.KeepAlive{}), 0, nil)
+	want(holder.request(holder.createOf("unrelated", 0o644)), 1, nil)
+	want(holder.request(take), 1, wire.LocksExpired) // it would be released with the rest
+
+	g.finish(expire)
+	equal(t, "the file's size", other.stat(string(numbered(1999))).Size, 7)
+	if held := other.ok(&wire.TestLock{File: take.File, Lock: take.Lock}).Lock; held != nil {
+		t.Fatalf("%v is still held", held)
+	}
+	want(holder.request(take), 1, nil)
+	other.refused(wire.Locked, take)
 }

@@ -51,6 +51,7 @@ const (
 	Changed        // the file is not the one that the change expects
 	CrossProject   // a rename or link between projects that only a copy can stand in for
 	Reserved       // the name is kept for a regular file, for a moment; try again
+	LocksExpired   // the session has lost its locks since the change's lock epoch; nothing was changed
 )
 
 var kinds = [...]struct {
@@ -93,6 +94,7 @@ var kinds = [...]struct {
 	Changed:        {"the file has changed", syscall.ESTALE},
 	CrossProject:   {"not in the same project", syscall.EXDEV},
 	Reserved:       {"another client is creating the name", syscall.EBUSY},
+	LocksExpired:   {"locks expired", syscall.EIO},
 }
 
 func (k Kind) Error() string {

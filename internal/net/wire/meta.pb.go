@@ -518,6 +518,9 @@ type Request struct {
 	AllowStale bool    `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	Caller     *Caller `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
+	// For a change: the session's lock epoch, as the client knew it when it last checked that it
+	// had lost no lock. The change fails with LocksExpired if the epoch has moved on.
+	LockEpoch uint64 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -645,6 +648,13 @@ func (x *Request) GetExpect() *Expect {
 		return x.Expect
 	}
 	return nil
+}
+
+func (x *Request) GetLockEpoch() uint64 {
+	if x != nil {
+		return x.LockEpoch
+	}
+	return 0
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1290,6 +1300,7 @@ type Reply struct {
 	Lock          *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
 	Session       uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
 	Secret        uint64                 `protobuf:"fixed64,53,opt,name=secret,proto3" json:"secret,omitempty"`
+	LockEpoch     uint64                 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"` // how often the session has lost its locks; for a change or a KeepAlive
 	InodeRange    uint64                 `protobuf:"varint,54,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
 	Stores        []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
 	Edition       uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
@@ -1436,6 +1447,13 @@ func (x *Reply) GetSession() uint64 {
 func (x *Reply) GetSecret() uint64 {
 	if x != nil {
 		return x.Secret
+	}
+	return 0
+}
+
+func (x *Reply) GetLockEpoch() uint64 {
+	if x != nil {
+		return x.LockEpoch
 	}
 	return 0
 }
@@ -3802,7 +3820,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xd2\x10\n" +
+	"\aPRIMARY\x10\x03\"\xf1\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -3812,7 +3830,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12)\n" +
 	"\x06caller\x18\x06 \x01(\v2\x11.twinfs.v1.CallerR\x06caller\x12)\n" +
-	"\x06expect\x18\t \x01(\v2\x11.twinfs.v1.ExpectR\x06expect\x12+\n" +
+	"\x06expect\x18\t \x01(\v2\x11.twinfs.v1.ExpectR\x06expect\x12\x1d\n" +
+	"\n" +
+	"lock_epoch\x18o \x01(\x04R\tlockEpoch\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +
@@ -3867,7 +3887,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x8a\a\n" +
+	"generation\"\xa9\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3884,7 +3904,9 @@ const file_meta_proto_rawDesc = "" +
 	"\acreated\x18\f \x01(\bR\acreated\x12#\n" +
 	"\x04lock\x18\r \x01(\v2\x0f.twinfs.v1.LockR\x04lock\x12\x18\n" +
 	"\asession\x18\x0e \x01(\x04R\asession\x12\x16\n" +
-	"\x06secret\x185 \x01(\x06R\x06secret\x12\x1f\n" +
+	"\x06secret\x185 \x01(\x06R\x06secret\x12\x1d\n" +
+	"\n" +
+	"lock_epoch\x18o \x01(\x04R\tlockEpoch\x12\x1f\n" +
 	"\vinode_range\x186 \x01(\x04R\n" +
 	"inodeRange\x12,\n" +
 	"\x06stores\x18\x0f \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12\x18\n" +

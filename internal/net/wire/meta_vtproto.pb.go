@@ -113,6 +113,7 @@ func (m *Request) CloneVT() *Request {
 	r.AllowStale = m.AllowStale
 	r.Caller = m.Caller.CloneVT()
 	r.Expect = m.Expect.CloneVT()
+	r.LockEpoch = m.LockEpoch
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -492,6 +493,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Lock = m.Lock.CloneVT()
 	r.Session = m.Session
 	r.Secret = m.Secret
+	r.LockEpoch = m.LockEpoch
 	r.InodeRange = m.InodeRange
 	r.Edition = m.Edition
 	r.OnlyChanges = m.OnlyChanges
@@ -1510,6 +1512,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Expect.EqualVT(that.Expect) {
+		return false
+	}
+	if this.LockEpoch != that.LockEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2566,6 +2571,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.InodeRange != that.InodeRange {
+		return false
+	}
+	if this.LockEpoch != that.LockEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3858,6 +3866,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.LockEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Expect != nil {
 		size, err := m.Expect.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4959,6 +4974,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEpoch))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.InodeRange != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeRange))
@@ -7434,6 +7456,9 @@ func (m *Request) SizeVT() (n int) {
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.LockEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8070,6 +8095,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.InodeRange != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
+	}
+	if m.LockEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11132,6 +11160,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_AnswerHolder{AnswerHolder: v}
 			}
 			iNdEx = postIndex
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)
+			}
+			m.LockEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12063,6 +12110,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InodeRange |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)
+			}
+			m.LockEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

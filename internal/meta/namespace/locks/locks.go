@@ -243,13 +243,19 @@ func putIf(tx kv.Txn, keep bool, key, value []byte) {
 	}
 }
 
+// Any reports whether a session has a lock.
+func Any(r kv.Reader, session uint64) bool {
+	_, found := r.Get(countKey(session))
+	return found
+}
+
 // ReleaseSession releases a bounded share of a session's locks, and reports
 // whether none are left.
 func ReleaseSession(tx kv.Txn, session uint64) (done bool, err error) {
-	prefix := countKey(session)
-	if _, ok := tx.Get(prefix); !ok {
+	if !Any(tx, session) {
 		return true, nil
 	}
+	prefix := countKey(session)
 	var files []uint64
 	size := 0
 	tx.Scan(indexKey(session, 0), kv.PrefixEnd(prefix), func(key, _ []byte) bool {

@@ -1,4 +1,4 @@
-package tenancy
+package sessions
 
 import (
 	"context"
@@ -17,15 +17,15 @@ const (
 
 // expireTrash makes orphans of the files whose time in the trash is up by every clock
 // in reach, so that one that is ahead destroys nothing.
-func (k *Keeper) expireTrash(ctx context.Context) error {
-	if due, err := k.dueAt(ctx, k.primary.Today(), 1); err != nil || len(due) == 0 {
+func (m *Manager) expireTrash(ctx context.Context) error {
+	if due, err := m.dueAt(ctx, m.primary.Today(), 1); err != nil || len(due) == 0 {
 		return err
 	}
-	now := k.primary.AgreedToday(ctx)
+	now := m.primary.AgreedToday(ctx)
 	for {
-		due, err := k.dueAt(ctx, now, perRound)
+		due, err := m.dueAt(ctx, now, perRound)
 		if err == nil {
-			err = finishAll(ctx, k.primary, due, stepsPerTxn, namespace.Expire)
+			err = finishAll(ctx, m.primary, due, stepsPerTxn, namespace.Expire)
 		}
 		if err != nil || len(due) < perRound {
 			return err
@@ -33,8 +33,8 @@ func (k *Keeper) expireTrash(ctx context.Context) error {
 	}
 }
 
-func (k *Keeper) dueAt(ctx context.Context, now int64, most int) (due []uint64, err error) {
-	err = k.primary.View(ctx, func(r kv.Reader) error {
+func (m *Manager) dueAt(ctx context.Context, now int64, most int) (due []uint64, err error) {
+	err = m.primary.View(ctx, func(r kv.Reader) error {
 		return namespace.Expired(r, now, func(ino uint64) bool {
 			due = append(due, ino)
 			return len(due) < most
@@ -44,10 +44,10 @@ func (k *Keeper) dueAt(ctx context.Context, now int64, most int) (due []uint64, 
 }
 
 // adopt brings files into the projects that have been made above them.
-func (k *Keeper) adopt(ctx context.Context) error {
+func (m *Manager) adopt(ctx context.Context) error {
 	for {
 		var waiting []namespace.Adoption
-		err := k.primary.View(ctx, func(r kv.Reader) error {
+		err := m.primary.View(ctx, func(r kv.Reader) error {
 			namespace.Adoptions(r, func(a namespace.Adoption) bool {
 				waiting = append(waiting, a)
 				return len(waiting) < perRound
@@ -55,7 +55,7 @@ func (k *Keeper) adopt(ctx context.Context) error {
 			return nil
 		})
 		if err == nil {
-			err = finishAll(ctx, k.primary, waiting, adoptionsPerTxn, namespace.Adopt)
+			err = finishAll(ctx, m.primary, waiting, adoptionsPerTxn, namespace.Adopt)
 		}
 		if err != nil || len(waiting) == 0 {
 			return err

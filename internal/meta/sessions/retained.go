@@ -1,4 +1,4 @@
-package tenancy
+package sessions
 
 import (
 	"context"
@@ -76,41 +76,41 @@ func (r *retained) remove(name copyName) {
 
 // Retains reports whether a dead copy is to stay for a reader who may have a layout with it,
 // or for a writer who may yet commit it.
-func (k *Keeper) Retains(ctx context.Context, store uint32, d catalog.Dead) bool {
-	purposes, known := k.purposes(d)
+func (m *Manager) Retains(ctx context.Context, store uint32, d catalog.Dead) bool {
+	purposes, known := m.purposes(d)
 	if !known {
 		return true
 	}
-	k.retaining.Lock()
-	defer k.retaining.Unlock()
+	m.retaining.Lock()
+	defer m.retaining.Unlock()
 	name := copyName{store, d.Serial}
-	if c, ok := k.retained.copies[name]; ok && slices.Contains(purposes, c.purpose) {
-		k.retained.add(name, retainedCopy{c.purpose, d.Size, time.Now()})
+	if c, ok := m.retained.copies[name]; ok && slices.Contains(purposes, c.purpose) {
+		m.retained.add(name, retainedCopy{c.purpose, d.Size, time.Now()})
 		return true
 	}
-	k.retained.remove(name)
+	m.retained.remove(name)
 	for _, p := range purposes {
-		if k.hasRoom(ctx, p, d) {
-			k.retained.add(name, retainedCopy{p, d.Size, time.Now()})
+		if m.hasRoom(ctx, p, d) {
+			m.retained.add(name, retainedCopy{p, d.Size, time.Now()})
 			return true
 		}
 	}
-	if len(purposes) > 0 && time.Since(k.complained) > time.Minute {
-		k.complained = time.Now()
-		k.log.Warn("a user has too much outside any file, so the rest is not kept",
+	if len(purposes) > 0 && time.Since(m.complained) > time.Minute {
+		m.complained = time.Now()
+		m.log.Warn("a user has too much outside any file, so the rest is not kept",
 			"uid", purposes[0].uid, "uncommitted_uploads", purposes[0].upload, "inode", d.Ino)
 	}
 	return false
 }
 
 // purposes lists those who want a copy, unless some have yet to say what they hold.
-func (k *Keeper) purposes(d catalog.Dead) (purposes []purpose, known bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if !k.surveyed || k.silent > 0 {
+func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.surveyed || m.silent > 0 {
 		return nil, false
 	}
-	for session, h := range k.holds[d.Ino] {
+	for session, h := range m.holds[d.Ino] {
 		p := purpose{uid: h.uid, upload: d.Orphan && session == d.ID.Session}
 		if (p.upload || h.version < d.Version) && !slices.Contains(purposes, p) {
 			purposes = append(purposes, p)
@@ -121,16 +121,16 @@ func (k *Keeper) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 
 // hasRoom gives the benefit of the doubt. A reader may hold as much as the file's owner
 // could, since a small quota is no reason not to read a large file.
-func (k *Keeper) hasRoom(ctx context.Context, p purpose, d catalog.Dead) bool {
-	u := k.retained.usage[p]
+func (m *Manager) hasRoom(ctx context.Context, p purpose, d catalog.Dead) bool {
+	u := m.retained.usage[p]
 	if u.copies >= maxRetained {
 		return false
 	}
 	room := true
-	err := k.primary.View(ctx, func(r kv.Reader) error {
-		if room = u.bytes+d.Size <= k.allowance(r, p.uid); !room && !p.upload {
+	err := m.primary.View(ctx, func(r kv.Reader) error {
+		if room = u.bytes+d.Size <= m.allowance(r, p.uid); !room && !p.upload {
 			owner, exists := namespace.Owner(r, d.Ino)
-			room = exists && u.bytes+d.Size <= k.allowance(r, owner)
+			room = exists && u.bytes+d.Size <= m.allowance(r, owner)
 		}
 		return nil
 	})
@@ -138,39 +138,39 @@ func (k *Keeper) hasRoom(ctx context.Context, p purpose, d catalog.Dead) bool {
 }
 
 // allowance is in bytes of copies, of which a blob has two.
-func (k *Keeper) allowance(r kv.Reader, uid uint32) uint64 {
+func (m *Manager) allowance(r kv.Reader, uid uint32) uint64 {
 	if quota := namespace.ByteQuota(r, uid); quota > 0 {
 		return 2 * (min(quota, 1<<62) + leeway)
 	}
-	if capacity := k.capacity.Load(); capacity > 0 {
+	if capacity := m.capacity.Load(); capacity > 0 {
 		return max(capacity/unlimitedShare, 2*leeway)
 	}
 	return math.MaxUint64 // until it is known
 }
 
 // reviewRetained forgets the copies that are no longer asked about, and learns the stores' capacity.
-func (k *Keeper) reviewRetained(ctx context.Context) error {
-	k.retaining.Lock()
-	for name, c := range k.retained.copies {
-		if time.Since(c.asked) > 3*k.askedEvery() {
-			k.retained.remove(name)
+func (m *Manager) reviewRetained(ctx context.Context) error {
+	m.retaining.Lock()
+	for name, c := range m.retained.copies {
+		if time.Since(c.asked) > 3*m.askedEvery() {
+			m.retained.remove(name)
 		}
 	}
-	k.retaining.Unlock()
-	return k.primary.View(ctx, func(r kv.Reader) error {
+	m.retaining.Unlock()
+	return m.primary.View(ctx, func(r kv.Reader) error {
 		stores, err := catalog.Stores(r)
 		var capacity uint64
 		for _, s := range stores {
 			capacity += s.Capacity
 		}
 		if err == nil {
-			k.capacity.Store(capacity)
+			m.capacity.Store(capacity)
 		}
 		return err
 	})
 }
 
 // askedEvery is how often deletion comes back to a copy. If it is slower, less is counted.
-func (k *Keeper) askedEvery() time.Duration {
-	return max(min(k.tuning.Grace, 10*time.Second), time.Second)
+func (m *Manager) askedEvery() time.Duration {
+	return max(min(m.tuning.Grace, 10*time.Second), time.Second)
 }

@@ -1,4 +1,4 @@
-package tenancy
+package sessions
 
 import (
 	"context"
@@ -23,7 +23,7 @@ const (
 // quotaRig is a keeper in a grid where Mallory may have 4 GiB, and Ada 100.
 type quotaRig struct {
 	*testing.T
-	*Keeper
+	*Manager
 	Primary
 	keys     kv.Memory
 	serial   uint64
@@ -58,7 +58,7 @@ func newQuotaRig(t *testing.T) *quotaRig {
 		r.hers, r.mallorys = enrol(ada, 100*gib), enrol(mallory, 4*gib)
 		return nil
 	})
-	r.Keeper = New(r, config.DefaultTuning(), slog.New(slog.DiscardHandler))
+	r.Manager = New(r, config.DefaultTuning(), slog.New(slog.DiscardHandler))
 	r.survey(nil, time.Now())
 	return r
 }

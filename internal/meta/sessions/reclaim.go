@@ -1,4 +1,4 @@
-package tenancy
+package sessions
 
 import (
 	"context"
@@ -24,15 +24,15 @@ const (
 	txnsInFlight = 16
 )
 
-// orphanage times the files that have lost their last name.
-type orphanage struct {
-	*Keeper
+// orphanReaper times the files that have lost their last name.
+type orphanReaper struct {
+	*Manager
 	since map[uint64]time.Time // when each was last known to be wanted
 }
 
 // reclaim frees the orphans that nobody has held for a grace period, which is
 // long enough for a client that opened one to have reported it.
-func (o *orphanage) reclaim(ctx context.Context) error {
+func (o *orphanReaper) reclaim(ctx context.Context) error {
 	var orphans []uint64
 	counted := map[uint64]bool{}
 	err := o.primary.View(ctx, func(r kv.Reader) error {
@@ -75,10 +75,10 @@ func (o *orphanage) reclaim(ctx context.Context) error {
 }
 
 // reportedOpen is held without the benefit of the doubt.
-func (k *Keeper) reportedOpen(ino uint64) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	return len(k.holds[ino]) > 0
+func (m *Manager) reportedOpen(ino uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.holds[ino]) > 0
 }
 
 // finishAll repeats a bounded step for each id until the step says that it is done.

@@ -1,0 +1,328 @@
+// Package sessions is the primary's knowledge of which clients are alive and which files
+// they have open. It expires the sessions that fall silent, reclaims the files that have no
+// name and that nobody holds, and limits what stores keep for open files. It also drives the
+// namespace's other slow work: expiring the trash, and counting the files of new projects.
+//
+// A silent session loses its locks after session_timeout, because others wait for them. It
+// ends then too, unless it may have files open: nobody waits for its uploads or for the
+// generations that it reads, so those are kept until session_autoclose.
+// See journal/locks-expire-before-sessions.md.
+//
+// None of this knowledge is durable. A new primary starts every clock afresh, and
+// counts every file as held until each session has reported or ended. So a
+// failover can only make a session, a lock or a file last longer.
+package sessions
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// maxHolds is how many files one session may hold.
+	maxHolds = 1 << 18
+	// holdsAtOnce is how many are dealt with under the lock, which others' KeepAlives need.
+	holdsAtOnce = 512
+)
+
+// A Primary runs transactions, and tells the time in nanoseconds since 1970.
+type Primary interface {
+	View(ctx context.Context, do func(kv.Reader) error) error
+	Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error
+	// Today is the time of day, or the steady clock's if that is earlier.
+	Today() int64
+	// AgreedToday is no later than any metadata server in reach says, and takes a while.
+	AgreedToday(ctx context.Context) int64
+}
+
+// A Manager keeps the sessions for one term of office.
+type Manager struct {
+	primary Primary
+	tuning  config.Tuning
+	log     *slog.Logger
+
+	mu       sync.Mutex
+	surveyed bool // sessions has every session that was open when the term began
+	sessions map[uint64]*session
+	holds    map[uint64]map[uint64]hold // by inode, then session
+	silent   int                        // sessions that have not reported in this term
+
+	retaining  sync.Mutex // never held with mu
+	retained   retained
+	complained time.Time
+	capacity   atomic.Uint64 // of all the stores
+}
+
+type hold struct {
+	version uint64 // the oldest layout in use
+	uid     uint32
+}
+
+type session struct {
+	met      time.Time // when this primary first knew of it
+	heard    time.Time
+	reported bool // it has said what it holds, or began in this term
+	holding  bool // its last report named a file
+	excused  int  // reasons not to expect to hear from it
+
+	reporting sync.Mutex // taken before Manager.mu
+	holds     []*wire.Hold
+	gone      bool
+}
+
+// New returns a manager whose term begins now.
+func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Manager {
+	return &Manager{
+		primary: primary, tuning: tuning, log: log,
+		sessions: map[uint64]*session{}, holds: map[uint64]map[uint64]hold{},
+		retained: retained{map[copyName]retainedCopy{}, map[purpose]usage{}},
+	}
+}
+
+func (m *Manager) heard(id uint64) *session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.sessions[id]
+	if s == nil {
+		s = m.addSession(id)
+	}
+	s.heard = time.Now()
+	return s
+}
+
+func (m *Manager) addSession(id uint64) *session {
+	// Only a session from before this term can hold files unreported.
+	s := &session{met: time.Now(), reported: m.surveyed}
+	if !s.reported {
+		m.silent++
+	}
+	m.sessions[id] = s
+	return s
+}
+
+// Excuse keeps a session alive until the function that it returns is called. One that has not
+// said what it holds in this term has no excuse, since nothing is deleted until it does.
+func (m *Manager) Excuse(id uint64) (end func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.sessions[id]
+	if s == nil || !s.reported {
+		return func() {}
+	}
+	s.excused++
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		s.excused, s.heard = s.excused-1, time.Now()
+	}
+}
+
+// Heard notes a sign of life from a session that does not say what it holds.
+func (m *Manager) Heard(id uint64) { m.heard(id) }
+
+// Keep notes that a session is alive, and replaces the list of what it holds.
+func (m *Manager) Keep(id uint64, holds []*wire.Hold) error {
+	s := m.heard(id)
+	s.reporting.Lock()
+	defer s.reporting.Unlock()
+	if !s.gone {
+		m.replaceHolds(id, s, holds[:min(len(holds), maxHolds)])
+	}
+	if len(holds) > maxHolds {
+		return wire.Errorf(wire.OverLimit, "a client may keep %d files open", maxHolds)
+	}
+	return nil
+}
+
+// replaceHolds works in steps, and no file that is in both lists is ever seen not to be held.
+// The caller holds s.reporting.
+func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
+	if !slices.EqualFunc(s.holds, holds, (*wire.Hold).EqualVT) {
+		oldest := make(map[uint64]hold, len(holds))
+		for _, h := range holds {
+			if other, ok := oldest[h.GetIno()]; !ok || h.GetVersion() < other.version {
+				oldest[h.GetIno()] = hold{h.GetVersion(), h.GetUid()}
+			}
+		}
+		m.inSteps(holds, func(ino uint64) {
+			if m.holds[ino] == nil {
+				m.holds[ino] = map[uint64]hold{}
+			}
+			m.holds[ino][id] = oldest[ino]
+		})
+		m.inSteps(s.holds, func(ino uint64) {
+			if _, still := oldest[ino]; still {
+				return
+			}
+			if delete(m.holds[ino], id); len(m.holds[ino]) == 0 {
+				delete(m.holds, ino)
+			}
+		})
+		s.holds = holds
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s.holding = len(holds) > 0
+	if !s.reported {
+		s.reported = true
+		m.silent--
+	}
+}
+
+// inSteps visits the holds' inodes with the lock held.
+func (m *Manager) inSteps(holds []*wire.Hold, visit func(ino uint64)) {
+	for some := range slices.Chunk(holds, holdsAtOnce) {
+		m.mu.Lock()
+		for _, h := range some {
+			visit(h.GetIno())
+		}
+		m.mu.Unlock()
+	}
+}
+
+// forget drops a session that has ended.
+func (m *Manager) forget(id uint64, s *session) {
+	s.reporting.Lock()
+	defer s.reporting.Unlock()
+	s.gone = true
+	m.replaceHolds(id, s, nil)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.sessions, id)
+}
+
+// held reports whether anyone may have an inode open.
+func (m *Manager) held(ino uint64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !m.surveyed || m.silent > 0 || len(m.holds[ino]) > 0
+}
+
+// Run ends sessions and reclaims files until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	var chores sync.WaitGroup
+	chores.Go(func() { m.every(ctx, m.tuning.SessionTimeout/10, "expiring silent sessions", m.expire) })
+	orphans := &orphanReaper{Manager: m, since: map[uint64]time.Time{}}
+	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "reclaiming deleted files", orphans.reclaim) })
+	chores.Go(func() { m.every(ctx, m.tuning.Grace/4, "emptying the trash", m.expireTrash) })
+	chores.Go(func() { m.every(ctx, adoptionPoll, "counting new projects", m.adopt) })
+	chores.Go(func() { m.every(ctx, m.askedEvery(), "counting retained copies", m.reviewRetained) })
+	chores.Wait()
+}
+
+func (m *Manager) every(ctx context.Context, period time.Duration, what string, chore func(context.Context) error) {
+	ticker := time.NewTicker(max(period, time.Millisecond))
+	defer ticker.Stop()
+	for {
+		if err := chore(ctx); err != nil && ctx.Err() == nil {
+			m.log.Warn(what+" failed, and will be tried again", "error", err)
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// A penalty is what a session's silence has cost it.
+type penalty int
+
+const (
+	noPenalty penalty = iota
+	loseLocks
+	loseSession
+)
+
+// expire carries out the penalties, and finishes those that were begun, perhaps by another primary.
+func (m *Manager) expire(ctx context.Context) error {
+	began := time.Now()
+	open := map[uint64]bool{}
+	var ending, unlocking []uint64
+	err := m.primary.View(ctx, func(r kv.Reader) error {
+		namespace.Sessions(r, func(id uint64, state namespace.SessionState) bool {
+			open[id] = true
+			switch p := m.penalty(id, began); {
+			case p == loseSession || state == namespace.SessionEnded:
+				ending = append(ending, id)
+			case p == loseLocks && namespace.HasLocks(r, id) || state == namespace.SessionUnlocking:
+				unlocking = append(unlocking, id)
+			}
+			return true
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	m.survey(open, began)
+	return errors.Join(
+		m.impose(ctx, "releasing the locks of silent sessions", unlocking, namespace.ExpireLocks),
+		m.impose(ctx, "ending silent sessions", ending, namespace.EndSession))
+}
+
+func (m *Manager) impose(ctx context.Context, what string, ids []uint64, step func(kv.Txn, uint64) (bool, error)) error {
+	if len(ids) > 0 {
+		m.log.Info(what, "count", len(ids), "among_them", ids[:min(len(ids), 8)])
+	}
+	return finishAll(ctx, m.primary, ids, stepsPerTxn, func(tx kv.Txn, _ catalog.Env, id uint64) (bool, error) {
+		return step(tx, id)
+	})
+}
+
+func (m *Manager) penalty(id uint64, at time.Time) penalty {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.sessions[id]
+	if s == nil || s.excused > 0 {
+		return noPenalty
+	}
+	autoclose := max(m.tuning.SessionAutoclose, m.tuning.SessionTimeout)
+	switch silence := at.Sub(s.heard); {
+	case !s.reported && at.Sub(s.met) > autoclose:
+		return loseSession // whatever else it says, since nothing is deleted until it reports
+	case silence <= m.tuning.SessionTimeout:
+		return noPenalty
+	case silence <= autoclose && (s.holding || !s.reported):
+		return loseLocks
+	}
+	return loseSession
+}
+
+// survey matches the sessions that the manager knows to those that were open at a time.
+func (m *Manager) survey(open map[uint64]bool, at time.Time) {
+	for id, s := range m.ended(open, at) {
+		m.forget(id, s)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for id := range open {
+		if m.sessions[id] == nil {
+			m.addSession(id).heard = at
+		}
+	}
+	m.surveyed = true
+}
+
+func (m *Manager) ended(open map[uint64]bool, at time.Time) map[uint64]*session {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	ended := map[uint64]*session{}
+	for id, s := range m.sessions {
+		if !open[id] && s.heard.Before(at) {
+			ended[id] = s
+		}
+	}
+	return ended
+}

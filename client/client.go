@@ -40,6 +40,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/auth/token/login"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -97,6 +98,8 @@ type Client struct {
 	*Dir
 	grid         *config.Grid
 	router       *metaclient.Router
+	meta         requester // the router, unless there is only a mount's agent
+	refuseStale  bool
 	engine       *files.Engine
 	caller       *wire.Caller
 	ids          *idmap.Map
@@ -104,10 +107,21 @@ type Client struct {
 	staleAnswers atomic.Uint64
 }
 
+// A requester gets answers from the metadata servers.
+type requester interface {
+	Do(context.Context, *wire.Request) (*wire.Reply, error)
+	DoBeforeChange(context.Context, *wire.Request) (*wire.Reply, error)
+}
+
 // Dial connects to the grid that a cluster.toml describes. It does not wait for
 // the grid to be serving; calls do, for as long as a failover may take. The
 // context covers only the dialling.
 func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
+	if through := agent.From(ctx); through != nil {
+		c := &Client{meta: through, refuseStale: o.RefuseStale}
+		c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
+		return c, nil
+	}
 	dialer, err := o.dialer(ctx, configPath)
 	if err != nil {
 		return nil, err
@@ -119,7 +133,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		return nil, errors.Join(err, router.Close())
 	}
 	c := &Client{
-		grid: dialer.Grid, router: router, ids: ids, umask: uint32(o.Umask.Perm()),
+		grid: dialer.Grid, router: router, meta: router, ids: ids, umask: uint32(o.Umask.Perm()),
 		engine: files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Log: log}),
 		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 	}
@@ -150,7 +164,12 @@ func processGroups() (gids []uint32) {
 }
 
 // Close disconnects. What open files have not saved is dropped.
-func (c *Client) Close() error { return errors.Join(c.engine.Close(), c.router.Close()) }
+func (c *Client) Close() error {
+	if c.router == nil {
+		return nil
+	}
+	return errors.Join(c.engine.Close(), c.router.Close())
+}
 
 // StaleAnswers counts the possibly stale answers that the client has had. It
 // covers those with no Info to carry the flag: ReadFile's, or an empty listing.
@@ -179,7 +198,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 // do sends a request on the caller's behalf.
 func (c *Client) do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
 	request.Caller = c.caller
-	reply, err := c.router.Do(ctx, request)
+	reply, err := c.meta.Do(ctx, request)
+	if reply.GetStale() && c.refuseStale { // a mount's own setting may differ
+		return nil, ErrStale
+	}
 	if reply.GetStale() {
 		c.staleAnswers.Add(1)
 	}

@@ -47,7 +47,7 @@ func (d *Dir) read(ctx context.Context, request *wire.Request) (*wire.Reply, err
 		return d.client.do(ctx, request)
 	}
 	request.Caller = d.client.caller
-	return d.client.router.DoBeforeChange(ctx, request)
+	return d.client.meta.DoBeforeChange(ctx, request)
 }
 
 // retrace checks that the path by which d was found does lead to it.

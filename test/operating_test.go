@@ -146,7 +146,7 @@ test "$(grep -c "$1/grid fuse.twinfs" /proc/mounts)" = 1
 umount grid
 test ! -e grid/from-fstab
 mount -T fstab -o site=nowhere "$1/grid" || echo refused
-mount -T fstab -o ro "$1/grid" || echo refused
+mount -T fstab -o sync "$1/grid" || echo refused
 `
 
 func TestMountingFromFstab(t *testing.T) {
@@ -164,7 +164,7 @@ func TestMountingFromFstab(t *testing.T) {
 	succeed(t, os.WriteFile(filepath.Join(dir, "fstab"), []byte(fstab), 0o644))
 
 	output := runTool(t, fstabScript, "unshare", "--mount", "sh", "-s", dir)
-	if !regexp.MustCompile(`no site "nowhere".*\nrefused\n.*no option "ro".*\nrefused\n$`).MatchString(output) {
+	if !regexp.MustCompile(`no site "nowhere".*\nrefused\n.*no option "sync".*\nrefused\n$`).MatchString(output) {
 		t.Errorf("mount said:\n%s", output)
 	}
 	if got := g.Run("cat", "/from-fstab"); got != "hello\n" {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -67,11 +68,15 @@ func (r *registry) change(change *wire.AccountChange) error {
 
 // table returns every page of a table.
 func (r *registry) table(table wire.AccountQuery_Table, centre string) (*wire.AccountReply, error) {
+	return readTable(r.ctx, r.router, table, centre)
+}
+
+func readTable(ctx context.Context, servers idmap.Asker, table wire.AccountQuery_Table, centre string) (*wire.AccountReply, error) {
 	all := new(wire.AccountReply)
 	var from []byte
 	for {
 		query := &wire.AccountQuery{Table: table, Centre: centre, From: from}
-		reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: query}})
+		reply, err := servers.Do(ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: query}})
 		if err != nil {
 			return nil, err
 		}

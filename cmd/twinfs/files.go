@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,6 +26,9 @@ func gridPath(written string) string {
 func onGrid(written string) bool { return strings.HasPrefix(written, treecopy.Scheme) }
 
 func (a *app) client(ctx context.Context, refuseStale bool) (*client.Client, error) {
+	if agent.From(ctx) != nil {
+		return client.Dial(ctx, "", client.Options{RefuseStale: refuseStale})
+	}
 	grid, err := a.grid()
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func mountHelper(name string) *cobra.Command {
 		SilenceErrors: true,
 	}
 	flags := cmd.Flags()
-	options := flags.StringSliceP("options", "o", nil, "any flag of twinfs mount, as site=northgate or page_cache; and log=FILE")
+	options := flags.StringSliceP("options", "o", nil, "any flag of twinfs mount, as site=northgate, subdir=/projects or ro; and log=FILE")
 	fake := flags.BoolP("fake", "f", false, "check the options, and mount nothing")
 	flags.StringP("type", "t", "", "ignored")
 	flags.BoolP("no-mtab", "n", false, "ignored")
@@ -63,7 +63,7 @@ func mountHelper(name string) *cobra.Command {
 // idleOptions are for mount(8) itself, or hold for every twinfs mount anyway.
 var idleOptions = []string{"rw", "defaults", "auto", "noauto", "nofail", "_netdev", "exec", "nosuid", "nodev", "noatime", "relatime", "nouser", "async"}
 
-// translateOptions refuses what it cannot honour, such as ro.
+// translateOptions refuses what it cannot honour, such as suid.
 func translateOptions(options []string) (flags []string, log string, err error) {
 	mount, _, _ := rootCommand().Find([]string{"mount"})
 	log = defaultMountLog

@@ -74,8 +74,8 @@ func printPlan(w io.Writer, grid *config.Grid) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "\nWith credentials/admin.pem, `twinfs status` and `twinfs mount DIR --site %s` then work.\n", grid.Sites[0])
-	fmt.Fprintln(w, "Keep authority.pem off those machines: it can issue any credential.")
+	fmt.Fprintln(w, "\nThen run `twinfs status` in this folder. For machines that mount the grid, see `twinfs centre --help`.")
+	fmt.Fprintln(w, "Keep authority.pem and credentials/admin.pem off all those machines: either gives power over every file.")
 	for _, warning := range append(provision.SharedHosts(grid), provision.TooFewStores(grid)...) {
 		fmt.Fprintln(w, "warning:", warning)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,6 +15,8 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token/login"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/client/idmap"
 )
 
 func init() {
@@ -119,14 +122,42 @@ func whoamiCommand(a *app) *cobra.Command {
 		Args:    argCount(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = a.orThroughMount(func(cmd *cobra.Command, _ []string) error {
 		dialer, err := a.dialer()
 		if err != nil {
 			return err
 		}
 		return printIdentity(cmd.OutOrStdout(), dialer.Cred.Identity(), *asJSON)
-	}
+	}, func(through *agent.Client) error {
+		return printMountUser(cmd.Context(), cmd.OutOrStdout(), through, *asJSON)
+	})
 	return cmd
+}
+
+// printMountUser says whom a mount takes this process for.
+func printMountUser(ctx context.Context, w io.Writer, through *agent.Client, asJSON bool) error {
+	names, _ := namesFrom(ctx, through) // a number will do
+	name, note := cmp.Or(names["user"][uint64(through.UID)], fmt.Sprint(through.UID)), ""
+	switch {
+	case through.Role == auth.RoleUser:
+		name = through.Name
+	case through.Role == auth.RoleCentre && through.UID == 0:
+		name, note = "root", "; unless the centre has --allow-root, that is nobody"
+	case through.Role == auth.RoleCentre && through.UID == idmap.Nobody:
+		name, note = "nobody", "; to write, ask the grid's administrator to map your uid"
+	}
+	holder := fmt.Sprint(through.Role, "/", through.Name)
+	if asJSON {
+		return writeJSON(w, map[string]any{
+			"role": auth.RoleUser, "name": name, "expires": through.Expires, "mount": through.Mount.Dir, "through": holder,
+		})
+	}
+	if len(through.Scopes) > 0 {
+		note = ", confined to " + strings.Join(through.Scopes, " ")
+	}
+	_, err := fmt.Fprintf(w, "user/%s through the mount on %s, which has %s until %s%s\n",
+		name, through.Mount.Dir, holder, through.Expires.Local().Format(time.DateTime), note)
+	return err
 }
 
 func printIdentity(w io.Writer, id auth.Identity, asJSON bool) error {

@@ -23,6 +23,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/lab"
@@ -80,6 +81,8 @@ type app struct {
 	site       string
 	credential string
 	log        *slog.Logger
+
+	shownOn *agent.Client // the mount whose paths the user goes by, if any
 }
 
 func rootCommand() *cobra.Command {
@@ -146,8 +149,10 @@ func (a *app) grid() (*config.Grid, error) {
 			return config.Load(path)
 		}
 	}
-	return nil, errors.New("no grid was named; give --config or set TWINFS_CONFIG, or start one with `twinfs up`")
+	return nil, errNoGrid
 }
+
+var errNoGrid = errors.New("no grid was named; give --config or set TWINFS_CONFIG, or start one with `twinfs up`")
 
 // dialer returns a client's way into the grid.
 func (a *app) dialer() (*transport.Dialer, error) {

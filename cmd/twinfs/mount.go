@@ -4,14 +4,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path"
 	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/access/mount"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -46,7 +50,10 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
 	flags.StringVar(&f.metrics, "metrics", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringVar(&f.options.Name, "name", "", "the `source` that df and mount show (otherwise twinfs:SITE)")
-	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in (always so for root)")
+	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in; with a user's credential or token, they all act as that user")
+	flags.StringVar(&f.options.Root, "subdir", "/", "the `directory` of the grid to mount")
+	flags.BoolVar(&f.options.ReadOnly, "ro", false, "refuse every change")
+	flags.BoolVar(&f.options.NoExec, "noexec", false, "refuse to run programs from the mount")
 	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
 	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
@@ -81,6 +88,18 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
 		return fmt.Errorf("cannot learn the grid's users: %w; see `twinfs status`", err)
 	}
+	// Only these credentials can tell a machine's users apart.
+	role := dialer.Cred.Identity().Role
+	o.AllowOther = o.AllowOther || os.Geteuid() == 0 && (role == auth.RoleCentre || role == auth.RoleAdmin)
+	o.Root = path.Clean(gridPath(o.Root))
+	commands, err := agent.Start(agent.Options{
+		Dialer: dialer, Router: o.Router, IDs: o.IDs, Root: o.Root, AllowOther: o.AllowOther, ReadOnly: o.ReadOnly,
+	})
+	if err != nil {
+		return err
+	}
+	defer commands.Close()
+	o.Agent = commands.Socket()
 	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), Log: a.log})
 	defer o.Engine.Close()
 

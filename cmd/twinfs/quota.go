@@ -18,6 +18,8 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -29,12 +31,13 @@ func quotaCommand(a *app) *cobra.Command {
 		Use:   "quota [DIR]",
 		Short: "Show and set what users, groups and projects may use",
 		Long: "Show your own usage and limits, your groups', and those of the projects that you can reach.\n" +
-			"An administrator sees everyone's. With DIR, show the project that holds it and the projects below it.",
+			"An administrator sees everyone's. With DIR, show the project that holds it and the projects below it.\n" +
+			"DIR is the grid's path, or one on a mount, whose users need no credential.",
 		Example: "  twinfs quota\n  twinfs quota /projects/lhc --json\n  twinfs quota set user ada --bytes 2TiB",
 		Args:    argCount(0, 1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print each quota as a line of JSON")
-	cmd.AddCommand(quotaSetCommand(a), a.fileCommand(&cobra.Command{
+	cmd.AddCommand(quotaSetCommand(a), a.commandOnMount(&cobra.Command{
 		Use:     "dissolve DIR",
 		Short:   "Make a project an ordinary directory again; no file is deleted",
 		Example: "  twinfs quota dissolve /projects/lhc",
@@ -42,7 +45,7 @@ func quotaCommand(a *app) *cobra.Command {
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		return c.DissolveProject(ctx, gridPath(args[0]))
 	}))
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var owners []client.Quota
 		var names ownerNames
 		dir := "/"
@@ -56,6 +59,9 @@ func quotaCommand(a *app) *cobra.Command {
 		projects, err := projectsAround(ctx, c, dir)
 		if err != nil {
 			return err
+		}
+		for i := range projects {
+			projects[i].Path = a.shown(projects[i].Path)
 		}
 		return writeQuotas(cmd.OutOrStdout(), append(owners, projects...), names, *asJSON)
 	})
@@ -91,21 +97,29 @@ func projectsAround(ctx context.Context, c *client.Client, name string) ([]clien
 type ownerNames map[string]map[uint64]string
 
 func (a *app) ownerNames(ctx context.Context) (ownerNames, error) {
+	if through := agent.From(ctx); through != nil {
+		return namesFrom(ctx, through)
+	}
 	dialer, err := a.dialer()
 	if err != nil {
 		return nil, err
 	}
 	router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(ctx)})
 	defer router.Close()
-	users, groups, err := (&registry{ctx: ctx, router: router}).usersAndGroups()
+	return namesFrom(ctx, router)
+}
+
+func namesFrom(ctx context.Context, servers idmap.Asker) (ownerNames, error) {
+	users, usersErr := readTable(ctx, servers, wire.AccountQuery_USERS, "")
+	groups, groupsErr := readTable(ctx, servers, wire.AccountQuery_GROUPS, "")
 	names := ownerNames{"user": {}, "group": {}}
-	for _, user := range users {
+	for _, user := range users.GetUsers() {
 		names["user"][uint64(user.Uid)] = user.Name
 	}
-	for _, group := range groups {
+	for _, group := range groups.GetGroups() {
 		names["group"][uint64(group.Gid)] = group.Name
 	}
-	return names, err
+	return names, cmp.Or(usersErr, groupsErr)
 }
 
 type quotaRow struct {
@@ -188,6 +202,9 @@ func quotaSetCommand(a *app) *cobra.Command {
 		limit := map[string]func(context.Context, uint32, client.Limits) error{"user": c.LimitUser, "group": c.LimitGroup}[kind]
 		switch {
 		case kind == "project":
+			if name, err = a.leaveMount(ctx, name); err != nil {
+				return err
+			}
 			if err := c.LimitProject(ctx, gridPath(name), limits); err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
@@ -46,7 +47,7 @@ whatever it finds; scripts should test the mode that --json gives.`,
 		Args:    argCount(0, 0),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
-	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
+	direct := a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
 		report := status.Collect(ctx, grid, router)
 		switch {
 		case ctx.Err() != nil:
@@ -55,7 +56,15 @@ whatever it finds; scripts should test the mode that --json gives.`,
 			return writeJSON(cmd.OutOrStdout(), report)
 		}
 		return report.WriteText(cmd.OutOrStdout())
+	}).RunE
+	cmd.RunE = a.orThroughMount(direct, func(through *agent.Client) error {
+		report, err := through.Status(cmd.Context(), *asJSON)
+		if err == nil {
+			_, err = cmd.OutOrStdout().Write(report)
+		}
+		return err
 	})
+	return cmd
 }
 
 func switchoverCommand(a *app) *cobra.Command {

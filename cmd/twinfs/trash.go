@@ -16,7 +16,7 @@ import (
 func init() { register(groupFiles, trashCommand) }
 
 func trashCommand(a *app) *cobra.Command {
-	off := a.fileCommand(&cobra.Command{
+	off := a.commandOnMount(&cobra.Command{
 		Use:     "off DIR",
 		Short:   "Stop keeping what is deleted; what the trash has stays until it expires",
 		Example: "  twinfs trash off /projects/lhc",
@@ -40,7 +40,7 @@ func trashCommand(a *app) *cobra.Command {
 		Example: "  twinfs trash empty /projects/lhc/scratch",
 		Args:    argCount(1, 1),
 	}
-	a.fileCommand(empty, func(ctx context.Context, c *client.Client, args []string) error {
+	a.commandOnMount(empty, func(ctx context.Context, c *client.Client, args []string) error {
 		n, err := c.EmptyTrash(ctx, gridPath(args[0]))
 		if err == nil {
 			fmt.Fprintf(empty.OutOrStdout(), "deleted %s for good\n", human.Count(n, "file"))
@@ -51,6 +51,7 @@ func trashCommand(a *app) *cobra.Command {
 		"  twinfs trash on /projects/lhc --keep 7d\n  twinfs trash list /projects/lhc\n  twinfs trash restore /projects/lhc/run7",
 		trashOnCommand(a), off, trashListCommand(a), trashRestoreCommand(a), empty)
 	cmd.Long = "List and restore files that were deleted or renamed over, in projects whose trash is on.\n" +
+		"Paths are the grid's, or those on a mount, whose users need no credential.\n" +
 		"The trash does NOT keep the old contents of a file that is overwritten or truncated in place."
 	return cmd
 }
@@ -77,7 +78,7 @@ func trashOnCommand(a *app) *cobra.Command {
 		Args:    argCount(1, 1),
 	}
 	keep := cmd.Flags().String("keep", "7d", "for how long; this also applies to what the trash has already")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		age, err := parseAge("keep", *keep)
 		if err != nil {
 			return err
@@ -108,13 +109,14 @@ func trashListCommand(a *app) *cobra.Command {
 		Args:    argCount(0, 1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print each file as a line of JSON")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		const columns = "%-19s  %-12s  %8v  %10s  %12v  %s\n" // fixed, so that a long list streams
 		out := cmd.OutOrStdout()
 		if !*asJSON {
 			fmt.Fprintf(out, columns, "DELETED", "KEPT FOR", "BY UID", "SIZE", "INODE", "PATH")
 		}
 		for t, err := range c.Trash(ctx, gridPath(strings.Join(args, ""))) {
+			t.Path = a.shown(t.Path)
 			switch {
 			case err != nil:
 			case *asJSON:
@@ -148,7 +150,7 @@ func trashRestoreCommand(a *app) *cobra.Command {
 	var o client.RestoreOptions
 	cmd.Flags().Uint64Var(&o.Inode, "inode", 0, "which of the files that have had the path, from the list")
 	since := cmd.Flags().String("since", "", "only what was deleted within this time, such as 2h")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if *since != "" {
 			age, err := parseAge("since", *since)
 			if err != nil {

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"path"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -32,22 +35,55 @@ func userCommand(a *app) *cobra.Command {
 
 func userAddCommand(a *app) *cobra.Command {
 	add := new(wire.AccountChange_AddUser)
+	var home string
 	cmd := a.registryCommand(&cobra.Command{
 		Use:     "add NAME",
 		Short:   "Add a user",
-		Example: "  twinfs user add ada\n  twinfs user add grace --uid 2001 --group physics",
+		Example: "  twinfs user add ada --home /ada\n  twinfs user add grace --uid 2001 --group physics",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
 		add.Name = args[0]
 		reply, err := r.ask(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: add}})
 		for _, user := range reply.GetUsers() {
 			fmt.Fprintf(r.out, "added user %s, with uid %d and gid %d\n", user.Name, user.Uid, user.Gid)
+			if home != "" {
+				return makeHome(r, gridPath(home), user)
+			}
 		}
 		return err
 	})
 	cmd.Flags().Uint32Var(&add.Uid, "uid", 0, "the user's grid-wide number (otherwise a new one)")
 	cmd.Flags().StringVar(&add.Group, "group", "", "the user's primary group (otherwise a new one of the same name)")
+	cmd.Flags().StringVar(&home, "home", "", "make a `directory` that only the user can enter")
 	return cmd
+}
+
+// makeHome acts as root, which only the administrator who has just added the user can.
+func makeHome(r *registry, home string, user *wire.User) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("the user has no home, as %s: %w; make one as root, on a mount with this credential", home, err)
+		}
+	}()
+	dir, names := &wire.Ref{Ino: wire.RootIno}, strings.Split(path.Clean(home), "/")[1:]
+	for i, name := range names {
+		above := i < len(names)-1
+		create := &wire.Create{Dir: dir, Name: []byte(name), Mode: syscall.S_IFDIR | 0o700}
+		if above {
+			create.Mode |= 0o055
+		}
+		reply, err := r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_Create{Create: create}})
+		if above && errors.Is(err, wire.Exists) {
+			reply, err = r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{create.Name}}}})
+		}
+		if err != nil {
+			return err
+		}
+		dir = reply.Attr.Ref()
+	}
+	chown := &wire.SetAttr{File: dir, Change: &wire.AttrChange{Uid: &user.Uid, Gid: &user.Gid}}
+	_, err = r.router.Do(r.ctx, &wire.Request{Op: &wire.Request_SetAttr{SetAttr: chown}})
+	return err
 }
 
 type userRow struct {

@@ -61,7 +61,7 @@ func Load(path string) (*Credential, error) {
 	if errors.Is(err, fs.ErrPermission) {
 		return nil, fmt.Errorf("credential: %w; give it to the user that this runs as, or name another with --credential", err)
 	} else if err != nil {
-		return nil, fmt.Errorf("credential: %w; copy it from where `twinfs init` was run", err)
+		return nil, fmt.Errorf("credential: %w; check the name, or ask the grid's administrator for it", err)
 	}
 	c, err := decodeCredential(text)
 	if err == nil {

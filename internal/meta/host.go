@@ -105,7 +105,11 @@ func (h *host) HasStore(site int) bool {
 func (h *host) OpenEpoch(r *wire.Roster) ([]byte, error) {
 	view := h.ledger.View(ledger.Latest)
 	tx := kv.NewDraft(view)
-	namespace.Format(tx, time.Now().UnixNano())
+	mode := uint32(namespace.ClosedRoot)
+	if h.grid.Tuning.OpenRoot {
+		mode = namespace.OpenRoot
+	}
+	namespace.Format(tx, time.Now().UnixNano(), mode)
 	last, _ := h.ledger.Last()
 	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
 	return tx.Changes(), view.Close()

@@ -43,7 +43,7 @@ func TestARestartedFollowerLeasesNothingUntilItsJournalIsCommitted(t *testing.T)
 		view := l.View(ledger.Latest)
 		defer view.Close()
 		tx := kv.NewDraft(view)
-		namespace.Format(tx, 1)
+		namespace.Format(tx, 1, namespace.OpenRoot)
 		seq++
 		req.Id = seq
 		reply := namespace.Change(tx, s.env(admin, wire.BothSites), req)

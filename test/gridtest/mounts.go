@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
 // AddMount starts one more mount at a site, with flags for `twinfs mount`, and
@@ -24,7 +26,7 @@ func (g *Grid) AddMount(site string, flags ...string) string {
 		}
 	})
 	Eventually(g.t, "a mount on "+dir, func() error {
-		_, err := unix.Getxattr(dir, "user.twinfs.stale", nil)
+		_, err := unix.Getxattr(dir, agent.SocketXattr, nil)
 		return err
 	})
 	return dir

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -24,6 +25,7 @@ type fileSystem struct {
 	ids     *idmap.Map
 	threads Threads
 	sites   [2]string
+	agent   string
 	log     *slog.Logger
 
 	// Set before the first request.
@@ -53,11 +55,12 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		ids:           o.IDs,
 		threads:       threads,
 		sites:         o.Sites,
+		agent:         o.Agent,
 		log:           o.Log,
 		direct:        !o.PageCache,
 		nodes:         nodeTable{grown: wait.NewBell()},
 	}
-	fs.nodes.remember(wire.RootIno, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}, nil)
+	fs.nodes.remember(wire.RootIno, cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}), nil)
 	return fs
 }
 

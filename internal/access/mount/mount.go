@@ -41,6 +41,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
@@ -66,8 +67,13 @@ type Options struct {
 	Sites [2]string
 	// Name is what df shows as the source.
 	Name string
-	// AllowOther admits other users. A mount made by root always does.
-	AllowOther bool
+	// Root is the directory of the grid to mount, as a clean path.
+	Root string
+	// Agent is the socket through which the mount's users run commands.
+	Agent string
+	// AllowOther admits users other than the one who mounts.
+	AllowOther       bool
+	ReadOnly, NoExec bool
 	// PageCache sends reads through the kernel's page cache, as they must go on
 	// kernels before 6.6.
 	PageCache bool
@@ -77,6 +83,8 @@ type Options struct {
 
 	// Mounted, if set, is called once the directory can be used.
 	Mounted func()
+
+	root *wire.Attr // of Root, unless that is the grid's own
 }
 
 // Run mounts the grid on dir and serves it until ctx ends or someone unmounts it.
@@ -86,6 +94,9 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	threads := &procFS{}
+	if o.root, err = findRoot(ctx, o); err != nil {
+		return err
+	}
 	fs := newFileSystem(o, threads)
 	kernel, err := device.Attach(dir, fs, kernelOptions(o), o.Log)
 	if err != nil {
@@ -136,7 +147,8 @@ func kernelOptions(o Options) *fuse.MountOptions {
 	return &fuse.MountOptions{
 		Name:          subtype,
 		FsName:        o.Name,
-		AllowOther:    os.Geteuid() == 0 || o.AllowOther,
+		AllowOther:    o.AllowOther,
+		Options:       restrictions(o),
 		MaxWrite:      maxTransfer,
 		MaxBackground: maxBackground,
 		EnableLocks:   true,

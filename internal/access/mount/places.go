@@ -40,7 +40,7 @@ func isSpare(id uint64) bool { return wire.RangeOf(id) == 0 && id >= firstSpare 
 
 // inoOf returns the number of the inode that a request names.
 func (fs *fileSystem) inoOf(id uint64) uint64 {
-	if isSpare(id) {
+	if isSpare(id) || id == wire.RootIno { // any directory can be the mount's root
 		return fs.nodes.get(id).ino
 	}
 	return id

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,6 +26,9 @@ const capabilityXattr = "security.capability"
 func (fs *fileSystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if name == capabilityXattr {
 		return 0, fuse.ENODATA
+	}
+	if name == agent.SocketXattr {
+		return fit(dest, []byte(fs.agent))
 	}
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()

@@ -44,6 +44,8 @@ type Tuning struct {
 	ScrubRate int64 `key:"scrub_rate"`
 	// ScrubRest is how long either waits between passes.
 	ScrubRest time.Duration `key:"scrub_rest"`
+	// OpenRoot gives a new grid's root directory the mode 1777, instead of 755.
+	OpenRoot bool `key:"open_root"`
 	// Pace shares out the link. Turn it off only to measure what it does.
 	Pace bool `key:"pace"`
 }

@@ -85,8 +85,8 @@ func handler() http.Handler {
 		fmt.Fprintln(w, "ok")
 	})
 	mux.HandleFunc("/debug/pprof/", func(w http.ResponseWriter, r *http.Request) {
-		if !Local(r) {
-			http.Error(w, "profiles are served only on loopback", http.StatusForbidden)
+		if !Local(r) || !fromOwner(r) {
+			http.Error(w, "profiles are served only on loopback, to root and to the user who runs this", http.StatusForbidden)
 			return
 		}
 		profiles.ServeHTTP(w, r)

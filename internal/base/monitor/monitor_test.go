@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -15,18 +16,23 @@ func get(url, from string) (int, string) {
 	return response.Code, response.Body.String()
 }
 
-func TestProfilesAreOnlyForThisMachine(t *testing.T) {
-	for _, c := range []struct {
-		host, from string
-		want       int
-	}{
-		{"127.0.0.1:9400", "127.0.0.1:1", 200},
-		{"localhost:9400", "[::1]:1", 200},
-		{"127.0.0.1:9400", "192.0.2.1:1", 403},
-		{"rebound.example:9400", "127.0.0.1:1", 403},
-	} {
-		if got, _ := get("http://"+c.host+"/debug/pprof/goroutine", c.from); got != c.want {
-			t.Errorf("%+v got %d", c, got)
+func TestProfilesAreOnlyForThisMachinesOwnUser(t *testing.T) {
+	server := httptest.NewServer(handler())
+	defer server.Close()
+	for host, want := range map[string]int{"127.0.0.1:9400": 200, "localhost:9400": 200, "rebound.example:9400": 403} {
+		request, _ := http.NewRequest("GET", server.URL+"/debug/pprof/goroutine", nil)
+		request.Host = host
+		response, err := server.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s got %d", host, response.StatusCode)
+		}
+	}
+	for _, from := range []string{"192.0.2.1:1", "127.0.0.1:1"} { // the second is nobody's socket
+		if got, _ := get("http://127.0.0.1:9400/debug/pprof/goroutine", from); got != 403 {
+			t.Errorf("%s got %d", from, got)
 		}
 	}
 }

@@ -50,10 +50,14 @@ func newCampus(t testing.TB) *campus {
 
 func TestModesHoldWhateverIsClaimed(t *testing.T) {
 	c := newCampus(t)
-	for _, m := range []*client{
-		c.mallory, c.mallory.as(0, 0), c.mallory.as(adaUID, physicsGID, physicsGID),
-		c.harwell, c.harwell.as(0, 0), c.harwell.as(malloryUID, physicsGID, physicsGID),
-	} {
+	anonymous := []*client{c.harwell, c.harwell.as(0, 0)}
+	for _, m := range append(anonymous,
+		c.mallory, c.mallory.as(0, 0), c.mallory.as(adaUID, physicsGID, physicsGID), c.harwell.as(malloryUID, physicsGID, physicsGID),
+	) {
+		inRoot := wire.NotPermitted
+		if slices.Contains(anonymous, m) { // they may not even write the directory
+			inRoot = wire.AccessDenied
+		}
 		secret, private := m.ref("secret"), m.ref("private")
 		m.refused(wire.AccessDenied, &wire.Open{File: secret, Read: true})
 		m.refused(wire.AccessDenied, &wire.Open{File: secret, Execute: true})
@@ -66,9 +70,9 @@ func TestModesHoldWhateverIsClaimed(t *testing.T) {
 		m.refused(wire.NotPermitted, &wire.Save{File: secret, Change: &wire.AttrChange{Mode: new(uint32(0o666))}})
 		m.refused(wire.NotPermitted, &wire.SetAttr{File: secret, Change: &wire.AttrChange{Uid: new(uint32(malloryUID))}})
 		m.refused(wire.NotPermitted, &wire.SetXattr{File: secret, Name: []byte(acl.AccessXattr), Value: aclOf(7, 7, 7, 7)})
-		m.refused(wire.NotPermitted, m.removeOf("secret", false))
+		m.refused(inRoot, m.removeOf("secret", false))
 		m.refused(wire.NotPermitted, m.linkOf("secret", "kept"))
-		m.refused(wire.NotPermitted, m.createOf("device", typeBlock|0o666))
+		m.refused(inRoot, m.createOf("device", typeBlock|0o666))
 		m.refused(wire.AccessDenied, lookupOf("private/inside"))
 		m.refused(wire.AccessDenied, &wire.ReadDir{Dir: private})
 		m.refused(wire.AccessDenied, m.createOf("private/new", 0o644))
@@ -169,7 +173,10 @@ func TestACentreActsOnlyForItsOwnUsers(t *testing.T) {
 	c := newCampus(t)
 	c.harwell.as(adaUID, physicsGID).refused(wire.Unauthorized, lookupOf("secret"))
 	c.harwell.as(4242, 4242).refused(wire.Unauthorized, lookupOf("secret"))
-	equal(t, "the owner of root's file", c.harwell.as(0, 0).create("squashed", 0o644).Attr.Uid, accounts.Nobody)
+	for _, uid := range []uint32{0, accounts.Nobody} { // though the root directory is open to all
+		c.harwell.as(uid, uid).refused(wire.AccessDenied, &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("shared"), Mode: 0o644})
+		c.harwell.as(uid, uid).stat("secret")
+	}
 
 	c.root.ok(&wire.AccountChange{Op: &wire.AccountChange_SetCentre{SetCentre: &wire.Centre{Name: "harwell", AllowRoot: true}}})
 	c.harwell.as(0, 0).stat("private/inside")

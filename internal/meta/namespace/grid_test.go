@@ -28,7 +28,7 @@ type grid struct {
 func newGrid(t testing.TB) *grid {
 	g := &grid{TB: t, keys: new(kv.Memory)}
 	g.env = catalog.Env{Now: 1_800_000_000e9, Sites: wire.BothSites, Seal: auth.NewSeal(make([]byte, 32))}
-	g.update(func(tx kv.Txn) error { Format(tx, g.env.Now); return nil })
+	g.update(func(tx kv.Txn) error { Format(tx, g.env.Now, OpenRoot); return nil })
 	g.root = g.connect(auth.RoleAdmin, "admin")
 	t.Cleanup(g.check)
 	return g

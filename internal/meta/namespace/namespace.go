@@ -41,14 +41,19 @@ type Lister interface {
 	ListStores(kv.Reader, *wire.ListStores, *wire.Reply) error
 }
 
-// Format makes the root directory if there is none. Like /tmp, it is open to all
-// and sticky, so that a new grid needs no setting up.
-func Format(tx kv.Txn, now int64) {
+// The modes that a new grid's root directory can have.
+const (
+	ClosedRoot = 0o755
+	OpenRoot   = sticky | 0o777 // as /tmp, so that a grid for trying things needs no setting up
+)
+
+// Format makes the root directory if there is none.
+func Format(tx kv.Txn, now int64, mode uint32) {
 	if _, ok := tx.Get(inodeKey(wire.RootIno)); ok {
 		return
 	}
 	root := inode{
-		ino: wire.RootIno, parent: wire.RootIno, mode: typeDir | sticky | 0o777, links: 1,
+		ino: wire.RootIno, parent: wire.RootIno, mode: typeDir | mode, links: 1,
 		atime: now, mtime: now, ctime: now,
 	}
 	// It can fail only on a damaged account, and before the root there is none.

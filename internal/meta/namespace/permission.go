@@ -31,7 +31,9 @@ func (c *call) permits(n *inode, want rights) bool {
 	switch {
 	case c.who.Root():
 		return want&mayExec == 0 || n.isDir() || n.mode&0o111 != 0
-	case c.who.UID == n.uid:
+	case c.who.Anonymous && want&mayWrite != 0:
+		return false
+	case c.owns(n):
 		bits >>= 6
 	case n.access != nil && n.mode&0o070 != 0: // Linux ignores an ACL whose mask is empty
 		return n.access.Permits(c.who.UID, c.inGroup, n.gid, uint32(want))
@@ -70,7 +72,7 @@ func (c *call) require(n *inode, want rights) error {
 }
 
 // owns reports whether the caller may do what only the inode's owner may.
-func (c *call) owns(n *inode) bool { return c.who.Root() || c.who.UID == n.uid }
+func (c *call) owns(n *inode) bool { return c.who.Root() || c.who.UID == n.uid && !c.who.Anonymous }
 
 // mayLink is Linux's fs.protected_hardlinks, which the kernel does not apply to a mount
 // that checks permissions itself. Without it anyone could keep another's private file

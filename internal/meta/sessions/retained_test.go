@@ -37,7 +37,7 @@ func newQuotaRig(t *testing.T) *quotaRig {
 	r := &quotaRig{T: t}
 	env := namespace.Env{Env: catalog.Env{Now: 1, Seal: auth.NewSeal(make([]byte, 32))}, Peer: auth.Identity{Role: auth.RoleAdmin, Name: "admin"}}
 	r.keys.Update(func(tx kv.Txn) error {
-		namespace.Format(tx, 1)
+		namespace.Format(tx, 1, namespace.OpenRoot)
 		opened := namespace.Change(tx, env, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
 		var id uint64
 		do := func(req *wire.Request) {

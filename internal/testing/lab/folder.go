@@ -92,6 +92,7 @@ func loadOrPlan(dir string, stores int) (*config.Grid, *auth.Authority, error) {
 	switch {
 	case fresh:
 		grid = provision.Plan(dir, provision.DefaultSites, [2]int{stores, stores})
+		grid.Tuning.OpenRoot = true
 	case err != nil:
 		return nil, nil, err
 	case grid.Link == "":

@@ -205,7 +205,7 @@ func (p *process) Restore(from roster.Seat) {
 
 func (p *process) OpenEpoch(r *wire.Roster) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
-	namespace.Format(tx, int64(p.world.now))
+	namespace.Format(tx, int64(p.world.now), namespace.OpenRoot)
 	last, _ := p.disk.Last()
 	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
 	// The stores' first lives begin with the grid, so that their numbers are known.

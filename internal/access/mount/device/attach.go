@@ -21,6 +21,7 @@ func Attach(dir string, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.L
 	if o.AllowOther {
 		options += ",allow_other"
 	}
+	options = strings.Join(append([]string{options}, o.Options...), ",")
 	attach := attachByHelper
 	if os.Geteuid() == 0 {
 		attach = attachAsRoot
@@ -36,13 +37,24 @@ func Attach(dir string, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.L
 	return d, nil
 }
 
+// mountFlags are the options that mount(2) takes as flags.
+var mountFlags = map[string]uintptr{"ro": unix.MS_RDONLY, "noexec": unix.MS_NOEXEC}
+
 func attachAsRoot(dir, source, subtype, options string) (int, error) {
 	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, err
 	}
-	options = fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d,%s", fd, unix.S_IFDIR, os.Getegid(), options)
-	if err := unix.Mount(source, dir, "fuse."+subtype, unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV)
+	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
+	for option := range strings.SplitSeq(options, ",") {
+		if flag, ok := mountFlags[option]; ok {
+			flags |= flag
+		} else {
+			data += "," + option
+		}
+	}
+	if err := unix.Mount(source, dir, "fuse."+subtype, flags, data); err != nil {
 		return 0, errors.Join(err, unix.Close(fd))
 	}
 	return fd, nil

@@ -26,6 +26,7 @@ type Grid struct {
 func New(t testing.TB) *Grid {
 	t.Helper()
 	g := &Grid{Grid: provision.Plan(t.TempDir(), provision.DefaultSites, [2]int{3, 3}), t: t}
+	g.Tuning.OpenRoot = true
 	var reserved ports.Set
 	t.Cleanup(reserved.Release)
 	var err error

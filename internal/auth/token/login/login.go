@@ -33,16 +33,35 @@ func Dialer(ctx context.Context, grid *config.Grid, credential, site string) (*t
 		return transport.NewDialer(grid, credential, site)
 	}
 	find := func(ctx context.Context) (string, error) { return Token(ctx, grid) }
-	admin := grid.Credential(config.Admin)
-	_, noAdmin := os.Stat(admin)
 	switch _, err := find(ctx); {
 	case err == nil:
 		return TokenDialer(ctx, grid, site, find)
-	case errors.Is(err, ErrNoToken) && (noAdmin == nil || len(grid.Issuers) == 0):
-		return transport.NewDialer(grid, admin, site)
-	default:
+	case !errors.Is(err, ErrNoToken):
 		return nil, err
+	case ownsGrid(grid):
+		return transport.NewDialer(grid, grid.Credential(config.Admin), site)
+	case len(grid.Issuers) == 0:
+		return nil, errors.New("you have no credential for this grid; work through a mount, or ask the administrator for one and give --credential")
 	}
+	return nil, ErrNoToken
+}
+
+// Missing reports whether Dialer would find neither a token nor a credential to try.
+func Missing(ctx context.Context, grid *config.Grid) bool {
+	if ownsGrid(grid) {
+		return false
+	}
+	_, err := Token(ctx, grid)
+	return errors.Is(err, ErrNoToken)
+}
+
+// ownsGrid reports whether the user can read the administrator's credential.
+func ownsGrid(grid *config.Grid) bool {
+	f, err := os.Open(grid.Credential(config.Admin))
+	if err == nil {
+		f.Close()
+	}
+	return err == nil
 }
 
 // TokenDialer returns a way into the grid for the user of the tokens that find

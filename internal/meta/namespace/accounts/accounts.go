@@ -44,6 +44,9 @@ type Principal struct {
 	Groups   []uint32
 	// GroupsLeftOut says that the principal may have groups that are not listed.
 	GroupsLeftOut bool
+	// Anonymous is anyone at any centre who has no account. They may write nothing, since
+	// whatever one of them made would belong to them all.
+	Anonymous bool
 }
 
 // Root reports whether the principal overrides permissions.
@@ -61,7 +64,7 @@ func Admit(r kv.Reader, peer auth.Identity) error {
 // Resolve admits a credential, and decides how much of claim it may claim. No
 // claim at all is root for an administrator, and nobody for a centre.
 func Resolve(r kv.Reader, peer auth.Identity, claim *wire.Caller) (Principal, error) {
-	nobody := Principal{UID: Nobody, GID: Nobody}
+	nobody := Principal{UID: Nobody, GID: Nobody, Anonymous: true}
 	if err := checkRevoked(r, peer); err != nil {
 		return nobody, err
 	}
@@ -70,7 +73,7 @@ func Resolve(r kv.Reader, peer auth.Identity, claim *wire.Caller) (Principal, er
 		if len(claim.GetGroups()) > maxClaimed {
 			return nobody, wire.Errorf(wire.Invalid, "a caller may have at most %d groups", maxClaimed)
 		}
-		return Principal{claim.GetUid(), claim.GetGid(), claim.GetGroups(), claim.GetGroupsLeftOut()}, nil
+		return Principal{UID: claim.GetUid(), GID: claim.GetGid(), Groups: claim.GetGroups(), GroupsLeftOut: claim.GetGroupsLeftOut()}, nil
 	case auth.RoleUser:
 		user, err := userNamed(r, peer.Name)
 		if err != nil {

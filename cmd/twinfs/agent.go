@@ -1,0 +1,128 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/auth/token/login"
+	"github.com/twinfs/twinfs/internal/client/agent"
+)
+
+// The commands quota, trash, status and whoami also serve the users of a shared mount, who
+// know the mount's paths and have no credential.
+
+// lacksCredential reports whether the user has nothing with which to reach a grid. One who
+// has something that does not work is told so, and does not become someone else in silence.
+func (a *app) lacksCredential(ctx context.Context) bool {
+	if a.credential != "" {
+		return false
+	}
+	grid, err := a.grid()
+	return errors.Is(err, errNoGrid) || err == nil && login.Missing(ctx, grid)
+}
+
+// findAgent returns the agent through which a user with no credential acts: that of the
+// mount which has the first of the paths, or the working directory, or else of the only grid
+// that is mounted. It returns nil if the user has a credential, or there is no mount.
+func (a *app) findAgent(ctx context.Context, paths ...string) (*agent.Client, error) {
+	if !a.lacksCredential(ctx) {
+		return nil, nil
+	}
+	for _, path := range slices.Concat(paths, []string{"."}) {
+		if m, _, found := agent.Locate(path); found && !onGrid(path) {
+			c, err := agent.Dial(ctx, m)
+			if err != nil || a.isOurs(c) {
+				return c, err
+			}
+		}
+	}
+	var chosen *agent.Client
+	for _, m := range agent.Mounts() {
+		switch c, err := agent.Dial(ctx, m); {
+		case err != nil || !a.isOurs(c): // it may well be another user's
+		case chosen == nil:
+			chosen = c
+		case c.Grid != chosen.Grid:
+			return nil, fmt.Errorf("%s and %s are mounts of different grids; change to a directory on one of them", chosen.Mount.Dir, m.Dir)
+		}
+	}
+	return chosen, nil
+}
+
+// isOurs reports whether a mount is of the grid that is meant. With no configuration, any is.
+func (a *app) isOurs(c *agent.Client) bool {
+	grid, err := a.grid()
+	return err != nil || grid.ID == c.Grid
+}
+
+// orThroughMount returns a command's body, which is direct for a user who has a credential.
+func (a *app) orThroughMount(direct func(*cobra.Command, []string) error, indirect func(*agent.Client) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		through, err := a.findAgent(cmd.Context())
+		if err != nil {
+			return err
+		} else if through == nil {
+			return direct(cmd, args)
+		}
+		defer through.Close()
+		return indirect(through)
+	}
+}
+
+// commandOnMount is fileCommand, for a command whose arguments are all paths. They may be on a
+// mount, and run is given the grid's paths for them.
+func (a *app) commandOnMount(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	withClient := a.fileCommand(cmd, run).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		through, err := a.findAgent(ctx, args...)
+		if err != nil {
+			return err
+		} else if through != nil {
+			defer through.Close()
+			cmd.SetContext(agent.With(ctx, through))
+		}
+		a.shownOn, args = through, slices.Clone(args)
+		for i := range args {
+			if args[i], err = a.leaveMount(ctx, args[i]); err != nil {
+				return err
+			}
+		}
+		return withClient(cmd, args)
+	}
+	return cmd
+}
+
+// leaveMount returns the grid's path for a path on a mount, and any other as it is.
+func (a *app) leaveMount(ctx context.Context, written string) (string, error) {
+	m, below, found := agent.Locate(written)
+	if !found || onGrid(written) {
+		return written, nil
+	}
+	c, err := agent.Dial(ctx, m)
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	if !a.isOurs(c) || a.shownOn != nil && a.shownOn.Grid != c.Grid {
+		return "", fmt.Errorf("%s is on a mount of another grid; give that grid's --config, or write twinfs:PATH", written)
+	}
+	a.shownOn = c
+	return c.GridPath(below), nil
+}
+
+// shown returns one of the grid's paths as the user knows it.
+func (a *app) shown(path string) string {
+	if a.shownOn == nil || path == "" {
+		return path
+	}
+	if local, ok := a.shownOn.LocalPath(path); ok {
+		return local
+	}
+	return "twinfs:" + path
+}

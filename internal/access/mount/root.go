@@ -1,0 +1,52 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// findRoot looks up the directory that is to be mounted, as the user who mounts it. As with a
+// bind mount, its users then need no right to the directories above it. It returns nil for
+// the grid's own root, which can be mounted while no server answers.
+func findRoot(ctx context.Context, o Options) (*wire.Attr, error) {
+	lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}}
+	for name := range strings.FieldsFuncSeq(o.Root, func(r rune) bool { return r == '/' }) {
+		lookup.Names = append(lookup.Names, []byte(name))
+	}
+	if len(lookup.Names) == 0 {
+		return nil, nil
+	}
+	var groups []uint32
+	gids, _ := os.Getgroups() // without them the user merely has fewer rights
+	for _, gid := range gids {
+		groups = append(groups, uint32(gid))
+	}
+	// A stale answer could name a directory that has since been replaced, for as long as the mount lasts.
+	reply, err := o.Router.DoBeforeChange(ctx, &wire.Request{
+		Caller: o.IDs.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), groups), Op: &wire.Request_Lookup{Lookup: lookup},
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("cannot mount the grid's %s: %w; check --subdir", o.Root, err)
+	case reply.Attr.GetMode()&unix.S_IFMT != unix.S_IFDIR:
+		return nil, fmt.Errorf("the grid's %s is not a directory, or leads through a symbolic link; check --subdir", o.Root)
+	}
+	return reply.Attr, nil
+}
+
+// restrictions returns the options that the kernel enforces by itself.
+func restrictions(o Options) (options []string) {
+	if o.ReadOnly {
+		options = append(options, "ro")
+	}
+	if o.NoExec {
+		options = append(options, "noexec")
+	}
+	return options
+}

@@ -1,0 +1,50 @@
+// Package agent lets the users of a mount run commands with no credential of their own. As
+// ssh-agent does, the mount keeps its credential, and uses it on behalf of the local
+// processes that call its socket.
+//
+// Invariants:
+//   - The kernel says who is calling. Nothing that a caller sends can change that.
+//   - A caller gets no more than the mount gives the same user, and is refused if the mount would refuse.
+//   - Only the requests that quota and trash need are passed on, with none of the caller's envelope.
+//   - Each user has a bounded number of connections, and each connection one bounded request at a time.
+//
+// The socket is abstract, and its name is random, so that nobody can take it first. Callers
+// read it from the mount's attribute SocketXattr.
+package agent
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+)
+
+// SocketXattr names the socket. The kernel asks no permission for a system attribute.
+const SocketXattr = "system.twinfs.agent"
+
+const (
+	socketPrefix = "@twinfs/"
+
+	// The protocol is HTTP. Bodies at requestPath are a wire.Request and a wire.Reply.
+	sessionPath = "/session"
+	statusPath  = "/status"
+	requestPath = "/request"
+	// beforeChange is a parameter that makes a read refuse stale answers.
+	beforeChange = "before-change"
+	formatJSON   = "json"
+)
+
+// A Session is what a mount says of itself, and of the user who asks.
+type Session struct {
+	Grid string `json:"grid"` // its ID
+	Root string `json:"root"` // the directory of the grid that is mounted
+
+	// The mount's credential.
+	Role    auth.Role `json:"role"`
+	Name    string    `json:"name"`
+	Expires time.Time `json:"expires"`
+	Scopes  []string  `json:"scopes,omitempty"`
+
+	// The caller, in the grid's numbers.
+	UID uint32 `json:"uid"`
+	GID uint32 `json:"gid"`
+}

@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// clientConnections leaves a user room for several commands at once.
+const clientConnections = userConnections / 4
+
+// A Client calls the agent of one mount. It is safe for concurrent use.
+type Client struct {
+	Session
+	Mount Mount
+	web   *http.Client
+}
+
+// Dial finds a mount's agent.
+func Dial(ctx context.Context, m Mount) (*Client, error) {
+	value := make([]byte, 64)
+	n, err := unix.Getxattr(m.Dir, SocketXattr, value)
+	if err != nil {
+		return nil, fmt.Errorf("the mount on %s: %w", m.Dir, err)
+	}
+	socket := string(value[:n])
+	if !strings.HasPrefix(socket, socketPrefix) {
+		return nil, fmt.Errorf("%s is not a twinfs mount", m.Dir)
+	}
+	c := &Client{Mount: m, web: &http.Client{Transport: &http.Transport{
+		MaxConnsPerHost: clientConnections, MaxIdleConnsPerHost: clientConnections,
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", socket)
+		},
+	}}}
+	body, err := c.call(ctx, http.MethodGet, sessionPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	return c, json.Unmarshal(body, &c.Session)
+}
+
+// Close disconnects.
+func (c *Client) Close() error {
+	c.web.CloseIdleConnections()
+	return nil
+}
+
+func (c *Client) call(ctx context.Context, method, target string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://agent"+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.web.Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("the mount on %s does not answer: %w", c.Mount.Dir, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the mount on %s answered %s", c.Mount.Dir, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
+
+// Status returns what `twinfs status` prints, as seen from the mount.
+func (c *Client) Status(ctx context.Context, asJSON bool) ([]byte, error) {
+	if asJSON {
+		return c.call(ctx, http.MethodGet, statusPath+"?"+formatJSON, nil)
+	}
+	return c.call(ctx, http.MethodGet, statusPath, nil)
+}
+
+// Do is metaclient.Router.Do, for the user of this process.
+func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+	return c.send(ctx, requestPath, request)
+}
+
+// DoBeforeChange is metaclient.Router.DoBeforeChange, likewise.
+func (c *Client) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
+	return c.send(ctx, requestPath+"?"+beforeChange, read)
+}
+
+func (c *Client) send(ctx context.Context, target string, request *wire.Request) (*wire.Reply, error) {
+	body, err := request.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	if body, err = c.call(ctx, http.MethodPost, target, body); err != nil && request.GetTrashChange() != nil {
+		return nil, wire.Errorf(wire.Unknown, "%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	reply := new(wire.Reply)
+	if err := reply.UnmarshalVT(body); err != nil {
+		return nil, err
+	}
+	return reply, reply.Failure.Err()
+}
+
+// top is the grid's path for the mount's directory.
+func (c *Client) top() string { return path.Join(c.Root, c.Mount.Bound) }
+
+// GridPath returns the grid's path for one that Locate found below the mount.
+func (c *Client) GridPath(below string) string { return path.Join(c.top(), below) }
+
+// LocalPath returns where the mount shows one of the grid's paths, if it does.
+func (c *Client) LocalPath(onGrid string) (string, bool) {
+	below, err := filepath.Rel(c.top(), onGrid)
+	return filepath.Join(c.Mount.Dir, below), err == nil && filepath.IsLocal(below)
+}
+
+type clientKey struct{}
+
+// With returns a context in which client.Dial goes through the agent. Such a client can
+// work with quotas and the trash, and cannot open files.
+func With(ctx context.Context, c *Client) context.Context {
+	return context.WithValue(ctx, clientKey{}, c)
+}
+
+// From returns what With was given, or nil.
+func From(ctx context.Context) *Client {
+	c, _ := ctx.Value(clientKey{}).(*Client)
+	return c
+}

@@ -1,0 +1,52 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A Mount is a twinfs mount on this machine.
+type Mount struct {
+	Dir   string
+	Bound string // the part of the mount that Dir shows: "/", unless this is a bind mount
+}
+
+// Mounts lists the twinfs mounts that this process can see.
+func Mounts() (mounts []Mount) {
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+	for line := range strings.Lines(string(table)) {
+		where, what, _ := strings.Cut(line, " - ")
+		if fields := strings.Split(where, " "); len(fields) > 4 && strings.HasPrefix(what, "fuse.twinfs ") {
+			mounts = append(mounts, Mount{Dir: unescape(fields[4]), Bound: unescape(fields[3])})
+		}
+	}
+	return mounts
+}
+
+// Locate returns the mount that a local path is on, and the path below it, which need not
+// exist. Symbolic links are followed as far as the mount; those on it are left to the grid.
+func Locate(local string) (m Mount, below string, found bool) {
+	mounts := Mounts()
+	slices.SortFunc(mounts, func(a, b Mount) int { return len(b.Dir) - len(a.Dir) }) // the innermost first
+	local, err := filepath.Abs(local)
+	names := strings.Split(local, "/")[1:]
+	for at := "/"; err == nil; names = names[1:] {
+		for _, m := range mounts {
+			if inside, err := filepath.Rel(m.Dir, at); err == nil && filepath.IsLocal(inside) {
+				return m, filepath.Join(inside, filepath.Join(names...)), true
+			}
+		}
+		if len(names) == 0 {
+			break
+		}
+		at = filepath.Join(at, names[0])
+		// A mount is not examined, since it may be unable to answer.
+		if !slices.ContainsFunc(mounts, func(m Mount) bool { return m.Dir == at }) {
+			at, err = filepath.EvalSymlinks(at)
+		}
+	}
+	return Mount{}, "", false
+}

@@ -274,6 +274,16 @@ func TestSavesThatWaitForACopySleepAndWakeWhenTheStoreReturns(t *testing.T) {
 	})
 }
 
+func TestUrgeOutlastsAViewOfTheStoresThatIsBehindTheCatalog(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "data", north1, south1)
+		time.Sleep(aWhile)
+		g.power(false, south1)
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { _, err := catalog.MarkDown(tx, south1); return err }))
+		g.must(g.repairer.Urge(g.Context(), file))
+	})
+}
+
 func TestUrgeLetsALargeFileBeChangedAtOneSite(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.stop() // no compaction

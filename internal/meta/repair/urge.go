@@ -75,7 +75,7 @@ func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
 func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 	const tries = 4
 	var before []catalog.Debt
-	for failures := 0; ; {
+	for failures, rested := 0, true; ; {
 		sc := r.scene.Load() // before the look, so that no later news is missed
 		short, err := r.survey(ctx, ino)
 		if err != nil || len(short) == 0 {
@@ -85,6 +85,14 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 			failures = 0
 		}
 		before = short
+		// A try that met no error may still have made nothing, if the scene had yet to
+		// show that a store is down.
+		if failures > 0 && !rested {
+			if rested = wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond); !rested {
+				return ctx.Err()
+			}
+			continue
+		}
 		// A small blob is copied again rather than wait for a batch in the background.
 		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool { return d.Size > batchBytes && r.busy.has(d.BlobName) })
 		if len(mine) == 0 {
@@ -100,10 +108,7 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 		if failures == tries {
 			return cannotRepair(ino, err)
 		}
-		failures++
-		if err != nil && !wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond) {
-			return ctx.Err()
-		}
+		failures, rested = failures+1, false
 	}
 }
 

@@ -61,6 +61,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [copies-are-named-by-serial](copies-are-named-by-serial.md): every upload is a copy of its own.
 - [deleting-copies](deleting-copies.md): an unused upload is deleted only once it can no longer be committed.
 - [comparing-inventories](comparing-inventories.md): which copies exist is measured, not inferred; incarnations, orphans, and the one test for deletion.
+- [a-close-after-an-earlier-save](a-close-after-an-earlier-save.md): a close with nothing left to save still vouches for both copies.
 - [queues-of-missing-copies](queues-of-missing-copies.md): missing copies are listed as they arise, never found by a scan.
 - [blobs-that-never-settle](blobs-that-never-settle.md): three ways in which small files could stay in the journal.
 - [hung-stores-and-slow-links](hung-stores-and-slow-links.md): uploads have no deadline, and the store is watched instead.

@@ -164,6 +164,20 @@ func TestAStoreWipedBeforeTheCommitDoesNotCount(t *testing.T) {
 	g.readFromOnly(gridtest.South)
 }
 
+// Any child process that a writer starts closes its copy of the descriptor, and so saves.
+func TestACloseVouchesForWhatAnEarlierFlushSaved(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2")
+	g.files["file"] = noise(8 << 20)
+	f := g.uploading(g.north, "file", g.files["file"])
+	g.must(f.Sync())
+	victim := g.busiest(1)
+	g.Wipe(victim)
+	g.WaitFor("the store to be missed", func(r *status.Report) bool { return nodeIn(r, victim).State == status.Down })
+	g.must(f.Close())
+	g.readFromOnly(gridtest.South)
+}
+
 func TestAnOpenFileOutlastsItsReplacementAndThenSpaceComesBack(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t)

@@ -28,6 +28,8 @@ type draft struct {
 	done   chan struct{} // closed when it has been saved, or has failed
 	made   *wire.Made    // what it saved, if the answer showed something later
 	err    error
+
+	confirmed time.Time // when the file was last known to be at both sites with this work
 }
 
 // draftFor returns the open draft, with the handle noted as one of its writers.

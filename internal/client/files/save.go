@@ -15,8 +15,12 @@ import (
 // maxRounds bounds how often one save is amended and sent again.
 const maxRounds = 8
 
+// reconfirmAfter is how long a save's answer vouches for its copies. It is well under
+// the time that the grid takes to miss a store.
+const reconfirmAfter = time.Second
+
 // Flush is close(2). It returns nil once all that this handle has written is
-// safe, whoever's save took it along, and costs nothing if that is so already.
+// safe, whoever's save took it along, and costs nothing if that has just been confirmed.
 // If ctx ends, the save goes on. That of a private handle is dropped if the handle
 // is released before the commit has been sent.
 func (h *Handle) Flush(ctx context.Context) error {
@@ -27,9 +31,13 @@ func (h *Handle) Flush(ctx context.Context) error {
 	if err == nil && d != nil {
 		v.want(d)
 	}
+	dated := d != nil && isClosed(d.done) && time.Since(d.confirmed) > reconfirmAfter
 	v.mu.Unlock()
 	if err == nil {
 		err = d.outcome(ctx)
+	}
+	if err == nil && dated {
+		err = h.reconfirm(ctx, d)
 	}
 	if err != nil {
 		v.mu.Lock()
@@ -37,6 +45,34 @@ func (h *Handle) Flush(ctx context.Context) error {
 		v.mu.Unlock()
 	}
 	return err
+}
+
+// reconfirm waits until a file that was saved a while ago is at both sites again, if it
+// has lost a copy since. The writer may not know of that save: a child process that
+// closes its copy of the descriptor causes one. Its own close makes the promise afresh.
+func (h *Handle) reconfirm(ctx context.Context, d *draft) error {
+	v, router := h.view, h.view.engine.router
+	if router.Sites() != wire.BothSites || router.Writable() != nil {
+		return nil
+	}
+	body := &wire.Save{File: h.access.ref(), Grant: h.access.held(), Brief: true}
+	_, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_Save{Save: body}})
+	switch {
+	case err == nil:
+		v.mu.Lock()
+		v.noteConfirmed(d)
+		v.mu.Unlock()
+	case errors.Is(err, wire.NeedsRepair), ctx.Err() != nil:
+		return err
+	}
+	// Any other failure says nothing against the save: the file is gone, or the sites are parted.
+	return nil
+}
+
+func (v *view) noteConfirmed(d *draft) {
+	if v.engine.router.Sites() == wire.BothSites {
+		d.confirmed = time.Now()
+	}
 }
 
 // Save is like Flush, but for the work of every handle of the view.
@@ -174,6 +210,7 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 		v.failOpen(err)
 	} else {
 		s.draft.made = reply.Made
+		v.noteConfirmed(s.draft)
 		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.edits) == 0 {
 			v.moves++
 		}

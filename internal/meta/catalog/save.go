@@ -44,6 +44,13 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	return nil
 }
 
+// Confirm fails with NeedsRepair unless a file's newest generation is where the mode
+// requires, as a save that built on all of it would.
+func Confirm(tx kv.Txn, env Env, ino uint64, c Contents) error {
+	s := saving{file: writing(tx).openContents(ino, c), env: env}
+	return s.checkSafety(c.Stored)
+}
+
 // saving is a save in progress. Nothing is written until it has passed every check.
 type saving struct {
 	*file

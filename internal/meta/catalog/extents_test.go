@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -72,6 +73,24 @@ func TestAFileOfMillionsOfExtentsCanStillBeUpdatedInPlace(t *testing.T) {
 			edits[i] = &wire.Edit{Offset: 2*random.Uint64N(64*MaxEdits) + 1, Length: 1}
 		}
 		w.must(w.save(ino, []*wire.Upload{w.fake(1, north1, south1)}, edits...))
+	}
+}
+
+func TestAHugeFileTakesMillionsOfRandomUpdates(t *testing.T) {
+	if os.Getenv("TWINFS_TEST_LONG") != "1" {
+		t.Skip("it is long; TWINFS_TEST_LONG=1 runs it")
+	}
+	const page, pages, perSave = 4096, 1 << 29, 2000
+	w, random := newWorld(t), rand.New(rand.NewPCG(1, 1))
+	for range page * pages >> 30 {
+		w.must(w.append(w.fake(1<<30, north1, south1)))
+	}
+	for range 3_000_000 / perSave {
+		edits := make([]*wire.Edit, perSave)
+		for i := range edits {
+			edits[i] = &wire.Edit{Offset: random.Uint64N(pages) * page, Length: page, BlobOffset: uint64(i) * page}
+		}
+		w.must(w.save(ino, []*wire.Upload{w.fake(perSave*page, north1, south1)}, edits...))
 	}
 }
 

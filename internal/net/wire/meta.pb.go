@@ -3060,6 +3060,7 @@ func (x *SetXattr) GetRemove() bool {
 }
 
 // Save makes the next generation: the newest one, with edits applied in order.
+// A writer's save with no edits and no change succeeds once the newest one is safe.
 // Reply: attr, layout.
 type Save struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

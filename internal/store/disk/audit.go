@@ -91,12 +91,8 @@ func (v *volume) auditPack(ctx context.Context, number uint64) error {
 		return err
 	}
 	if closed && size >= 0 && (size > use.size || !known) {
-		found, err := v.replayPack(number)
-		if err != nil {
+		if err := v.replayOldPack(ctx, number); err != nil {
 			return err
-		} else if found {
-			v.logger.Warn("records that the index lacked were found", "file", v.packPath(number))
-			v.findings.Add(1)
 		}
 	}
 	seen, wasShort := v.shortPacks[number]

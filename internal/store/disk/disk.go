@@ -310,7 +310,7 @@ func (d *Disk) Fence(epoch uint64) error {
 }
 
 // Delete durably removes those of the copies that exist, unless a later epoch
-// has been seen.
+// has been seen. After any other failure, they may or may not be gone.
 func (d *Disk) Delete(epoch uint64, names []Name) error {
 	if len(names) > maxJobRecords {
 		return wire.Errorf(wire.TooLarge, "%d deletions at once", len(names))

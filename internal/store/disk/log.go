@@ -192,12 +192,19 @@ func applyFrame(u *update, pack uint64, frame *record, jobs []*job) error {
 		return err
 	}
 	for _, j := range jobs {
-		for i := range j.records {
-			if ok, err := u.apply(pack, &j.records[i]); err != nil {
-				return err
-			} else if !ok {
-				return fmt.Errorf("serial %#x already names another blob", j.records[i].Serial)
-			}
+		if err := applyJob(u, pack, j); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func applyJob(u *update, pack uint64, j *job) error {
+	for i := range j.records {
+		if ok, err := u.apply(pack, &j.records[i]); err != nil {
+			return err
+		} else if !ok {
+			return fmt.Errorf("serial %#x already names another blob", j.records[i].Serial)
 		}
 	}
 	return nil

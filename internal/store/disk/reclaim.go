@@ -156,7 +156,7 @@ func (v *volume) removeEmptyPacks(ctx context.Context) error {
 		}
 	})
 	for _, number := range empty {
-		if _, err := v.replayPack(number); err != nil {
+		if err := v.replayOldPack(ctx, number); err != nil {
 			return err
 		}
 	}

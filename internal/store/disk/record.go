@@ -40,6 +40,11 @@ func (m *marks) raise(to marks) {
 	m.frame, m.lastSerial, m.epoch = max(m.frame, to.frame), max(m.lastSerial, to.lastSerial), max(m.epoch, to.epoch)
 }
 
+// missedBefore reports whether records are missing between m and a frame with the given marks.
+func (m *marks) missedBefore(frame marks) bool {
+	return frame.frame > m.frame+1 || frame.lastSerial > m.lastSerial
+}
+
 // A record is an operation on the copy at a place or, if it is an opFrame, marks.
 type record struct {
 	op op

@@ -76,9 +76,14 @@ func (v *volume) replayPack(number uint64) (found bool, err error) {
 	if err != nil || size < 0 || known && size <= use.size {
 		return false, err
 	}
-	records, gaps, err := v.scanPack(number, span{use.size, size})
+	old := number < v.index.summarize().lastPack
+	records, gaps, err := v.scanPack(number, span{use.size, size}, old)
 	if err != nil {
 		return false, err
+	}
+	if old {
+		// Later records outrank these, so only the bytes in the pack are of any use.
+		records = slices.DeleteFunc(records, func(r record) bool { return !r.hasData() })
 	}
 	for _, gap := range gaps {
 		v.logger.Error("part of a pack is damaged or torn; any copies in that part are lost", "file", path, "from", gap.from, "to", gap.to)
@@ -101,6 +106,22 @@ func (v *volume) replayPack(number uint64) (found bool, err error) {
 	})
 }
 
+// replayOldPack is replayPack while the log is running, when anything new in a closed pack
+// was put back by hand. Those copies go to the head of the log: the grid may take them
+// back, and a rebuild would otherwise obey the later records that deleted them.
+func (v *volume) replayOldPack(ctx context.Context, number uint64) error {
+	if found, err := v.replayPack(number); err != nil || !found {
+		return err
+	}
+	v.logger.Warn("records that the index lacked were found", "file", v.packPath(number))
+	v.findings.Add(1)
+	use, _ := v.index.pack(number)
+	if err := v.space.roomFor(use.live + ballastBytes); err != nil {
+		return err
+	}
+	return v.emptyPack(ctx, number)
+}
+
 func (v *volume) applyFound(u *update, pack uint64, records []record) error {
 	u.pack(pack)
 	for i := range records {
@@ -110,7 +131,7 @@ func (v *volume) applyFound(u *update, pack uint64, records []record) error {
 			u.summary.raise(marks{lastSerial: r.Serial})
 			continue
 		}
-		if r.op == opFrame && r.marks.frame > u.summary.frame+1 && !u.summary.rebuilding() {
+		if r.op == opFrame && u.summary.missedBefore(r.marks) && !u.summary.rebuilding() {
 			v.logger.Error("part of the log is missing; any copies in that part are lost", "before", v.packPath(pack))
 			u.summary.doubted = 1
 		}
@@ -119,8 +140,15 @@ func (v *volume) applyFound(u *update, pack uint64, records []record) error {
 			return err
 		} else if !ok {
 			v.keep(v.packPath(pack), fmt.Sprintf("it gives serial %#x to a second blob", r.Serial))
-		} else if r.damage != undamaged && r.op == opPack {
-			v.logger.Warn("a copy at the end of a pack is torn or damaged", "file", v.packPath(pack), "inode", r.Ino, "serial", r.Serial)
+		}
+		if r.damage == undamaged {
+			continue
+		}
+		// It is no news if the copy is whole in another pack.
+		if _, there, err := u.holds(r.place); err != nil {
+			return err
+		} else if there {
+			v.logger.Warn("a copy in a pack is torn or damaged", "file", v.packPath(pack), "inode", r.Ino, "serial", r.Serial)
 			v.onDamage(r.Name)
 		}
 	}
@@ -135,7 +163,7 @@ func (v *volume) keep(path, why string) {
 	}
 }
 
-func (v *volume) scanPack(number uint64, part span) ([]record, []span, error) {
+func (v *volume) scanPack(number uint64, part span, checkAll bool) ([]record, []span, error) {
 	path := v.packPath(number)
 	file, err := v.fs.Open(path)
 	if err != nil {
@@ -151,7 +179,7 @@ func (v *volume) scanPack(number uint64, part span) ([]record, []span, error) {
 		v.index.fs.detach(err)
 	}
 	evict(file, part.from, part.to)
-	s := scanner{framing: framing{v.marker, number}, size: part.to}
+	s := scanner{framing: framing{v.marker, number}, size: part.to, checkAll: checkAll}
 	s.read = func(p []byte, offset int64) error { return v.readAround(file, p, offset) }
 	return s.scan(part.from)
 }

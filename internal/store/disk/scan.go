@@ -16,6 +16,8 @@ type span struct{ from, to int64 }
 type scanner struct {
 	framing
 	size int64
+	// checkAll has every copy's bytes checked, and not only those that may be torn.
+	checkAll bool
 	// read fills all of p, or fails if the scan cannot go on.
 	read func(p []byte, offset int64) error
 
@@ -41,7 +43,7 @@ func (s *scanner) scan(offset int64) (records []record, gaps []span, err error) 
 		if found == s.size {
 			break
 		}
-		if r.op == opFrame {
+		if r.op == opFrame && !s.checkAll {
 			lastFrame = len(records)
 		}
 		records, offset = append(records, r), found+headerSize+r.dataLen()

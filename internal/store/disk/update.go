@@ -78,10 +78,14 @@ func (u *update) apply(pack uint64, r *record) (ok bool, err error) {
 	}
 	p := r.place
 	if found && r.op != opDelete {
-		if p.damage != undamaged {
+		switch {
+		case p.damage != undamaged:
 			return true, nil // a torn move; the old place is still good
+		case pack >= old.pack:
+			p.damage = old.damage // a move takes the bytes as they are
+		case old.damage == undamaged:
+			return true, nil // an older pack, put back, is of use only if the copy has come to harm since
 		}
-		p.damage = old.damage
 	}
 	if found {
 		u.remove(old)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -187,13 +188,15 @@ func (v *volume) delete(epoch uint64, names []Name) error {
 	var j job
 	var files []place
 	for _, name := range names {
-		p, err := v.index.find(name)
-		if errors.Is(err, wire.NotFound) {
-			continue
-		} else if err != nil {
+		p, found, err := v.index.lookup(v.index.db, name.Serial)
+		switch {
+		case err != nil:
 			return err
-		}
-		if p.pack == 0 {
+		case !found:
+			p.Name = name // an earlier try may have failed, and left no record
+		case p.Name != name:
+			continue
+		case p.pack == 0:
 			files = append(files, p)
 		}
 		j.records = append(j.records, record{op: opDelete, place: p})
@@ -206,7 +209,12 @@ func (v *volume) delete(epoch uint64, names []Name) error {
 	if err := v.removeFiles(files); err != nil {
 		return err
 	}
-	return v.log.submit(&j)
+	if err := v.log.submit(&j); err != nil {
+		// The records may be on the disk all the same. If the copies were still listed, the
+		// grid could take them back, and lose them when the log is next replayed.
+		return cmp.Or(err, v.index.update(func(u *update) error { return applyJob(u, 0, &j) }))
+	}
+	return nil
 }
 
 // setDamage records what was found of copies, and returns those that are still where

@@ -67,7 +67,8 @@ func (s *server) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {
 func (s *server) stayRegistered(ctx context.Context) {
 	for s.register(ctx) {
 		for again := false; !again && wait.Sleep(ctx, wait.Coarse(about(heartbeatEvery))); {
-			again = s.heartbeat(ctx) || !s.disk.Living()
+			// A heartbeat vouches for the incarnation's copies, so none is sent once the disk may be another.
+			again = !s.disk.Living() || s.heartbeat(ctx)
 		}
 	}
 }

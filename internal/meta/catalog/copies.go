@@ -177,17 +177,23 @@ func (f *file) needless(env Env, b *Blob) (keep, drop []Copy) {
 	return keep, drop
 }
 
-// HasSoundCopy reports whether the catalog counts on the given copy.
+// HasSoundCopy reports whether the catalog counts on the given copy, or would if a save
+// brought its receipt.
 func HasSoundCopy(r kv.Reader, name BlobName, c *wire.Copy) (bool, error) {
-	f, b := reading(r).openBlob(name)
+	k := reading(r)
+	if d, ok := k.orphan(name, c.GetStore(), c.GetSerial()); ok {
+		return !d.damaged, k.close()
+	}
+	_, b := k.openBlob(name)
 	if b == nil {
-		return false, f.close()
+		return false, k.close()
 	}
 	i := b.find(c.GetStore(), c.GetSerial())
-	return i >= 0 && !b.Copies[i].Damaged, f.close()
+	return i >= 0 && !b.Copies[i].Damaged, k.close()
 }
 
-// MarkDamaged stops counting on a copy. It stays until it has been replaced.
+// MarkDamaged stops counting on a copy. It stays until it has been replaced. If its
+// save has yet to come, its receipt is no longer believed.
 func MarkDamaged(tx kv.Txn, name BlobName, c *wire.Copy) error {
 	k := writing(tx)
 	k.markDamaged(name, c.GetStore(), c.GetSerial())
@@ -195,6 +201,11 @@ func MarkDamaged(tx kv.Txn, name BlobName, c *wire.Copy) error {
 }
 
 func (k *books) markDamaged(name BlobName, store uint32, serial uint64) {
+	if d, ok := k.orphan(name, store, serial); ok {
+		d.damaged = true
+		k.tx.Put(deadKey(store, d.Place), d.encode())
+		return
+	}
 	f, b := k.openBlob(name)
 	if b == nil {
 		return

@@ -62,6 +62,16 @@ func (k *books) dead(store uint32, place uint64) (dead Dead, ok bool) {
 	return dead, ok
 }
 
+// orphan returns a copy of the named blob, if an inventory found it and no record has it.
+func (k *books) orphan(name BlobName, store uint32, serial uint64) (Dead, bool) {
+	e, known := k.entry(store, serial)
+	if !known || !e.Dead() {
+		return Dead{}, false
+	}
+	d, ok := k.dead(store, e.Place)
+	return d, ok && d.Orphan && d.BlobName == name
+}
+
 func (k *books) eachDead(store uint32, span Span, visit func(Dead) bool) {
 	k.scanSpan(span, func(place uint64) []byte { return deadKey(store, place) }, func(key, value []byte) bool {
 		var dead Dead

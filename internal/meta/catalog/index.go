@@ -59,12 +59,11 @@ func (k *books) committable(r *wire.Receipt) (Copy, bool) {
 	if s == nil || s.State != Up || s.doubts(serial) || serial>>wire.LifeShift > s.Incarnation {
 		return Copy{}, false
 	}
-	e, known := k.entry(s.ID, serial)
-	if !known {
+	if _, known := k.entry(s.ID, serial); !known {
 		return s.copy(serial), serial > s.Compared
 	}
-	d, dead := k.dead(s.ID, e.Place)
-	return s.copy(serial), dead && d.Orphan && !d.damaged && d.condemned == 0 && d.BlobName == BlobName{r.Ino, IDOf(r.Blob)}
+	d, ok := k.orphan(BlobName{r.Ino, IDOf(r.Blob)}, s.ID, serial)
+	return s.copy(serial), ok && !d.damaged && d.condemned == 0
 }
 
 func (s *Store) copy(serial uint64) Copy {

@@ -78,7 +78,7 @@ func (c *Comparison) Observe(listed []*wire.ListedCopy, more bool) {
 // note takes what the index and the disk have under one serial. One may be nil.
 func (c *Comparison) note(e *Entry, l *wire.ListedCopy) {
 	if e != nil && l != nil && e.BlobName == nameListed(l) {
-		if l.Damaged && !e.Dead() {
+		if l.Damaged {
 			c.damaged = append(c.damaged, *e)
 		}
 		return

@@ -388,3 +388,45 @@ func TestWhateverIsDoneWithDisksNoLastCopyIsDeletedAndEveryCopyIsFound(t *testin
 		})
 	}
 }
+
+func TestAReceiptIsRefusedOnceItsStoreHasFoundTheCopyDamaged(t *testing.T) {
+	for name, story := range map[string]struct {
+		open     time.Duration // between the upload and the damage
+		reported bool
+	}{
+		"a new upload":                       {0, true},
+		"an old upload":                      {2 * grace, true},
+		"an old upload, and the report lost": {2 * grace, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(g *rig) {
+				g.locked(func() { g.holds[file] = 0 })
+				u := g.upload(file, "data", north1, south1)
+				time.Sleep(story.open)
+				bad := u.Receipts[1].Copy
+				g.locked(func() {
+					d := g.disks[south1]
+					d.copies[bad.Serial].rotten, d.copies[bad.Serial].found = true, true
+					d.findings++
+				})
+				if story.reported {
+					report := &wire.ReportCopy{Ino: file, Blob: u.Id, Copy: bad}
+					_, err := g.repairer.Handle(g.Context(), identity(south1), &wire.Upkeep{Op: &wire.Upkeep_Report{Report: report}})
+					g.must(err)
+				}
+				if story.open == 0 || !story.reported {
+					time.Sleep(2 * time.Second) // a heartbeat, and a comparison
+				}
+				if err := g.save(file, u); !errors.Is(err, wire.NeedsCopy) {
+					g.Fatalf("a save with a copy that is known to be damaged: %v", err)
+				}
+				g.locked(func() {
+					u.Receipts[1] = g.put(south2, catalog.BlobName{Ino: file, ID: catalog.IDOf(u.Id)}, []byte("data")).Receipt
+				})
+				g.must(g.save(file, u))
+				time.Sleep(2 * aWhile)
+				g.wantSafe(file, "data")
+			})
+		})
+	}
+}

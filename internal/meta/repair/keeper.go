@@ -22,10 +22,11 @@ type keeper struct {
 	// stopChores ends the work that can wait, some of which waits long for other stores.
 	stopChores atomic.Pointer[context.CancelFunc]
 
-	serials  delay         // of the last on its disk
-	newestAt time.Duration // when its newest copies are next compared
-	audit    audit
-	dead     walk
+	serials        delay         // of the last on its disk
+	newestAt       time.Duration // when its newest copies are next compared
+	newestFindings uint64        // the store's findings when they last were
+	audit          audit
+	dead           walk
 }
 
 // An audit goes round and round what has been compared before, to find what a disk
@@ -104,7 +105,7 @@ func (k *keeper) round(ctx context.Context) {
 	if len(k.news) > 0 {
 		return
 	}
-	if now := k.clock.now(); now >= k.newestAt {
+	if now := k.clock.now(); now >= k.newestAt || k.audit.findings.Load() != k.newestFindings {
 		k.newestAt = now + max(k.tuning.Grace/8, k.spread(newestPerStore))
 		k.note(ctx, "comparing a store's new copies", k.compareNewest(ctx))
 	}
@@ -136,8 +137,10 @@ func (k *keeper) settleDoubt(ctx context.Context, s *catalog.Store) (err error) 
 }
 
 // compareNewest compares the copies that have been on the store for a grace period.
-// By then nearly all have been committed, and need no entry as orphans.
+// By then nearly all have been committed, and need no entry as orphans. If the disk has
+// found something wrong, it compares them all: their receipts are believed until then.
 func (k *keeper) compareNewest(ctx context.Context) error {
+	findings := k.audit.findings.Load()
 	s, err := k.row(ctx)
 	if err != nil {
 		return err
@@ -147,8 +150,14 @@ func (k *keeper) compareNewest(ctx context.Context) error {
 		return err
 	}
 	through := k.serials.observe(k.clock.now(), probe.LastSerial, k.tuning.Grace)
+	if findings != k.newestFindings {
+		through = probe.LastSerial
+	}
 	for err == nil && s.Compared < through && s.State == catalog.Up {
 		_, s, err = k.compare(ctx, catalog.Span{After: s.Compared, Through: through})
+	}
+	if err == nil {
+		k.newestFindings = findings
 	}
 	return err
 }

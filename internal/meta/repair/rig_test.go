@@ -65,6 +65,7 @@ type rig struct {
 type disk struct {
 	life, last uint64 // a life of zero has yet to register
 	stamp      uint64
+	findings   uint64
 	fault      *wire.DiskFault
 	off, full  bool
 	copies     map[uint64]*held
@@ -74,6 +75,7 @@ type held struct {
 	name   catalog.BlobName
 	data   []byte
 	rotten bool
+	found  bool // the store knows that it is rotten
 }
 
 func withRig(t *testing.T, test func(*rig)) {
@@ -132,7 +134,7 @@ func identity(id uint32) auth.Identity {
 func (g *rig) beat(ctx context.Context, r *Repairer, id uint32) {
 	var d disk
 	g.locked(func() { d = *g.disks[id] })
-	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Incarnation: d.life, Full: d.full, Disk: d.fault}}}
+	req := &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Incarnation: d.life, Full: d.full, Disk: d.fault, Findings: d.findings}}}
 	if d.life == 0 {
 		req.Op = &wire.Upkeep_Register{Register: &wire.RegisterStore{Boot: rand.Uint64(), LastSerial: d.last, Stamp: d.stamp}}
 	}
@@ -295,7 +297,7 @@ func (d *disk) list(req *wire.ListCopies) (copies []*wire.ListedCopy, more bool)
 				return copies, true
 			}
 			name := &wire.CopyName{Ino: h.name.Ino, Blob: h.name.ID.Wire(), Serial: serial}
-			copies = append(copies, &wire.ListedCopy{Name: name, Size: uint64(len(h.data)), Checksum: wire.Checksum(0, h.data)})
+			copies = append(copies, &wire.ListedCopy{Name: name, Size: uint64(len(h.data)), Checksum: wire.Checksum(0, h.data), Damaged: h.found})
 		}
 	}
 	return copies, false

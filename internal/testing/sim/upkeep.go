@@ -159,6 +159,9 @@ func (u *upkeep) reclaim() {
 
 // keep does the work that concerns one store alone.
 func (u *upkeep) keep(s *catalog.Store, sites wire.Sites) {
+	if s.Marking() {
+		u.changeStore(s.ID, catalog.MarkLeaving)
+	}
 	switch silent := u.clock() - max(u.heard[s.ID-1], u.since); {
 	case silent > downAfter && s.State == catalog.Up:
 		u.changeStore(s.ID, catalog.MarkDown)

@@ -90,7 +90,7 @@ groups:
         expr: increase(twinfs_panics_total[15m]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "A request or some background work met a bug on {{ $labels.instance }}; its log has the stack."
+          summary: "{{ $labels.instance }} met a bug, and failed some work or stepped aside; its log has the stack."
           runbook: docs/runbook.md#a-server-meets-a-bug
       - alert: TwinfsFailingOverOften
         expr: max(changes(twinfs_epoch[30m])) > 4

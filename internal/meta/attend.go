@@ -41,7 +41,11 @@ func (s *server) startAttending(c call) {
 
 // attend answers a request that is neither a read nor a change.
 func (s *server) attend(c call) {
-	reply, err := s.carryOut(c)
+	var err error
+	reply := s.contain(c.from.peer, func() (reply *wire.Reply) {
+		reply, err = s.carryOut(c)
+		return reply
+	})
 	if err != nil {
 		c.refuse(err)
 		return

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/cluster/replica"
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -32,16 +33,31 @@ func (s *server) step(input func(*replica.Replica, time.Duration)) {
 		return
 	}
 	now := s.holder.Now()
-	input(s.replica, now)
-	if err := s.replica.Err(); err != nil {
-		s.fail(err)
+	bug := invariant.Run(func() {
+		input(s.replica, now)
+		if err := s.replica.Err(); err != nil {
+			s.fail(err)
+		}
+		s.publish(now)
+	})
+	if bug != nil {
+		s.abandonReplica(bug)
+		return
 	}
-	s.publish(now)
 	for _, out := range s.outbox {
 		s.holder.Send(out.to, out.message)
 	}
 	clear(s.outbox)
 	s.outbox = s.outbox[:0]
+}
+
+// abandonReplica stops a server whose replica was left half way through a step. It takes no
+// further input, and nothing that the step produced is sent. To the others that is a crash.
+func (s *server) abandonReplica(bug error) {
+	s.replica, s.outbox = nil, nil
+	old := s.standing.Load()
+	s.standing.Store(&standing{replica.Standing{Epoch: old.Epoch, Primary: old.Primary, Sites: old.Sites}, old.edition + 1})
+	s.fail(bug)
 }
 
 // request is step for an input that can be refused, as all are by a server that is stopping.

@@ -95,7 +95,7 @@ type server struct {
 }
 
 // Run serves until ctx ends. A primary hands over before it returns. While its disk
-// does not work, the server stands aside.
+// does not work, or after it has found its own state broken, the server stands aside.
 func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
 	return run(ctx, grid, name, fs, log, time.Now)
 }
@@ -117,6 +117,9 @@ func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 		return failure
 	})
 }
+
+// testHookServing lets tests plant bugs in a running server.
+var testHookServing = func(*server) {}
 
 func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall func() time.Time) error {
 	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), limits: newClientLimits()}
@@ -165,6 +168,7 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	s.tasks.Go(s.listDamagedLedgers)
 	s.tasks.Go(func() { s.ledger.Scrub(s.ctx, grid.Tuning.ScrubRate, grid.Tuning.ScrubRest) })
 	unwatch := holder.Watch(s)
+	testHookServing(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
 
 	unwatch()

@@ -29,9 +29,6 @@ var (
 		Name: "twinfs_journal_ack_seconds", Buckets: monitor.LatencyBuckets,
 		Help: "The age of the oldest record that an in-sync follower lacked, as each of its acknowledgements arrived.",
 	}, []string{"follower"})
-	panics = monitor.New.NewCounter(prometheus.CounterOpts{
-		Name: "twinfs_panics_total", Help: "Requests and background transactions that failed on a bug. The log has each stack.",
-	})
 )
 
 // A lagGauge follows how far behind one follower's journal is. It is guarded by

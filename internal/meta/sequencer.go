@@ -83,11 +83,15 @@ func (o *office) rehearse(c call) {
 	}()
 	view := o.ledger.View(ledger.Latest)
 	defer view.Close()
-	if !namespace.Prefetch(view, c.Request) {
-		o.runChange(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
-	} else if uploads := c.GetCreate().GetSave().GetUploads(); len(uploads) > 0 {
-		catalog.PrefetchUpload(view, uploads[0]) // a new file seldom has more
-	}
+	o.contain(c.from.peer, func() *wire.Reply {
+		if !namespace.Prefetch(view, c.Request) {
+			return namespace.Change(kv.NewDraft(view), o.env(c.from.peer, o.Sites()), c.Request)
+		}
+		if uploads := c.GetCreate().GetSave().GetUploads(); len(uploads) > 0 {
+			catalog.PrefetchUpload(view, uploads[0]) // a new file seldom has more
+		}
+		return nil
+	})
 }
 
 // sequence runs the jobs, one after another, until the office ends. It never
@@ -142,17 +146,18 @@ func (o *office) runBatch(first *job) {
 	}
 	if err = b.view.Close(); err != nil {
 		o.fail(err) // another server's disk may be sound
+		err = wire.WrongServer
 	} else {
 		changes := tx.Changes()
 		err = wire.WrongServer
 		o.step(func(r *replica.Replica, now time.Duration) {
-			b.numbered = now
+			b.numbered, err = now, wire.Deposed // which stands if the step is abandoned half way
 			b.seq, err = r.Propose(now, o.epoch, changes)
 		})
 	}
 	if err != nil {
 		for _, j := range b.jobs {
-			j.turnAway(wire.WrongServer)
+			j.turnAway(err)
 		}
 		return
 	}

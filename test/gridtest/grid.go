@@ -175,7 +175,7 @@ func (g *Grid) end(signal syscall.Signal) error {
 	}
 }
 
-var crashReport = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*(the rules|a handler|background work) panicked)(.*\n){1,60}`)
+var crashReport = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE|.*a handler panicked|.*met a bug: )(.*\n){1,60}`)
 
 // finish stops the grid, and fails the test if any of its processes went wrong.
 func (g *Grid) finish() {

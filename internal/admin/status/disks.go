@@ -34,9 +34,13 @@ func (s *survey) withDisk(n Node) Node {
 	if fault == nil {
 		return n
 	}
-	n.Disk = &DiskFault{Kind: fault.Kind.Word(), Reason: fault.Reason}
+	if fault.Kind == wire.DiskFault_BUG {
+		n.Bug = fault.Reason
+	} else {
+		n.Disk = &DiskFault{Kind: fault.Kind.Word(), Reason: fault.Reason}
+	}
 	switch full := fault.Kind == wire.DiskFault_FULL; {
-	case n.Role == "store" && !full && n.State == Up, n.Role == "meta" && n.State == Unknown:
+	case n.Role == "store" && !full && n.State == Up, n.Role == "meta" && n.State == Unknown && n.Bug == "":
 		n.State = Down
 	case n.Role == "meta" && full && n.State == CatchingUp && !n.InSync:
 		n.State = LeftOut
@@ -71,6 +75,7 @@ func (s *survey) explainDisks(r *Report) {
 		}
 	}
 	s.explainCare(r)
+	explainBugs(r)
 	if s.best.Full && r.Mode != ReadOnly {
 		r.Summary = "Saves fail (ENOSPC): a metadata server that cannot be spared has a full disk. Files can be read and deleted."
 	}
@@ -79,6 +84,16 @@ func (s *survey) explainDisks(r *Report) {
 			r.todo("%s found its metadata damaged, and set it aside as %s in its data folder. Check that disk, and delete the folder once the server is in sync.",
 				server.Name, kept[len(kept)-1])
 		}
+	}
+}
+
+func explainBugs(r *Report) {
+	buggy := slices.DeleteFunc(slices.Clone(r.Nodes), func(n Node) bool { return n.Bug == "" })
+	for _, n := range buggy[:min(len(buggy), mostDiskFaults)] {
+		if n.State != Up {
+			r.why("%s has met a bug, and has stepped aside: %s.", n.Name, n.Bug)
+		}
+		r.todo("Report the bug that made %s step aside (%s); its log has the stack. It starts again by itself.", n.Name, n.Bug)
 	}
 }
 

@@ -98,6 +98,8 @@ type Node struct {
 	State string `json:"state"`
 	// Disk is nil unless the node says that something is wrong with its disk.
 	Disk *DiskFault `json:"disk,omitempty"`
+	// Bug is the broken invariant that has lately made the node step aside, if any. It may be back.
+	Bug string `json:"bug,omitempty"`
 
 	// Version is its build of twinfs, as last seen. It is empty if no server has seen it.
 	Version string `json:"version"`

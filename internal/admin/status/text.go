@@ -102,6 +102,8 @@ func (r *Report) writeNode(w io.Writer, n Node) {
 		detail = "primary; its disk is " + n.Disk.Kind
 	case n.Disk != nil:
 		detail = "its disk is " + n.Disk.Kind
+	case n.Bug != "" && n.State != Up:
+		detail = "it has met a bug"
 	case n.Name == r.Primary:
 		detail = "primary"
 	case n.State == Down || n.State == Unknown || n.State == Gone || n.State == Incompatible:

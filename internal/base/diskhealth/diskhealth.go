@@ -28,6 +28,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -74,6 +75,8 @@ func Classify(err error) *wire.DiskFault {
 		kind = wire.DiskFault_READ_ONLY
 	case errors.Is(err, config.ErrForeignDisk):
 		kind = wire.DiskFault_FOREIGN
+	case invariant.Broken(err):
+		kind = wire.DiskFault_BUG
 	}
 	return wire.NewDiskFault(kind, err.Error())
 }

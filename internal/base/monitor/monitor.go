@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/twinfs/twinfs/internal/base/invariant"
 )
 
 var registry = prometheus.NewRegistry()
@@ -35,6 +37,9 @@ func init() {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		Collector(figures),
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "twinfs_panics_total", Help: "Broken invariants, and other bugs, that the node has survived. The log has each stack.",
+		}, func() float64 { return float64(invariant.Count()) }),
 	)
 }
 

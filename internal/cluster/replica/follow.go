@@ -18,8 +18,9 @@ type following struct {
 	primary roster.Seat
 	round   uint64
 
-	matched uint64 // the journal is the primary's through here
-	acked   uint64
+	matched   uint64 // the journal is the primary's through here
+	acked     uint64
+	malformed uint64 // the record that the last batch was dropped for, or zero
 
 	leaseEnd time.Duration
 	revoked  bool
@@ -120,10 +121,8 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 
 // accept adds the records that follow prev, cutting any that conflict with them.
 func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
-	for i, record := range records {
-		if record.GetSeq() != prev+1+uint64(i) {
-			return false
-		}
+	if !r.wellFormed(prev, records) {
+		return false
 	}
 	end := prev + uint64(len(records))
 	for len(records) > 0 && records[0].Seq <= r.lastSeq() && r.epochAt(records[0].Seq) == records[0].Epoch {
@@ -144,6 +143,27 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 		r.journal.Append(records)
 	}
 	r.following.matched = max(r.following.matched, end)
+	return true
+}
+
+// wellFormed checks a batch before any of it is journaled. Every follower is sent the same
+// records, so if a bad one stopped its receiver it would stop all three, and again after each
+// restart. A dropped batch is like a lost one: the next beat finds the gap.
+func (r *Replica) wellFormed(prev uint64, records []*wire.Record) bool {
+	f, epoch := &r.following, r.epochAt(prev)
+	for i, record := range records {
+		seq := prev + 1 + uint64(i)
+		if record.GetSeq() != seq || record.Epoch < epoch || record.Epoch > f.epoch || r.journal.Check(record) != nil {
+			if f.malformed != seq {
+				r.Log.Error("dropping a malformed record", "seq", seq, "from", r.Names[f.primary])
+			}
+			f.malformed = seq
+			return false
+		}
+		if epoch = record.Epoch; seq == f.malformed {
+			f.malformed = 0
+		}
+	}
 	return true
 }
 
@@ -188,7 +208,7 @@ func (r *Replica) ack(now time.Duration, refused bool) {
 	ack := &wire.Ack{
 		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
 		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused, NearlyFull: r.journal.NearlyFull(),
-		DiskStalled: r.journal.DiskStalled(),
+		DiskStalled: r.journal.DiskStalled(), Malformed: f.malformed,
 	}
 	if refused {
 		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()

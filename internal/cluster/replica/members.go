@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -181,6 +182,10 @@ func (p *primary) couldSucceed(seat roster.Seat) bool {
 }
 
 func (p *primary) proposeInSync(now time.Duration, seats roster.Seats, reason string) {
+	// The proposal may be committed before the primary hears of it.
+	if !seats.Has(p.Seat) || seats&^p.waitFor != 0 {
+		invariant.Panicf("seat %d is listing the servers %b as in sync, but waits for %b", p.Seat, seats, p.waitFor)
+	}
 	was, parted := roster.InSync(p.Roster()), p.Roster().Parted
 	switch {
 	case seats.Sites().Count() < was.Sites().Count():

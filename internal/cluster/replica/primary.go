@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -53,6 +54,9 @@ type numbered struct {
 
 func (r *Replica) takeOffice(now time.Duration) {
 	committed := r.Roster()
+	if roster.Seat(committed.Primary) != r.Seat || !roster.InSync(committed).Has(r.Seat) {
+		invariant.Panicf("seat %d is taking over under a roster that names %d, with %b in sync", r.Seat, committed.Primary, committed.InSync)
+	}
 	r.candidacy.bid = nil
 	if r.candidacy.forceUntil != 0 {
 		r.endForce()
@@ -164,6 +168,10 @@ func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq 
 	if p == nil || r.Office() != epoch {
 		return 0, wire.WrongServer
 	}
+	if !p.drafting {
+		// Its saves were checked against sites that a joiner may since have added to.
+		invariant.Panicf("a record was proposed that had not been reserved")
+	}
 	p.drafting = false
 	if len(changes) == 0 {
 		for seat := range p.others().All() {
@@ -193,11 +201,18 @@ func (p *primary) advanceCommit(now time.Duration) {
 	if p.phase == comparing || commit < p.first || commit <= p.journal.Committed() {
 		return
 	}
+	// This is what lets any listed server be promoted, or answer reads, without asking another.
+	if listed := roster.InSync(p.Roster()); listed&^p.waitFor != 0 {
+		invariant.Panicf("committing record %d with the servers %b, though %b are listed as in sync", commit, p.waitFor, listed)
+	}
 	p.journal.Commit(commit)
 	p.voter.RaiseHighWater(&wire.Position{Epoch: p.epoch, Seq: commit})
 	for len(p.window) > 0 && p.window[0].seq <= commit {
 		p.bytes -= p.window[0].size
 		p.window = p.window[1:]
+	}
+	if p.bytes < 0 || len(p.window) == 0 && p.bytes != 0 {
+		invariant.Panicf("a window of %d records counts %d bytes", len(p.window), p.bytes)
 	}
 	if p.phase == opening {
 		p.phase, p.since, p.vouched = serving, now, true

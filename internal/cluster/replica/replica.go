@@ -22,6 +22,7 @@
 //   - A follower refuses older epochs, and cuts only records that conflict.
 //   - A journal with commits that the primary lacks is never cut or overwritten. It is
 //     set aside if an operator has given it up, and until then it stops the grid.
+//   - A malformed record stops only the server that made it. Followers drop it, and say so.
 package replica
 
 import (
@@ -39,6 +40,8 @@ type Journal interface {
 	Committed() uint64
 	First() uint64
 	Epochs() []*wire.Position
+	// Check returns why a record is unfit to be appended.
+	Check(*wire.Record) error
 	Append([]*wire.Record)
 	Commit(seq uint64)
 	Cut(after uint64) error

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -66,6 +67,9 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	}
 	f.last, f.whole, f.full, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Sent
 	f.stalled = ack.DiskStalled
+	if ack.Malformed != 0 {
+		p.recheck(ack.Malformed)
+	}
 	if ack.Revoked {
 		f.revoked, f.leaseEnd = true, 0
 	}
@@ -94,6 +98,17 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	p.advanceCommit(now)
 	p.streamTo(now, f)
 	p.finishResigning(now)
+}
+
+// recheck stops the primary if a follower is right that one of its records is malformed: it
+// could never be committed, and nor could any after it. If the follower is wrong, it falls
+// behind and is dropped.
+func (p *primary) recheck(seq uint64) {
+	for _, record := range p.journal.Recent(seq, 1) {
+		if record.Seq != seq || record.Epoch != p.epochAt(seq) || p.journal.Check(record) != nil {
+			invariant.Panicf("record %d has changed since it was numbered", seq)
+		}
+	}
 }
 
 // rewind finds where a follower's journal leaves the primary's.
@@ -204,6 +219,9 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		}
 	}
 	if n := len(records); n > 0 {
+		if records[0].Seq != f.next {
+			invariant.Panicf("sending record %d to a follower that is due %d", records[0].Seq, f.next)
+		}
 		size := 0
 		for _, record := range records {
 			size += len(record.Changes) + 32

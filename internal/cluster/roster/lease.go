@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,6 +26,9 @@ type tenure struct {
 // Hold starts asking for the lease of the committed roster, which must have been
 // this very process's proposal: a restarted primary needs a new epoch.
 func (v *Voter) Hold(now time.Duration) {
+	if v.recovering || Seat(v.Committed().Primary) != v.Seat {
+		invariant.Panicf("seat %d is asking for seat %d's lease, or has not caught up", v.Seat, v.Committed().Primary)
+	}
 	v.tenure = tenure{epoch: v.Committed().Epoch}
 	for seat := range v.peers {
 		v.peers[seat].granted = 0

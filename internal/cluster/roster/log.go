@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -110,6 +111,9 @@ func (l *raftLog) raiseTerm(term uint64) bool {
 // record takes in what Raft wants saved, all but the commit point.
 func (l *raftLog) record(rd raft.Ready) error {
 	if !raft.IsEmptyHardState(rd.HardState) {
+		if rd.GetTerm() < l.term || rd.GetTerm() == l.term && l.vote != raft.None && rd.GetVote() != l.vote {
+			invariant.Panicf("a vote for %d in term %d follows one for %d in term %d", rd.GetVote(), rd.GetTerm(), l.vote, l.term)
+		}
 		l.term, l.vote = rd.GetTerm(), rd.GetVote()
 	}
 	if !raft.IsEmptySnap(rd.Snapshot) {
@@ -126,6 +130,9 @@ func (l *raftLog) record(rd raft.Ready) error {
 			if err := entry.Roster.UnmarshalVT(e.GetData()); err != nil {
 				return fmt.Errorf("roster entry %d: %w", entry.Index, err)
 			}
+		}
+		if entry.Index <= l.base.Index || entry.Index > l.lastIndex()+1 {
+			invariant.Panicf("entry %d is out of place in a log that is committed through %d and ends at %d", entry.Index, l.base.Index, l.lastIndex())
 		}
 		l.tail = append(l.tail[:entry.Index-l.base.Index-1], entry)
 	}

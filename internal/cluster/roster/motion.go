@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -114,6 +115,9 @@ var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // drive gives Raft one input, saves what comes of it, and queues its messages.
 func (v *Voter) drive(input func(*raft.RawNode) error) {
+	if v.recovering {
+		invariant.Panicf("a voter is taking part in Raft before it has caught up") // it could vote twice in a term
+	}
 	if v.raft == nil && v.err == nil {
 		v.raft, v.err = raft.NewRawNode(&raft.Config{
 			ID: raftID(v.Seat), Storage: &v.log, Applied: v.log.base.Index, Logger: quiet,

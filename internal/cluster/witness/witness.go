@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
@@ -44,7 +45,7 @@ func serve(ctx context.Context, holder *seat.Holder) error {
 	w := &witness{holder: holder, voter: voter, stop: stop}
 	defer holder.Watch(w)()
 	err = holder.Run(ctx, w.deliver, w.tick)
-	return errors.Join(voter.Err(), err)
+	return errors.Join(w.bug, voter.Err(), err)
 }
 
 type witness struct {
@@ -53,18 +54,20 @@ type witness struct {
 
 	mu    sync.Mutex
 	voter *roster.Voter
+	bug   error // the voter was left half way through a step, and takes no more
 }
 
-func (w *witness) deliver(m *wire.PeerMessage) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.voter.Step(w.holder.Now(), m)
-}
+func (w *witness) deliver(m *wire.PeerMessage) { w.step(func() { w.voter.Step(w.holder.Now(), m) }) }
 
-func (w *witness) tick() {
+func (w *witness) tick() { w.step(func() { w.voter.Tick(w.holder.Now()) }) }
+
+func (w *witness) step(input func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.voter.Tick(w.holder.Now()); w.voter.Err() != nil {
+	if w.bug == nil {
+		w.bug = invariant.Run(input)
+	}
+	if w.bug != nil || w.voter.Err() != nil {
 		w.stop()
 	}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -219,6 +220,9 @@ func (f *file) put(b *Blob) {
 // remove ends a blob that layouts from the present version on do not have. Inline
 // bytes go at once, since readers got them with the layout.
 func (f *file) remove(b *Blob) {
+	if f.blobs == 0 {
+		invariant.Panicf("inode %d is losing blob %v, and counts none", f.ino, b.ID)
+	}
 	f.requeue(b, b.condition(), condition{})
 	for _, c := range b.Copies {
 		f.buryCopy(b, c)
@@ -239,6 +243,10 @@ func (f *file) release(uses []use) {
 		b := f.blob(u.id)
 		if b == nil {
 			continue // the file is being dropped
+		}
+		// The count decides when the blob's copies are deleted.
+		if int64(b.live)+int64(u.bytes) < 0 {
+			invariant.Panicf("inode %d gives up %d bytes of blob %v, of which it counts %d as used", f.ino, -u.bytes, b.ID, b.live)
 		}
 		wasted := b.mostlyDead()
 		if b.live += uint64(u.bytes); b.live == 0 {

@@ -48,3 +48,22 @@ func (c Changes) Each(visit func(key, value []byte)) error {
 	}
 	return nil
 }
+
+// Keys lie in [FirstKey, EndOfKeys). The rest of the key space is the ledger's own.
+const (
+	FirstKey  = "0"
+	EndOfKeys = "\xff"
+)
+
+// ValidKey reports whether a transaction may write a key.
+func ValidKey(key []byte) bool { return len(key) > 0 && key[0] >= FirstKey[0] && key[0] < EndOfKeys[0] }
+
+// Check returns why the changes cannot be applied. Applying them runs none of the file system's
+// rules, so nothing else about a record can make a server fail on it.
+func (c Changes) Check() error {
+	valid := true
+	if err := c.Each(func(key, _ []byte) { valid = valid && ValidKey(key) }); err != nil || valid {
+		return err
+	}
+	return ErrMalformed
+}

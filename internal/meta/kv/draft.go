@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"github.com/tidwall/btree"
+
+	"github.com/twinfs/twinfs/internal/base/invariant"
 )
 
 const (
@@ -120,11 +122,20 @@ func (d *Draft) Put(key, value []byte) {
 	if value == nil {
 		value = []byte{}
 	}
-	d.write(write{key, value})
+	d.write(write{mustBeValid(key), value})
 }
 
 // Delete implements Txn.
-func (d *Draft) Delete(key []byte) { d.write(write{key, nil}) }
+func (d *Draft) Delete(key []byte) { d.write(write{mustBeValid(key), nil}) }
+
+// mustBeValid fails the one transaction that is at fault, before it has joined others in a
+// record that no server could take.
+func mustBeValid(key []byte) []byte {
+	if !ValidKey(key) {
+		invariant.Panicf("a transaction wrote the reserved key %q", string(key))
+	}
+	return key
+}
 
 func (d *Draft) write(w write) {
 	if i, ok := d.find(w.key); ok {

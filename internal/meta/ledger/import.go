@@ -181,7 +181,7 @@ func (in *importer) gather(chunk *wire.StateChunk) (keys []kv.Changes, next *wir
 	for size := uint64(0); size < in.staging.tableBytes; {
 		ordered := true
 		err = kv.Changes(chunk.Changes).Each(func(key, _ []byte) {
-			ordered = ordered && isStateKey(key) && bytes.Compare(in.lastKey, key) < 0
+			ordered = ordered && kv.ValidKey(key) && bytes.Compare(in.lastKey, key) < 0
 			in.lastKey = key
 		})
 		if err != nil || !ordered {

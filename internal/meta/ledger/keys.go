@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -17,15 +18,11 @@ var (
 	positionKey = []byte("\x00position")
 	indexStart  = []byte("\x01") // followed by a changed key
 	indexKey    = []byte("\x02") // the indexSpan
-	stateStart  = []byte("0")
-	stateEnd    = []byte("\xff")
+	stateStart  = []byte(kv.FirstKey)
+	stateEnd    = []byte(kv.EndOfKeys)
 )
 
 const formatVersion = 1
-
-func isStateKey(key []byte) bool {
-	return len(key) > 0 && key[0] >= stateStart[0] && key[0] < stateEnd[0]
-}
 
 // A position says which state Pebble holds.
 type position struct {

@@ -33,7 +33,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/compactor"
 	"github.com/twinfs/twinfs/internal/meta/ledger/journal"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -139,6 +141,9 @@ func (l *Ledger) Epochs() []*wire.Position {
 	return slices.Clone(l.epochs)
 }
 
+// Check returns why a record from elsewhere must not be appended.
+func (l *Ledger) Check(r *wire.Record) error { return kv.Changes(r.Changes).Check() }
+
 // Append adds records after Last. Views see them on return, and they are synced
 // in the background. They must not be changed afterwards. A record that is out
 // of order or malformed stops the ledger.
@@ -163,11 +168,11 @@ func (l *Ledger) add(r *wire.Record) error {
 		return err
 	}
 	if r.Seq != last+1 || r.Epoch < epoch {
-		return fmt.Errorf("record %d of epoch %d cannot follow record %d of epoch %d", r.Seq, r.Epoch, last, epoch)
+		return invariant.Errorf("record %d of epoch %d cannot follow record %d of epoch %d", r.Seq, r.Epoch, last, epoch)
 	}
 	// No lock is needed: views ignore what is newer than they are.
 	if err := top.add(r); err != nil {
-		return err
+		return invariant.Errorf("a malformed record was appended: %v", err)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -205,7 +210,7 @@ func (l *Ledger) Cut(after uint64) error {
 	case err != nil || after >= last:
 		return err
 	case after < committed:
-		return wire.Errorf(wire.Invalid, "cannot cut after record %d: %d is committed", after, committed)
+		return invariant.Errorf("cannot cut after record %d: %d is committed", after, committed)
 	}
 	if err := l.journal.Cut(after); err != nil {
 		return l.stop(err)

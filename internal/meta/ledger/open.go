@@ -169,6 +169,12 @@ func (l *Ledger) replay(p position) error {
 		if err != nil {
 			return err
 		}
+		for _, r := range records {
+			// No other server took it in this form, so they have what it should have been.
+			if err := l.Check(r); err != nil {
+				return fmt.Errorf("%w: record %d: %v", ErrDamaged, r.Seq, err)
+			}
+		}
 		if n := min(uint64(len(records)), l.committed-l.base.seq); n > 0 && !l.options.readOnly {
 			// Going straight to Pebble spares building an overlay that nobody reads.
 			for _, r := range records[:n] {

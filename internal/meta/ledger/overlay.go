@@ -133,7 +133,7 @@ func (y *layer) add(r *wire.Record) error {
 	y.bytes += len(r.Changes)
 	var misplaced error
 	err := kv.Changes(r.Changes).Each(func(key, value []byte) {
-		if !isStateKey(key) {
+		if !kv.ValidKey(key) {
 			misplaced = fmt.Errorf("key %q is reserved", key)
 			return
 		}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
 )
 
 // A base is a snapshot of Pebble, shared by all the views that begin between one
@@ -102,7 +104,7 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 		v.dependOn(found)
 		return found.value, found.value != nil
 	}
-	if v.base == nil || !isStateKey(key) {
+	if v.base == nil || !kv.ValidKey(key) {
 		return nil, false
 	}
 	if v.cursors != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -145,14 +146,18 @@ func (l *Ledger) apply(records []*wire.Record) error {
 	l.mu.Lock()
 	old := l.base.position
 	p := position{era: old.era, seq: records[len(records)-1].Seq, retained: l.retained}
-	begun := l.epochs.through(p.seq)
+	begun, committed, durable := l.epochs.through(p.seq), l.committed, l.durable
 	l.mu.Unlock()
+	// Nothing can be taken back out of Pebble, and a restart replays only what follows its position.
+	if first := records[0].Seq; first != old.seq+1 || p.seq > min(committed, durable) {
+		return invariant.Errorf("applying records %d to %d after %d, with %d committed and %d durable", first, p.seq, old.seq, committed, durable)
+	}
 
 	net := kv.NewDraft(nil)
 	net.Reserve(min(64*len(records), gatherLayers*layerVersions))
 	for _, r := range records {
 		if err := net.Replay(r.Changes); err != nil {
-			return err
+			return invariant.Errorf("record %d has changed since it was appended: %v", r.Seq, err)
 		}
 	}
 	// A batch that has no index fails only when it is committed.

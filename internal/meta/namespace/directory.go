@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -193,6 +194,9 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 // detach takes a name from the file that has it. The caller stores the file.
 func (c *call) detach(p place) error {
 	n := p.file
+	if n.links == 0 {
+		invariant.Panicf("inode %d has a name in directory %d, and counts none", n.ino, p.dir.ino)
+	}
 	c.tx.Delete(entryKey(p.dir.ino, p.name))
 	switch n.links--; {
 	case n.links == 0:
@@ -219,6 +223,10 @@ func (c *call) count(p place, delta int) error {
 	}
 	if err != nil {
 		return err
+	}
+	// A count that is too low would let a directory be removed with files in it.
+	if delta < 0 && (a.entries == 0 || p.file.isDir() && a.subdirs == 0) {
+		invariant.Panicf("directory %d is losing a name, and counts %d with %d directories", p.dir.ino, a.entries, a.subdirs)
 	}
 	a.entries += uint64(delta)
 	if p.file.isDir() {

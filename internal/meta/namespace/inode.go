@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
@@ -177,6 +178,9 @@ func loadInode(r kv.Reader, ino uint64) (*inode, error) {
 }
 
 func (n *inode) store(tx *quota.Books) {
+	if n.links > 0 && (n.trashed() || n.reclaiming) || n.links > 1 && n.isDir() {
+		invariant.Panicf("inode %d of mode %o has %d names (in the trash: %v; being freed: %v)", n.ino, n.mode, n.links, n.trashed(), n.reclaiming)
+	}
 	tx.Put(inodeKey(n.ino), n.encode())
 	charge := n.charge()
 	tx.Move(n.charged, charge)

@@ -78,7 +78,8 @@ func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts 
 	return &Server{hangUp: hangUp, peers: peers, Server: grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(&handshaker{cred: cred, speaks: speaks, peers: peers, serving: serving, turnstile: newTurnstile(), limits: limits}),
 		grpc.InTapHandle(peers.admitCall),
-		grpc.StreamInterceptor(keepTab),
+		grpc.ChainStreamInterceptor(containStream, keepTab),
+		grpc.ChainUnaryInterceptor(containUnary),
 		grpc.ConnectionTimeout(2 * handshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(&buffers),

@@ -24,7 +24,12 @@ func (f *DiskFault) Refusal() error {
 	return Errorf(Unreachable, "%s%s", f.Kind.refusalPrefix(), f.Reason)
 }
 
-func (k DiskFault_Kind) refusalPrefix() string { return "its disk is " + k.Word() + ": " }
+func (k DiskFault_Kind) refusalPrefix() string {
+	if k == DiskFault_BUG {
+		return "it has stepped aside for a bug: "
+	}
+	return "its disk is " + k.Word() + ": "
+}
 
 // DiskFaultIn returns the fault for which an error is the Refusal, or nil.
 func DiskFaultIn(err error) *DiskFault {

@@ -1128,6 +1128,7 @@ type Ack struct {
 	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	NearlyFull    bool                   `protobuf:"varint,11,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	DiskStalled   bool                   `protobuf:"varint,60,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"` // its disk has kept the probe waiting
+	Malformed     uint64                 `protobuf:"varint,111,opt,name=malformed,proto3" json:"malformed,omitempty"`                       // a record that arrived unfit to be journaled, and was dropped; or zero
 	Refused       bool                   `protobuf:"varint,8,opt,name=refused,proto3" json:"refused,omitempty"`                             // it lacks prev; the rest says where to start instead
 	Committed     uint64                 `protobuf:"varint,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	Epochs        []*Position            `protobuf:"bytes,10,rep,name=epochs,proto3" json:"epochs,omitempty"`
@@ -1226,6 +1227,13 @@ func (x *Ack) GetDiskStalled() bool {
 		return x.DiskStalled
 	}
 	return false
+}
+
+func (x *Ack) GetMalformed() uint64 {
+	if x != nil {
+		return x.Malformed
+	}
+	return 0
 }
 
 func (x *Ack) GetRefused() bool {
@@ -1425,7 +1433,7 @@ const file_peer_proto_rawDesc = "" +
 	"\vgrant_clock\x18\x1e \x01(\x06R\n" +
 	"grantClock\x12$\n" +
 	"\x0esingle_site_in\x18\x0f \x01(\x04R\fsingleSiteIn\x12\x19\n" +
-	"\bleft_out\x182 \x01(\bR\aleftOut\"\xe5\x02\n" +
+	"\bleft_out\x182 \x01(\bR\aleftOut\"\x83\x03\n" +
 	"\x03Ack\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x12\n" +
@@ -1436,7 +1444,8 @@ const file_peer_proto_rawDesc = "" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x1f\n" +
 	"\vnearly_full\x18\v \x01(\bR\n" +
 	"nearlyFull\x12!\n" +
-	"\fdisk_stalled\x18< \x01(\bR\vdiskStalled\x12\x18\n" +
+	"\fdisk_stalled\x18< \x01(\bR\vdiskStalled\x12\x1c\n" +
+	"\tmalformed\x18o \x01(\x04R\tmalformed\x12\x18\n" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +

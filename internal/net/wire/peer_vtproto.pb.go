@@ -349,6 +349,7 @@ func (m *Ack) CloneVT() *Ack {
 	r.Revoked = m.Revoked
 	r.NearlyFull = m.NearlyFull
 	r.DiskStalled = m.DiskStalled
+	r.Malformed = m.Malformed
 	r.Refused = m.Refused
 	r.Committed = m.Committed
 	if rhs := m.Epochs; rhs != nil {
@@ -959,6 +960,9 @@ func (this *Ack) EqualVT(that *Ack) bool {
 		return false
 	}
 	if this.DiskStalled != that.DiskStalled {
+		return false
+	}
+	if this.Malformed != that.Malformed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2041,6 +2045,13 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Malformed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Malformed))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.DiskStalled {
 		i--
 		if m.DiskStalled {
@@ -2637,6 +2648,9 @@ func (m *Ack) SizeVT() (n int) {
 	}
 	if m.DiskStalled {
 		n += 3
+	}
+	if m.Malformed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Malformed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5460,6 +5474,25 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskStalled = bool(v != 0)
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Malformed", wireType)
+			}
+			m.Malformed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Malformed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -82,6 +82,7 @@ const (
 	DiskFault_HUNG       DiskFault_Kind = 3
 	DiskFault_FOREIGN    DiskFault_Kind = 4 // it is another node's, or holds files that twinfs did not put there
 	DiskFault_REBUILDING DiskFault_Kind = 5 // a store is making its index afresh from its data
+	DiskFault_BUG        DiskFault_Kind = 6 // not the disk's doing: the node has found an invariant broken. A voter may be back already.
 )
 
 // Enum value maps for DiskFault_Kind.
@@ -93,6 +94,7 @@ var (
 		3: "HUNG",
 		4: "FOREIGN",
 		5: "REBUILDING",
+		6: "BUG",
 	}
 	DiskFault_Kind_value = map[string]int32{
 		"FAILING":    0,
@@ -101,6 +103,7 @@ var (
 		"HUNG":       3,
 		"FOREIGN":    4,
 		"REBUILDING": 5,
+		"BUG":        6,
 	}
 )
 
@@ -1379,10 +1382,10 @@ const file_types_proto_rawDesc = "" +
 	"\x06Record\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\fR\achanges\"\xa7\x01\n" +
+	"\achanges\x18\x03 \x01(\fR\achanges\"\xb0\x01\n" +
 	"\tDiskFault\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.twinfs.v1.DiskFault.KindR\x04kind\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"S\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\\\n" +
 	"\x04Kind\x12\v\n" +
 	"\aFAILING\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\r\n" +
@@ -1390,7 +1393,8 @@ const file_types_proto_rawDesc = "" +
 	"\x04HUNG\x10\x03\x12\v\n" +
 	"\aFOREIGN\x10\x04\x12\x0e\n" +
 	"\n" +
-	"REBUILDING\x10\x05B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"REBUILDING\x10\x05\x12\a\n" +
+	"\x03BUG\x10\x06B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once

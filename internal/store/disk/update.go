@@ -2,6 +2,8 @@ package disk
 
 import (
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/twinfs/twinfs/internal/base/invariant"
 )
 
 // An update is one atomic change to the index. The summary and the packs' sizes are
@@ -21,6 +23,10 @@ func (x *index) update(change func(*update) error) error {
 	defer u.batch.Close()
 	if err := change(&u); err != nil {
 		return err
+	}
+	if err := u.check(); err != nil {
+		invariant.Log(x.folder.logger, "stepping aside, to rebuild the index from the data", err)
+		return x.failed(err)
 	}
 	for number, use := range u.packs {
 		if use == nil {
@@ -45,6 +51,19 @@ func (x *index) update(change func(*update) error) error {
 		}
 	}
 	x.backlog = backlog{x.backlog.frames + u.backlog.frames, x.backlog.bytes + u.backlog.bytes, x.backlog.unlogged || u.backlog.unlogged}
+	return nil
+}
+
+// check keeps a miscount out of the index: a pack is deleted when nothing counts as live in it.
+func (u *update) check() error {
+	if s := u.summary; int64(s.copies) < 0 || int64(s.used) < 0 || s.damaged > s.copies {
+		return invariant.Errorf("the index counts %d copies of %d bytes, with %d damaged", int64(s.copies), int64(s.used), int64(s.damaged))
+	}
+	for number, use := range u.packs {
+		if use != nil && use.live < 0 {
+			return invariant.Errorf("the index counts %d live bytes in pack %d", use.live, number)
+		}
+	}
 	return nil
 }
 

@@ -67,6 +67,8 @@ func (d *disk) NearlyFull() bool         { return d.full }
 func (d *disk) DiskStalled() bool        { return d.suspect }
 func (d *disk) SetWhole() error          { d.whole = true; return nil }
 
+func (d *disk) Check(r *wire.Record) error { return kv.Changes(r.Changes).Check() }
+
 func (d *disk) Append(records []*wire.Record) {
 	for _, record := range records {
 		if epoch, _ := d.Last(); record.Epoch != epoch {

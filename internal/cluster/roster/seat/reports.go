@@ -18,18 +18,18 @@ const (
 	reportLasts = 1500 * time.Millisecond
 )
 
-// report tells one metadata server of the disk's fault for as long as there is one. It is
+// report tells one metadata server of a faulty disk, or of a recent bug. It is
 // for people: no vote or lease depends on it, so it goes on when the voter does not.
 func (s *supervisor) report(ctx context.Context, dialer *transport.Dialer, to config.Node) {
 	for wait.Sleep(ctx, reportEvery) {
-		if s.fault() == nil {
+		if s.news() == nil {
 			continue
 		}
 		conn, err := dialer.For(transport.Roster).Dial(to)
 		if err != nil {
 			continue
 		}
-		for fault := s.fault(); fault != nil && ctx.Err() == nil; fault = s.fault() {
+		for fault := s.news(); fault != nil && ctx.Err() == nil; fault = s.news() {
 			call, cancel := context.WithTimeout(ctx, reportLasts)
 			wire.NewPeerClient(conn).ReportDisk(call, fault) // if it is lost, the next will do
 			cancel()
@@ -44,7 +44,7 @@ func (s *supervisor) report(ctx context.Context, dialer *transport.Dialer, to co
 func (s *supervisor) rest(ctx context.Context, cred *auth.Credential, d time.Duration) {
 	if listener, err := transport.Listen(s.node); err == nil {
 		server := transport.NewServer(cred)
-		wire.RegisterMetaServer(server, refuser{fault: s.fault()})
+		wire.RegisterMetaServer(server, refuser{fault: s.news()})
 		var serving sync.WaitGroup
 		serving.Go(func() { server.Serve(listener) })
 		defer serving.Wait()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -21,12 +22,14 @@ import (
 )
 
 const (
-	// A voter whose disk fails again soon after it has come back stays away twice as long
+	// A voter that fails again soon after it has come back stays away twice as long
 	// each time, up to longestRest. Every failure of an in-sync server pauses the writers.
 	shortestRest = 250 * time.Millisecond
 	longestRest  = 30 * time.Second
 	// steady is how long it must have run for that to be forgotten.
 	steady = time.Minute
+	// bugShownFor is how long status goes on telling of a bug, since the voter is soon back.
+	bugShownFor = time.Hour
 )
 
 // ErrAgain asks Supervise to start the voter again at once.
@@ -41,13 +44,14 @@ type Options struct {
 	Log        *slog.Logger
 }
 
-// Supervise runs a voter through its disk's faults, until ctx ends or serve fails for
+// Supervise runs a voter through its disk's faults and its own bugs, until ctx ends or serve fails for
 // some other reason.
 //
 // When the disk fails, the voter ends as if its process had died, and the others go on
 // as they then would. The process stays, to say why, and tries the disk until it works.
 // Then serve is called again with a new Holder. To the other voters that is a restart,
-// so all the guards against an old or empty disk apply.
+// so all the guards against an old or empty disk apply. A voter that finds an invariant broken
+// ends in the same way, and forgets all but what is on its disk.
 func Supervise(ctx context.Context, o Options, serve func(context.Context, *Holder) error) error {
 	node, dialer, err := transport.NodeDialer(o.Grid, o.Name, o.Role)
 	if err != nil {
@@ -71,10 +75,16 @@ func Supervise(ctx context.Context, o Options, serve func(context.Context, *Hold
 		if errors.Is(err, ErrAgain) {
 			continue
 		}
-		if ctx.Err() != nil || !s.blamesDisk(err) {
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case invariant.Broken(err):
+			s.noteBug(err)
+		case s.blamesDisk(err):
+			s.stepAside(err)
+		default:
 			return err
 		}
-		s.stepAside(err)
 		if ran > steady {
 			rest = shortestRest
 		}
@@ -94,11 +104,18 @@ type supervisor struct {
 	disk    *diskhealth.Monitor
 	claimed bool                           // the folder has been the node's, in this process
 	aside   atomic.Pointer[wire.DiskFault] // why the voter is not running, if it is for the disk
+	lastBug atomic.Pointer[bug]
 
 	announce sync.Once
 	unwatch  func()
 	mu       sync.RWMutex
 	voter    monitor.Subject // nil unless it is running
+}
+
+// A bug is a broken invariant that has made the voter step aside.
+type bug struct {
+	fault *wire.DiskFault
+	at    time.Time
 }
 
 // runOnce runs the voter if its disk works, and returns for how long.
@@ -148,6 +165,20 @@ func (s *supervisor) stepAside(cause error) {
 	}
 	s.disk.Note(cause)
 	s.startWatching()
+}
+
+func (s *supervisor) noteBug(violation error) {
+	invariant.Log(s.Log, "stepping aside, to start again from the disk", violation)
+	s.lastBug.Store(&bug{wire.NewDiskFault(wire.DiskFault_BUG, violation.Error()), time.Now()})
+	s.startWatching()
+}
+
+// news returns what the metadata servers should tell an operator of this voter, or nil.
+func (s *supervisor) news() *wire.DiskFault {
+	if b := s.lastBug.Load(); b != nil && time.Since(b.at) < bugShownFor {
+		return cmp.Or(s.fault(), b.fault)
+	}
+	return s.fault()
 }
 
 // fault returns what is wrong with the disk, or nil.

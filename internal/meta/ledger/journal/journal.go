@@ -24,6 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -130,7 +131,7 @@ func (j *Journal) Write(records []*wire.Record, commit uint64) error {
 	size := int64(batchHeadBytes)
 	for i, r := range records {
 		if r.Seq != t.first+uint64(i) {
-			return fmt.Errorf("journal: record %d where %d belongs", r.Seq, t.first+uint64(i))
+			return invariant.Errorf("journal: record %d where %d belongs", r.Seq, t.first+uint64(i))
 		}
 		size += int64(len(r.Changes)) + 16
 	}
@@ -174,7 +175,7 @@ func (j *Journal) Sync() error {
 func (j *Journal) Cut(after uint64) error {
 	switch {
 	case after < j.commit:
-		return fmt.Errorf("journal: cut after %d, but %d is committed", after, j.commit)
+		return invariant.Errorf("journal: cut after %d, but %d is committed", after, j.commit)
 	case after >= j.last:
 		return nil
 	}

@@ -26,9 +26,9 @@ export function show(id, ...children) {
 
 export const modeTones = { "two-site": "good", "single-site": "warn", "read-only": "bad" };
 const stateTones = { up: "good", "catching-up": "warn", draining: "warn", "left-out": "warn", "cut-off": "bad", down: "bad", incompatible: "bad" };
-export const toneOf = (node) => (node.state === "up" && (node.full || node.disk) ? "warn" : stateTones[node.state] ?? "idle");
+export const toneOf = (node) => (node.state === "up" && (node.full || node.disk || node.bug) ? "warn" : stateTones[node.state] ?? "idle");
 export const stateOf = (node) =>
-  (node.disk ? `disk ${node.disk.kind}` : node.state === "up" && node.full ? "full" : node.state.replace("-", " "));
+  (node.disk ? `disk ${node.disk.kind}` : node.bug && node.state !== "up" ? "met a bug" : node.state === "up" && node.full ? "full" : node.state.replace("-", " "));
 
 export const number = (n) => n.toLocaleString("en", n < 100 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: 0 });
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;

@@ -22,13 +22,15 @@ const (
 
 // candidacy is a server's bid to become primary.
 type candidacy struct {
+	// willing means that it would stand if there were a vacancy. It is gossiped, and others give
+	// way to it, so it bears on who wins and how soon, but never on safety.
 	willing     bool
-	vacantSince time.Duration
-	restUntil   time.Duration // after failing in office, let the others go first
-	forceUntil  time.Duration
-	forcedBlind bool   // when it was forced, some voter's disk was empty
-	hungOn      uint64 // the record that its disk had not synced when it resigned
-	retired     bool   // it is shutting down
+	vacantSince time.Duration // since when a majority has been free to elect; zero if it is not
+	restUntil   time.Duration // after failing as primary, it lets the others go first until then
+	forceUntil  time.Duration // when an operator's order to promote it lapses; zero without one
+	forcedBlind bool          // when it was forced, some voter's disk was empty
+	hungOn      uint64        // the record that its disk had not synced when it resigned
+	retired     bool          // it is shutting down
 
 	// The epoch that this process has proposed for itself. A roster from before
 	// its start may name the same seat, and must not be taken for its own.
@@ -39,7 +41,7 @@ func (r *Replica) journalState() *wire.JournalState {
 	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
 }
 
-// considerBidding has a server that is not primary bid for a vacancy, or take office
+// considerBidding has a server that is not primary bid for a vacancy, or become primary
 // if its bid has been committed.
 func (r *Replica) considerBidding(now time.Duration) {
 	c := &r.candidacy
@@ -53,7 +55,7 @@ func (r *Replica) considerBidding(now time.Duration) {
 		r.setWhole() // a new grid: there is nothing to have missed
 	}
 	if c.bid != nil && c.bid.EqualVT(r.Roster()) && c.bid.EqualVT(r.voter.Latest()) && !r.following.restoring {
-		r.takeOffice(now)
+		r.becomePrimary(now)
 		return
 	}
 
@@ -254,11 +256,11 @@ func (r *Replica) endForce() {
 func (r *Replica) Retire(now time.Duration) {
 	r.candidacy.retired, r.candidacy.willing = true, false
 	if p := r.primary; p != nil {
-		heirs := roster.InSync(r.Roster()).Without(r.Seat)
-		if near := heirs & roster.AtSite(r.Seat.Site()); near != 0 {
-			heirs = near
+		successors := roster.InSync(r.Roster()).Without(r.Seat)
+		if near := successors & roster.AtSite(r.Seat.Site()); near != 0 {
+			successors = near
 		}
-		p.resign(now, heirs)
+		p.resign(now, successors)
 	}
 }
 
@@ -271,15 +273,15 @@ func (r *Replica) Switchover(now time.Duration, site int) error {
 	if site == r.Seat.Site() {
 		return nil
 	}
-	var heirs roster.Seats
+	var successors roster.Seats
 	for seat := range (roster.InSync(r.Roster()) & roster.AtSite(site)).All() {
 		if r.voter.Heard(now, seat) && r.voter.Gossip(seat).GetJournal().GetWilling() {
-			heirs = heirs.With(seat)
+			successors = successors.With(seat)
 		}
 	}
-	if heirs == 0 {
+	if successors == 0 {
 		return wire.Errorf(wire.Invalid, "no metadata server at that site is in sync")
 	}
-	p.resign(now, heirs)
+	p.resign(now, successors)
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // An operator may confine the grid to one site, as when the other has metadata servers
-// but no stores. The wish is kept in the roster, so that it outlasts a failover. The
+// but no stores. The order is kept in the roster, so that it outlasts a failover. The
 // other site is then dropped as a faulty one would be, and so only with the witness.
 // It is let back in for as long as the chosen site cannot take changes without it.
 
@@ -23,23 +23,18 @@ func (r *Replica) Confine(now time.Duration, only wire.Sites) error {
 	case only != 0 && !p.canDoAlone(now, only):
 		return wire.Errorf(wire.Invalid, "a site can go on alone only with both its metadata servers in sync, and the witness")
 	}
-	p.wish = &only
+	p.confineTo = &only
 	p.review(now)
 	return nil
 }
 
-// proposeWish reports whether an operator's wish has yet to be committed.
-func (p *primary) proposeWish(now time.Duration) bool {
-	if p.wish == nil || uint32(*p.wish) == p.Roster().OnlySite {
-		p.wish = nil
-		return false
-	}
+// proposeConfinement puts an operator's order in the roster.
+func (p *primary) proposeConfinement(now time.Duration) {
 	reason := "an operator asked for one site only"
-	if *p.wish == 0 {
+	if *p.confineTo == 0 {
 		reason = "an operator asked for both sites again"
 	}
-	p.voter.Propose(now, p.amend(p.Roster(), reason, func(next *wire.Roster) { next.OnlySite = uint32(*p.wish) }))
-	return true
+	p.voter.Propose(now, p.amend(p.Roster(), reason, func(next *wire.Roster) { next.OnlySite = uint32(*p.confineTo) }))
 }
 
 func (p *primary) canDoAlone(now time.Duration, only wire.Sites) bool {

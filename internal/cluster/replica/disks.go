@@ -27,8 +27,8 @@ const (
 
 // diskWatch is what a primary knows of slow disks.
 type diskWatch struct {
-	laggard   roster.Seats // the one server that is slow alone, if any
-	busyUntil time.Duration
+	laggard   roster.Seats  // the one server that is slow alone, if any
+	busyUntil time.Duration // until then none counts as slow alone; see calm
 }
 
 func (p *primary) syncedAt(seat roster.Seat) uint64 {
@@ -58,7 +58,7 @@ func (p *primary) watchDisks(now time.Duration) {
 	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(seat^1) {
 		return
 	}
-	if f := p.peers[seat]; seat != p.Seat && f.last.GetSeq() <= f.synced {
+	if f := p.peers[seat]; seat != p.Seat && f.lastAck.GetLast().GetSeq() <= f.synced {
 		return // the record has not reached it, so this is no news of its disk
 	}
 	p.laggard = slow
@@ -73,7 +73,7 @@ func (p *primary) watchDisks(now time.Duration) {
 func (p *primary) tryStalledDisks(now time.Duration) {
 	stalled := p.journal.DiskStalled()
 	for seat := range p.waitFor.Without(p.Seat).All() {
-		stalled = stalled || p.peers[seat].stalled
+		stalled = stalled || p.peers[seat].lastAck.GetDiskStalled()
 	}
 	if stalled && len(p.window) == 0 && !p.drafting && now >= p.nextBeat {
 		p.number(now, nil)
@@ -116,7 +116,7 @@ func (p *primary) isFull(seat roster.Seat) bool {
 	if seat == p.Seat {
 		return p.journal.NearlyFull()
 	}
-	return p.peers[seat].full
+	return p.peers[seat].lastAck.GetNearlyFull()
 }
 
 // sound reports whether a server is in sync, and gives no reason but space to think
@@ -126,7 +126,7 @@ func (p *primary) sound(now time.Duration, seat roster.Seat) bool {
 		return false
 	}
 	f := p.peers[seat]
-	return seat == p.Seat || f.last != nil && !f.leaving && p.ailment(now, f) == ""
+	return seat == p.Seat || f.lastAck != nil && f.transition != leaving && p.ailment(now, f) == ""
 }
 
 // sparedAsFull reports whether a server is full, and both sites would be in sync without

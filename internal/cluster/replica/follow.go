@@ -16,29 +16,40 @@ const reunion = time.Second
 type following struct {
 	epoch   uint64
 	primary roster.Seat
-	round   uint64
+	round   uint64 // of the last Append, for Acks to echo
 
-	matched   uint64 // the journal is the primary's through here
-	acked     uint64
+	// matched is how far the journal is known to be the primary's. Records beyond it may be
+	// left from an earlier epoch, so they are neither acknowledged nor committed.
+	matched   uint64
+	acked     uint64 // the Synced of the last Ack
 	malformed uint64 // the record that the last batch was dropped for, or zero
 
-	leaseEnd time.Duration
-	revoked  bool
+	leaseEnd time.Duration // of its read lease
+	// revoked means that it takes no more read leases in this epoch. Once an Ack has said so the
+	// primary stops waiting for leaseEnd, so a grant that arrives late must not be used.
+	revoked bool
 
-	heard, reunionEnd time.Duration
+	heard      time.Duration // when the last Append came
+	reunionEnd time.Duration // see reunion
 
-	restoring bool // it outlasts the epoch
+	// restoring means that the host is importing a snapshot, and nothing else may write to the
+	// journal. It outlasts the epoch.
+	restoring bool
 }
 
-// heed notes that a primary has spoken, and reports whether it is one to follow.
-func (r *Replica) heed(now time.Duration, from roster.Seat, m *wire.Append) bool {
-	f := &r.following
-	if lastEpoch, _ := r.journal.Last(); m.Epoch < max(f.epoch, lastEpoch, r.Roster().Epoch) {
+// mayFollow reports whether an Append is from a primary to follow.
+func (r *Replica) mayFollow(m *wire.Append) bool {
+	// This is the fence. A deposed primary commits nothing without this server's Ack.
+	if lastEpoch, _ := r.journal.Last(); m.Epoch < max(r.following.epoch, lastEpoch, r.Roster().Epoch) {
 		return false
 	}
-	if m.Epoch/forcedEpochs > r.Roster().Epoch/forcedEpochs {
-		return false // it may have been forced: until the roster says, givenUp cannot tell what to keep
-	}
+	// One that may have been forced must wait: until the roster says, givenUp cannot tell what to keep.
+	return m.Epoch/forcedEpochs <= r.Roster().Epoch/forcedEpochs
+}
+
+// becomeFollower notes that a primary has spoken.
+func (r *Replica) becomeFollower(now time.Duration, from roster.Seat, m *wire.Append) {
+	f := &r.following
 	if r.primary != nil {
 		r.primary.stepDown(now, "a later primary has spoken")
 	}
@@ -52,14 +63,14 @@ func (r *Replica) heed(now time.Duration, from roster.Seat, m *wire.Append) bool
 	if m.Revoke || r.candidacy.retired {
 		f.revoked, f.leaseEnd = true, 0
 	}
-	return true
 }
 
 // follow takes in an Append.
 func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
-	if !r.heed(now, from, m) {
+	if !r.mayFollow(m) {
 		return
 	}
+	r.becomeFollower(now, from, m)
 	f := &r.following
 	prev := m.Prev.GetSeq()
 	switch {
@@ -82,7 +93,8 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 		r.ack(now, true)
 		return
 	}
-	if !r.accept(prev, m.Records) {
+	accepted := r.accept(prev, m.Records)
+	if !accepted {
 		return
 	}
 	// Until it has heard of a site's drop, it would take these commits to be at both.
@@ -119,12 +131,21 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	}
 }
 
-// accept adds the records that follow prev, cutting any that conflict with them.
+// accept adds the records that follow prev, cutting any that conflict with them. It reports
+// whether it did. A record that conflicts was never committed, since every primary has all
+// commits, unless disks have gone back in time or an operator has forced a promotion.
 func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
-	if !r.wellFormed(prev, records) {
+	f, end := &r.following, prev+uint64(len(records))
+	if bad := r.firstMalformed(prev, records); bad != 0 {
+		if bad != f.malformed {
+			r.Log.Error("dropping a malformed record", "seq", bad, "from", r.Names[f.primary])
+		}
+		f.malformed = bad
 		return false
 	}
-	end := prev + uint64(len(records))
+	if end >= f.malformed {
+		f.malformed = 0
+	}
 	for len(records) > 0 && records[0].Seq <= r.lastSeq() && r.epochAt(records[0].Seq) == records[0].Epoch {
 		records = records[1:]
 	}
@@ -142,29 +163,23 @@ func (r *Replica) accept(prev uint64, records []*wire.Record) bool {
 		}
 		r.journal.Append(records)
 	}
-	r.following.matched = max(r.following.matched, end)
+	f.matched = max(f.matched, end)
 	return true
 }
 
-// wellFormed checks a batch before any of it is journaled. Every follower is sent the same
-// records, so if a bad one stopped its receiver it would stop all three, and again after each
-// restart. A dropped batch is like a lost one: the next beat finds the gap.
-func (r *Replica) wellFormed(prev uint64, records []*wire.Record) bool {
-	f, epoch := &r.following, r.epochAt(prev)
+// firstMalformed returns the first record of a batch that is unfit to be journaled, or zero.
+// Every follower is sent the same records, so if a bad one stopped its receiver it would stop all
+// three, and again after each restart. A dropped batch is like a lost one: a beat finds the gap.
+func (r *Replica) firstMalformed(prev uint64, records []*wire.Record) uint64 {
+	epoch := r.epochAt(prev)
 	for i, record := range records {
 		seq := prev + 1 + uint64(i)
-		if record.GetSeq() != seq || record.Epoch < epoch || record.Epoch > f.epoch || r.journal.Check(record) != nil {
-			if f.malformed != seq {
-				r.Log.Error("dropping a malformed record", "seq", seq, "from", r.Names[f.primary])
-			}
-			f.malformed = seq
-			return false
+		if record.GetSeq() != seq || record.Epoch < epoch || record.Epoch > r.following.epoch || r.journal.Check(record) != nil {
+			return seq
 		}
-		if epoch = record.Epoch; seq == f.malformed {
-			f.malformed = 0
-		}
+		epoch = record.Epoch
 	}
-	return true
+	return 0
 }
 
 // diverge deals with a journal that has commits which the primary's lacks. If an operator
@@ -202,6 +217,8 @@ func (r *Replica) ackProgress(now time.Duration) {
 	}
 }
 
+// ack tells the primary how far this disk has the primary's records. A refusal also describes
+// the journal, so that the primary can find in one round trip where the two part.
 func (r *Replica) ack(now time.Duration, refused bool) {
 	f := &r.following
 	f.acked = min(f.matched, r.journal.Synced())

@@ -15,12 +15,28 @@ import (
 // cannot hold up saves all the time.
 const rest = time.Second
 
-// membership is where a follower is on its way into or out of the roster.
+// A transition is a follower's way into or out of the roster. The primary waits for it
+// throughout, so the servers that commits wait for always include those that are listed.
+//
+//	            mayJoin                     the join is committed
+//	settled, ───────────────▶ joining ───────────────────────────▶ settled,
+//	not awaited ◀─────────────── ┘ a fault                         listed
+//	   ▲                                                            │   ▲
+//	   │  the drop is committed, and its read lease is over a fault ▼   │ the drop was not committed
+//	   └─────────────────────────────────────────────────────────── leaving
+type transition int
+
+const (
+	settled transition = iota
+	joining            // it is awaited, and will be proposed once it has every commit
+	leaving            // its drop has been proposed, and it gets no more read leases
+)
+
+// membership is a follower's standing in the roster. It outlasts the follower's restarts.
 type membership struct {
-	joining   bool
-	joinAt    uint64 // the last record that was numbered without it
-	leaving   bool   // it gets no more read leases
-	restUntil time.Duration
+	transition transition
+	joinAt     uint64        // if it is joining, the last record that was numbered without it
+	restUntil  time.Duration // it may not join before this
 }
 
 // fault says why a follower should be dropped, or is empty if it should not.
@@ -43,7 +59,7 @@ func (p *primary) ailment(now time.Duration, f *follower) string {
 		return "is shutting down"
 	case f.lacks:
 		return "came back with an old or empty disk"
-	case !f.matched && now-f.since > roster.Lease:
+	case f.progress != replicating && now-f.since > roster.Lease:
 		return "is not taking the journal"
 	case p.hangs(now, f.seat) || p.resignedHung(now, f) && p.staysAt(f.seat^1):
 		return "has a disk that hangs"
@@ -92,25 +108,41 @@ func (p *primary) reviewMembers(now time.Duration) {
 	}
 	inSync, faulty := roster.InSync(p.Roster()), p.faulty(now)
 	for seat := range p.others().All() {
-		f := p.peers[seat]
-		switch {
-		case inSync.Has(seat):
-			f.joining, f.leaving = false, false
-		case p.waitFor.Has(seat) && (!f.joining || faulty.Has(seat)):
-			if now >= f.leaseEnd {
-				p.waitFor = p.waitFor.Without(seat)
-				f.membership = membership{restUntil: now + rest}
-			}
-		case !p.waitFor.Has(seat) && p.mayJoin(now, f):
-			p.waitFor = p.waitFor.With(seat)
-			f.membership = membership{joining: true, joinAt: p.lastSeq()}
-			if p.drafting {
-				f.joinAt++
-			}
-		}
+		p.reviewTransition(now, p.peers[seat], inSync.Has(seat), faulty.Has(seat))
 	}
-	if p.phase != resigning && !p.proposeDrop(now, inSync, faulty&inSync) && !p.proposeWish(now) {
-		p.proposeJoin(now, inSync, faulty)
+	if p.phase == resigning {
+		return
+	}
+	// A drop comes first, since writers are waiting for it.
+	if drop := faulty & inSync; drop != 0 && p.mayShrinkTo(now, inSync&^drop) {
+		p.proposeDrop(now, inSync, drop)
+		return
+	}
+	if p.confineTo != nil && uint32(*p.confineTo) != p.Roster().OnlySite {
+		p.proposeConfinement(now)
+		return
+	}
+	p.confineTo = nil
+	p.proposeJoin(now, inSync, faulty)
+}
+
+// reviewTransition starts or stops waiting for a follower. No change of the roster is undecided.
+func (p *primary) reviewTransition(now time.Duration, f *follower, listed, faulty bool) {
+	switch awaited := p.waitFor.Has(f.seat); {
+	case listed:
+		f.transition = settled
+	case awaited && (f.transition != joining || faulty):
+		// Unlisted, it cannot be promoted. Once its lease is over, it cannot answer reads either.
+		if now >= f.leaseEnd {
+			p.waitFor = p.waitFor.Without(f.seat)
+			f.membership = membership{restUntil: now + rest}
+		}
+	case !awaited && p.mayJoin(now, f):
+		p.waitFor = p.waitFor.With(f.seat)
+		f.membership = membership{transition: joining, joinAt: p.lastSeq()}
+		if p.drafting {
+			f.joinAt++ // that record's saves are being checked against the sites as they were
+		}
 	}
 }
 
@@ -124,7 +156,7 @@ func (p *primary) mayJoin(now time.Duration, f *follower) bool {
 		return false // it would only have to be dropped again, with a pause for all
 	case now < f.restUntil:
 		return false // it was dropped a moment ago, and its path may be flapping
-	case !f.matched || f.synced < p.first:
+	case f.progress != replicating || f.synced < p.first:
 		return false // its journal is not yet known to be of this epoch's history
 	case f.next <= p.lastSeq() || f.inFlight >= flightBytes/2:
 		return false // the next commit would wait for all of its backlog
@@ -143,28 +175,20 @@ func (p *primary) wantsSiteOf(now time.Duration, seat roster.Seat) bool {
 	return p.host.HasStore(seat.Site()) || !p.writable(now)
 }
 
-func (p *primary) proposeDrop(now time.Duration, inSync, faulty roster.Seats) bool {
-	if faulty == 0 || !p.mayShrinkTo(now, inSync&^faulty) {
-		return false
-	}
+func (p *primary) proposeDrop(now time.Duration, inSync, faulty roster.Seats) {
 	var reasons []string
 	for seat := range faulty.All() {
-		p.peers[seat].leaving = true
+		p.peers[seat].transition = leaving
 		reasons = append(reasons, p.Names[seat]+" "+p.fault(now, p.peers[seat]))
 	}
 	p.proposeInSync(now, inSync&^faulty, strings.Join(reasons, ", and "))
-	return true
 }
 
 func (p *primary) proposeJoin(now time.Duration, inSync, faulty roster.Seats) {
-	commit := p.journal.Committed()
 	var ready roster.Seats
 	var names []string
 	for seat := range (p.waitFor &^ inSync &^ faulty).All() {
-		// Saves that were numbered as single-site end before the mode changes,
-		// unless they cannot end without the joiner taking another's place.
-		f := p.peers[seat]
-		if f.joining && f.whole && p.couldSucceed(seat) && f.synced >= max(commit, f.joinAt) && (commit >= f.joinAt || faulty&inSync != 0) {
+		if p.mayList(p.peers[seat], faulty&inSync != 0) {
 			ready = ready.With(seat)
 			names = append(names, p.Names[seat])
 		}
@@ -172,6 +196,22 @@ func (p *primary) proposeJoin(now time.Duration, inSync, faulty roster.Seats) {
 	if ready != 0 {
 		p.proposeInSync(now, inSync|ready, strings.Join(names, " and ")+" caught up")
 	}
+}
+
+// mayList reports whether a follower can be proposed as in sync. Stuck says that commits are
+// waiting for a faulty server, which cannot be dropped until another takes its place.
+func (p *primary) mayList(f *follower, stuck bool) bool {
+	commit := p.journal.Committed()
+	switch {
+	case f.transition != joining:
+		return false // commits may have been made without it
+	case !f.lastAck.GetWhole() || !p.couldSucceed(f.seat):
+		return false // it would be listed, and yet unable to take over
+	case f.synced < max(commit, f.joinAt):
+		return false // it lacks a record that has been, or may yet be, committed
+	}
+	// Saves that were numbered as single-site end before the mode changes, if they can.
+	return commit >= f.joinAt || stuck
 }
 
 // couldSucceed reports whether a joiner knows that it is level. Were it listed

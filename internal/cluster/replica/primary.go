@@ -16,32 +16,53 @@ const (
 	windowRecords = 16384
 )
 
+// A phase is how far a primary is through its epoch.
+//
+//	            no in-sync journal          its first record         Retire, Switchover,
+//	                 is newer                 is committed             or a bad disk
+//	comparing ────────────────────▶ opening ────────────────▶ serving ─────────────▶ resigning
+//
+// From any phase it steps down if its lease ends, or it learns of a later epoch. A primary
+// that is resigning steps down once the read leases are over.
 type phase int
 
 const (
-	comparing phase = iota // making sure that no in-sync journal is newer
-	opening                // committing the epoch's first record, and so all before it
+	// comparing: it has restarted since it was last known to be level, so its disk may be old. It
+	// writes nothing, and asks the in-sync followers where their journals end.
+	comparing phase = iota
+	// opening: it is committing the epoch's first record, and with it all before. It cannot tell
+	// which of those an earlier primary committed, so until then it answers nothing as current.
+	opening
+	// serving: it takes changes, and grants read leases.
 	serving
-	resigning // waiting for the read leases to end
+	// resigning: it takes no changes, and revokes the read leases. Once they are over it can
+	// give back the write lease, and its successor need not wait for that to run out.
+	resigning
 )
 
-// primary is a replica's state for one epoch in office.
+// primary is a replica's state for one epoch as primary.
 type primary struct {
 	*Replica
-	epoch    uint64
-	phase    phase
-	since    time.Duration // when the phase began
-	leased   bool          // it has had the lease
-	heirs    roster.Seats
-	nextBeat time.Duration
+	epoch uint64
+	phase phase
+	since time.Duration // when the phase began
+	// leased means that it has had the write lease. Until then, the grants are still on their
+	// way, and having none is no reason to step down.
+	leased     bool
+	successors roster.Seats // if it is resigning, those who should stand first
+	nextBeat   time.Duration
 
-	first    uint64 // the sequence of the epoch's first record
-	window   []numbered
-	bytes    int  // in the window
-	drafting bool // the next record is between Begin and Propose
-	waitFor  roster.Seats
-	peers    [roster.Witness]*follower
-	wish     *wire.Sites // what an operator has asked to confine the grid to, until the roster says so
+	first    uint64     // the sequence of the epoch's first record
+	window   []numbered // consecutive, oldest first
+	bytes    int        // in the window
+	drafting bool       // the next record is between Begin and Propose
+
+	// waitFor is the servers that must sync a record before it is committed, this one included.
+	// It has all that the roster lists, or may come to list, and all that may hold a read lease.
+	waitFor roster.Seats
+	peers   [roster.Witness]*follower // by seat; nil for its own
+	// confineTo is an operator's order for the roster's OnlySite, until that is committed.
+	confineTo *wire.Sites
 	diskWatch
 }
 
@@ -52,7 +73,7 @@ type numbered struct {
 	at   time.Duration
 }
 
-func (r *Replica) takeOffice(now time.Duration) {
+func (r *Replica) becomePrimary(now time.Duration) {
 	committed := r.Roster()
 	if roster.Seat(committed.Primary) != r.Seat || !roster.InSync(committed).Has(r.Seat) {
 		invariant.Panicf("seat %d is taking over under a roster that names %d, with %b in sync", r.Seat, committed.Primary, committed.InSync)
@@ -72,6 +93,7 @@ func (r *Replica) takeOffice(now time.Duration) {
 
 func (p *primary) others() roster.Seats { return roster.Servers.Without(p.Seat) }
 
+// review does all that time, or news from the voter, has made due.
 func (p *primary) review(now time.Duration) {
 	end := p.voter.LeaseEnd()
 	p.leased = p.leased || now < end
@@ -86,7 +108,10 @@ func (p *primary) review(now time.Duration) {
 	for seat := range p.others().All() {
 		p.peers[seat].meet(now, p.voter.BootOf(seat), p.lastSeq())
 	}
-	if p.phase == comparing && !p.compare(now) {
+	if p.phase == comparing {
+		p.compare(now)
+	}
+	if p.primary != p || p.err != nil {
 		return
 	}
 	p.watchDisks(now)
@@ -99,7 +124,8 @@ func (p *primary) review(now time.Duration) {
 		p.resign(now, 0)
 	}
 	p.yieldIfFull(now)
-	if p.yieldIfExcluded(now); p.primary != p {
+	p.yieldIfExcluded(now)
+	if p.primary != p {
 		return
 	}
 	if now >= p.nextBeat {
@@ -109,15 +135,16 @@ func (p *primary) review(now time.Duration) {
 }
 
 // compare opens the epoch once it is clear that this journal has every commit.
-// It reports whether the server is still primary.
-func (p *primary) compare(now time.Duration) bool {
+// It steps down if that cannot be shown. A vouched server has them all, and one that is listed
+// alone was forced, so that its journal is the grid's by an operator's word.
+func (p *primary) compare(now time.Duration) {
 	if !p.vouched && p.waitFor.Count() > 1 {
 		// The candidate compared journals by gossip, but the old primary may have
 		// committed since. These answers come from followers that are fenced.
 		awaited := false
 		newer, compared := p.compareJournals(p.waitFor, func(seat roster.Seat) *wire.JournalState {
-			if f := p.peers[seat]; f.last != nil {
-				return &wire.JournalState{Last: f.last, Whole: f.whole}
+			if f := p.peers[seat]; f.lastAck != nil {
+				return &wire.JournalState{Last: f.lastAck.Last, Whole: f.lastAck.Whole}
 			}
 			awaited = awaited || p.voter.Heard(now, seat)
 			return nil
@@ -125,21 +152,20 @@ func (p *primary) compare(now time.Duration) bool {
 		late := now-p.since > roster.Lease
 		if newer != "" || !compared && late || p.last().Compare(p.voter.HighWater()) < 0 {
 			p.stepDown(now, "this journal cannot be shown to be the newest")
-			return false
+			return
 		}
 		if !compared || awaited && !late {
-			return true
+			return
 		}
 	}
 	changes, err := p.host.OpenEpoch(p.Roster())
 	if err != nil {
 		p.err = err
-		return false
+		return
 	}
 	p.phase, p.since = opening, now
 	p.first = p.number(now, changes)
 	p.stream(now)
-	return true
 }
 
 // ErrWindowFull means that the next record must wait for a commit.
@@ -192,7 +218,9 @@ func (p *primary) number(now time.Duration, changes []byte) uint64 {
 	return seq
 }
 
-// advanceCommit commits what every awaited server has synced.
+// advanceCommit commits what every awaited server has synced. As in Raft, an earlier epoch's
+// records are committed only along with one of this epoch: until the followers have that, a
+// rival's journal could still count as newer, and replace them.
 func (p *primary) advanceCommit(now time.Duration) {
 	commit := p.journal.Synced()
 	for seat := range p.waitFor.Without(p.Seat).All() {
@@ -231,12 +259,12 @@ func (p *primary) waited(now time.Duration, seq uint64) time.Duration {
 }
 
 // resign starts an orderly end to the epoch.
-func (p *primary) resign(now time.Duration, heirs roster.Seats) {
+func (p *primary) resign(now time.Duration, successors roster.Seats) {
 	switch p.phase {
 	case comparing, opening:
 		p.stepDown(now, "it was asked to")
 	case serving:
-		p.phase, p.since, p.heirs = resigning, now, heirs
+		p.phase, p.since, p.successors = resigning, now, successors
 		p.beat(now)
 		p.finishResigning(now)
 	}
@@ -258,6 +286,8 @@ func (p *primary) readLeased(now time.Duration) bool {
 	return false
 }
 
+// stepDown gives the write lease back only if no read lease is left under it. Otherwise a
+// successor could commit while a follower still answered from this epoch.
 func (p *primary) stepDown(now time.Duration, why string) {
 	p.Log.Info("no longer primary", "epoch", p.epoch, "why", why)
 	p.primary = nil
@@ -265,6 +295,6 @@ func (p *primary) stepDown(now time.Duration, why string) {
 	if p.readLeased(now) {
 		p.voter.Lapse()
 	} else {
-		p.voter.Release(now, p.heirs)
+		p.voter.Release(now, p.successors)
 	}
 }

@@ -90,7 +90,7 @@ type Replica struct {
 	voter   *roster.Voter
 	journal Journal
 	host    Host
-	err     error
+	err     error // what has stopped it for good
 
 	// vouched means that this process has been level with a primary. From then on,
 	// for as long as the roster lists it, it has every commit.

@@ -111,7 +111,7 @@ func (r *Replica) Status(now time.Duration) *wire.Status {
 		// The roster lists a restarted server until it is dropped, whatever its disk now holds.
 		if p := r.primary; p != nil && p.others().Has(seat) && voter.InSync {
 			f := p.peers[seat]
-			voter.Recovering = voter.Recovering || f.leaving || f.synced < r.journal.Committed()
+			voter.Recovering = voter.Recovering || f.transition == leaving || f.synced < r.journal.Committed()
 		}
 		voter.LagNanos = int64(r.Lag(now, seat))
 		status.Voters = append(status.Voters, voter)

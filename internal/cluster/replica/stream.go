@@ -15,34 +15,60 @@ const (
 	flightBytes = 8 << 20
 )
 
-// follower is the primary's view of another server.
+// A progress says how the primary is bringing a follower's journal up to date.
+//
+//	           accepts an Append                  the next record has been trimmed
+//	probing ─────────────────────▶ replicating ─────────────────────────────────▶ needsSnapshot
+//	   ▲
+//	   └── any state, when the follower restarts
+//
+// In any state, a refusal describes the follower's journal, and rewind then chooses between
+// replicating, needsSnapshot and diverged.
+type progress int
+
+const (
+	// probing: next is a guess. The follower is sent only beats, which it accepts or refuses.
+	probing progress = iota
+	// replicating: next follows on from its journal, so records go out without waiting for Acks.
+	replicating
+	// needsSnapshot: the records that it lacks are gone. Beats tell it to fetch the state.
+	needsSnapshot
+	// diverged: it has commits that the primary lacks. Beats tell it so, and it is sent no
+	// record, since none of its own may be overwritten.
+	diverged
+)
+
+// follower is the primary's view of another server, for one epoch.
 type follower struct {
 	seat  roster.Seat
-	boot  uint64
-	since time.Duration // when the primary met this process
+	boot  uint64        // the process that all the rest is about
+	since time.Duration // when the primary met that process
 
-	// From its Acks.
-	last    *wire.Position // nil until it has answered
-	whole   bool
-	full    bool
-	stalled bool
-	synced  uint64
-	asked   int64 // its clock in the last Ack
-	lacks   bool  // it has turned out to lack committed records
+	// lastAck is the newest that it has sent, or nil. It says where its journal ends, how its
+	// disk is, and what its clock read, from which its next read lease is timed.
+	lastAck *wire.Ack
+	// synced is how far its disk is known to hold the primary's records. Commits rest on it.
+	synced uint64
+	// lacks means that it has turned out to lack committed records, and has yet to get them.
+	// If it is listed as in sync, then its disk has gone back in time.
+	lacks bool
 
+	progress progress
+	// round rises whenever next is set afresh. Acks echo it, so that the refusals of batches
+	// which were already on their way do not each cause another rewind.
 	round    uint64
-	matched  bool   // next is known to follow on from its journal
-	next     uint64 // the first record that has not been sent
-	told     uint64 // the last commit that it was sent
-	flights  []flight
-	inFlight int
-	fetching bool
-	restore  bool
-	diverged bool
+	next     uint64   // the first record that has not been sent
+	told     uint64   // the last commit that it was sent
+	flights  []flight // oldest first
+	inFlight int      // their bytes
+	fetching bool     // the host is reading its next records from the disk
 
-	revoked  bool  // it will answer no more reads in this epoch
-	granted  int64 // the last ask that a read lease was based on
+	revoked bool  // it has promised to answer no more reads in this epoch
+	granted int64 // the Sent of the last Ack that a read lease was based on
+	// leaseEnd is when its read lease is sure to be over, by the primary's clock. Until then it
+	// may answer reads as current, so no record may be committed without it.
 	leaseEnd time.Duration
+
 	membership
 }
 
@@ -60,13 +86,14 @@ func (f *follower) meet(now time.Duration, boot, last uint64) {
 	}
 }
 
+// acked takes in an Ack. One from another epoch or process says nothing of this journal, and
+// one that has been overtaken could only set the primary's knowledge back.
 func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	f := p.peers[from]
-	if ack.Epoch != p.epoch || f == nil || f.boot != p.voter.BootOf(from) || ack.Sent < f.asked {
+	if ack.Epoch != p.epoch || f == nil || f.boot != p.voter.BootOf(from) || ack.Sent < f.lastAck.GetSent() {
 		return
 	}
-	f.last, f.whole, f.full, f.asked = ack.Last, ack.Whole, ack.NearlyFull, ack.Sent
-	f.stalled = ack.DiskStalled
+	f.lastAck = ack
 	if ack.Malformed != 0 {
 		p.recheck(ack.Malformed)
 	}
@@ -86,11 +113,11 @@ func (p *primary) acked(now time.Duration, from roster.Seat, ack *wire.Ack) {
 	case ack.Round != f.round:
 	case ack.Refused:
 		p.rewind(f, ack)
-		if !f.matched {
+		if f.progress != replicating {
 			p.sendTo(now, f, nil, true)
 		}
-	case !f.restore && !f.diverged:
-		f.matched = true
+	case f.progress == probing:
+		f.progress = replicating
 	}
 	if f.synced >= p.journal.Committed() {
 		f.lacks = false
@@ -117,9 +144,14 @@ func (p *primary) rewind(f *follower, ack *wire.Ack) {
 	f.round++
 	f.next, f.flights, f.inFlight = common+1, nil, 0
 	f.lacks = common < p.journal.Committed()
-	f.diverged = common < ack.Committed
-	f.restore = !f.diverged && f.next < p.journal.First()
-	f.matched = !f.diverged && !f.restore
+	switch {
+	case common < ack.Committed:
+		f.progress = diverged
+	case f.next < p.journal.First():
+		f.progress = needsSnapshot
+	default:
+		f.progress = replicating
+	}
 }
 
 // stream sends every follower the records and the commit that it lacks.
@@ -135,12 +167,11 @@ func (p *primary) streamTo(now time.Duration, f *follower) {
 		// can serve, for ones whose contents are out of its reach.
 		return
 	}
-	if !f.matched {
-		if p.phase == opening && f.round == 0 && f.next == p.first {
-			f.matched = true // most likely it is; if not, it will refuse
-		} else {
-			return
-		}
+	if f.progress == probing && p.phase == opening && f.round == 0 && f.next == p.first {
+		f.progress = replicating // most likely the guess is right; if not, it will refuse
+	}
+	if f.progress != replicating {
+		return
 	}
 	for !f.fetching && f.next <= p.lastSeq() && f.inFlight < flightBytes {
 		records := p.journal.Recent(f.next, batchBytes)
@@ -166,12 +197,12 @@ func (r *Replica) Fetched(now time.Duration, seat roster.Seat, from uint64, reco
 	f := p.peers[seat]
 	f.fetching = false
 	switch n := len(records); {
-	case !f.matched || from != f.next:
+	case f.progress != replicating || from != f.next:
 	case n == 0:
-		f.matched, f.restore = false, true
+		f.progress = needsSnapshot
 		f.round++
 	case records[n-1].Seq <= p.lastSeq() && records[n-1].Epoch == p.epochAt(records[n-1].Seq):
-		// The check is for a fetch from an earlier epoch in office, with a cut since.
+		// The check is for a fetch from an earlier epoch as primary, with a cut since.
 		p.sendTo(now, f, records, false)
 	}
 	p.streamTo(now, f)
@@ -194,11 +225,12 @@ func (p *primary) beat(now time.Duration) {
 	}
 }
 
+// sendTo sends a follower one Append, with or without records.
 func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record, beat bool) {
 	m := &wire.Append{
 		Epoch: p.epoch, Round: f.round, Records: records, Beat: beat,
 		Prev:   &wire.Position{Epoch: p.epochAt(f.next - 1), Seq: f.next - 1},
-		Revoke: p.phase == resigning, Restore: f.restore, Diverged: f.diverged,
+		Revoke: p.phase == resigning, Restore: f.progress == needsSnapshot, Diverged: f.progress == diverged,
 		LeftOut: !roster.InSync(p.Roster()).Has(f.seat),
 	}
 	if r := p.Roster(); r.Parted != 0 {
@@ -210,12 +242,11 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 	}
 	if beat && p.phase == serving && p.waitFor.Has(f.seat) && f.synced >= m.Commit {
 		m.Level = true
-		// One lease for each ask, or a silent follower's would never be known to end.
-		// A laggard gets none, so that there is little left to wait out if it is dropped.
-		staying := !f.leaving && !p.laggard.Has(f.seat)
-		if end := p.voter.LeaseEnd(); now < end && f.asked > f.granted && staying && !f.revoked && roster.InSync(p.Roster()).Has(f.seat) {
-			m.LeaseFrom, m.LeaseNanos = f.asked, int64(end-now)
-			f.granted, f.leaseEnd = f.asked, max(f.leaseEnd, end)
+		if p.mayGrantReadLease(now, f) {
+			// It is timed from the Ack, which was sent before now, so it ends before the write lease.
+			end := p.voter.LeaseEnd()
+			m.LeaseFrom, m.LeaseNanos = f.lastAck.GetSent(), int64(end-now)
+			f.granted, f.leaseEnd = m.LeaseFrom, max(f.leaseEnd, end)
 		}
 	}
 	if n := len(records); n > 0 {
@@ -231,4 +262,18 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		f.inFlight += size
 	}
 	p.send(f.seat, &wire.PeerMessage{Append: m})
+}
+
+// mayGrantReadLease is for a follower that has every commit, and that commits wait for.
+func (p *primary) mayGrantReadLease(now time.Duration, f *follower) bool {
+	switch {
+	case now >= p.voter.LeaseEnd():
+		return false // a successor may be committing without it
+	case !roster.InSync(p.Roster()).Has(f.seat) || f.transition == leaving || f.revoked:
+		return false // its last lease must run out, so that commits can stop waiting for it
+	case p.laggard.Has(f.seat):
+		return false // so that there is little left to wait out if it is dropped
+	}
+	// One lease for each Ack, or a silent follower's would never be known to end.
+	return f.lastAck.GetSent() > f.granted
 }

@@ -61,7 +61,7 @@ func (v *Voter) noteConflict(c *wire.Conflict) {
 		return
 	}
 	v.conflict = c
-	if !v.recovering {
+	if !v.Recovering() {
 		v.save()
 	}
 	v.tellAll()

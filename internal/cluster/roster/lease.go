@@ -8,28 +8,29 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// promise is a voter's share of a write lease.
+// promise is a voter's share of a write lease. While it lasts, the voter takes no part in
+// anyone else's election. It is not saved: a voter that starts assumes that it has made one.
 type promise struct {
-	to    Seat
+	to    Seat // nobody, for the one that is assumed
 	epoch uint64
-	ask   int64 // when the primary asked, by its clock
-	until time.Duration
+	ask   int64         // when the primary asked, by its clock, from which the primary times it
+	until time.Duration // by this voter's clock, from when the ask arrived, and so no sooner
 }
 
-// A tenure is the primary's side of the lease.
-type tenure struct {
+// An ownLease is the primary's side of the lease.
+type ownLease struct {
 	epoch      uint64 // zero unless it wants the lease
-	released   uint64
-	successors Seats
+	released   uint64 // the epoch whose lease it has given back, if any
+	successors Seats  // those whom it then asked to take over
 }
 
 // Hold starts asking for the lease of the committed roster, which must have been
 // this very process's proposal: a restarted primary needs a new epoch.
 func (v *Voter) Hold(now time.Duration) {
-	if v.recovering || Seat(v.Committed().Primary) != v.Seat {
+	if v.Recovering() || Seat(v.Committed().Primary) != v.Seat {
 		invariant.Panicf("seat %d is asking for seat %d's lease, or has not caught up", v.Seat, v.Committed().Primary)
 	}
-	v.tenure = tenure{epoch: v.Committed().Epoch}
+	v.ownLease = ownLease{epoch: v.Committed().Epoch}
 	for seat := range v.peers {
 		v.peers[seat].granted = 0
 	}
@@ -40,8 +41,8 @@ func (v *Voter) Hold(now time.Duration) {
 // Release gives up the lease, so that nobody has to wait for it to run out. The
 // caller must have stopped using it, and every lease under it must have ended.
 func (v *Voter) Release(now time.Duration, successors Seats) {
-	v.tenure = tenure{released: v.tenure.epoch, successors: successors}
-	v.motion = nil
+	v.ownLease = ownLease{released: v.ownLease.epoch, successors: successors}
+	v.proposal = nil
 	if v.promise.to == v.Seat {
 		v.promise.until = 0
 	}
@@ -50,12 +51,12 @@ func (v *Voter) Release(now time.Duration, successors Seats) {
 }
 
 // Lapse stops asking for the lease, and leaves it to run out.
-func (v *Voter) Lapse() { v.tenure, v.motion = tenure{}, nil }
+func (v *Voter) Lapse() { v.ownLease, v.proposal = ownLease{}, nil }
 
 // LeaseEnd returns when this voter's write lease ends: zero if it has none. The
 // lease runs from when it was asked for, so no delay can stretch it.
 func (v *Voter) LeaseEnd() time.Duration {
-	if !v.backs(v.Seat, v.tenure.epoch) {
+	if !v.backs(v.Seat, v.ownLease.epoch) {
 		return 0
 	}
 	var granted [Voters]time.Duration
@@ -74,7 +75,7 @@ func (v *Voter) Promised(now time.Duration) bool { return now < v.promise.until 
 
 // Vacant reports whether a majority could elect a primary now.
 func (v *Voter) Vacant(now time.Duration) bool {
-	if v.recovering || v.Promised(now) {
+	if v.Recovering() || v.Promised(now) {
 		return false
 	}
 	free := 1
@@ -89,8 +90,8 @@ func (v *Voter) Vacant(now time.Duration) bool {
 // Successors returns the seats that the last primary asked to take over.
 func (v *Voter) Successors() Seats {
 	latest := v.Latest()
-	if v.tenure.released == latest.Epoch {
-		return v.tenure.successors
+	if v.ownLease.released == latest.Epoch {
+		return v.ownLease.successors
 	}
 	for seat := range Servers.All() {
 		if g := v.peers[seat].gossip; g != nil && g.Released == latest.Epoch {
@@ -105,7 +106,7 @@ func (v *Voter) Successors() Seats {
 // a primary would answer as if the other history had never been, and delete its contents.
 func (v *Voter) backs(seat Seat, epoch uint64) bool {
 	latest := v.Latest()
-	return !v.recovering && epoch != 0 && latest.Epoch == epoch && Seat(latest.Primary) == seat && v.Conflict() == nil
+	return !v.Recovering() && epoch != 0 && latest.Epoch == epoch && Seat(latest.Primary) == seat && v.Conflict() == nil
 }
 
 func (v *Voter) stepLease(now time.Duration, from Seat, g *wire.Gossip) {
@@ -113,21 +114,21 @@ func (v *Voter) stepLease(now time.Duration, from Seat, g *wire.Gossip) {
 	switch {
 	case v.backs(from, g.Asks):
 		v.promise = promise{to: from, epoch: g.Asks, ask: g.Sent, until: now + Lease}
-		v.motion = nil
+		v.proposal = nil
 		p.due = true
 	case v.backs(from, g.Released) && v.Promised(now):
 		v.promise.until = 0
 		v.tellAll()
 	}
-	if asked := time.Duration(g.GrantedAsk); g.Grants != 0 && g.Grants == v.tenure.epoch && asked <= now {
+	if asked := time.Duration(g.GrantedAsk); g.Grants != 0 && g.Grants == v.ownLease.epoch && asked <= now {
 		p.granted = max(p.granted, asked)
 	}
 }
 
 // renewOwnPromise counts the primary as one of its own backers.
 func (v *Voter) renewOwnPromise(now time.Duration) {
-	if v.backs(v.Seat, v.tenure.epoch) {
-		v.promise = promise{to: v.Seat, epoch: v.tenure.epoch, until: now + Lease}
+	if v.backs(v.Seat, v.ownLease.epoch) {
+		v.promise = promise{to: v.Seat, epoch: v.ownLease.epoch, until: now + Lease}
 		v.peers[v.Seat].granted = now
 	}
 }
@@ -135,5 +136,5 @@ func (v *Voter) renewOwnPromise(now time.Duration) {
 // heeds reports whether this voter may take part in what seat proposes: only if
 // it is bound to nobody, or seat is the primary and acts as such.
 func (v *Voter) heeds(now time.Duration, seat Seat, asks uint64) bool {
-	return !v.recovering && (!v.Promised(now) || v.backs(seat, asks))
+	return !v.Recovering() && (!v.Promised(now) || v.backs(seat, asks))
 }

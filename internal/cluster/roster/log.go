@@ -15,9 +15,9 @@ import (
 // whole roster, so the log is compacted at every commit, and is small enough to
 // send in a message. Entries are never changed, and may be shared.
 type raftLog struct {
-	term, vote uint64
-	base       *wire.RosterEntry
-	tail       []*wire.RosterEntry
+	term, vote uint64              // Raft's; a voter votes once in a term
+	base       *wire.RosterEntry   // the last entry that is known to be committed, with the roster then in force
+	tail       []*wire.RosterEntry // those after it; a new leader's first has no roster
 }
 
 // foundingLog is what every voter of a new grid starts from.

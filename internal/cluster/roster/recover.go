@@ -30,7 +30,7 @@ func (v *Voter) recover(now time.Duration) {
 	}
 	// It may have voted in this term, and cannot know for whom.
 	v.log.vote = raftID(v.Seat)
-	v.raft, v.recovering, v.blank = nil, false, false
+	v.raft, v.trust = nil, caughtUp
 	if v.Latest().Epoch == 0 {
 		v.promise.until = 0 // there has never been a primary to promise anything to
 	}
@@ -47,7 +47,7 @@ func (v *Voter) enough(told, blank Seats) bool {
 	if (told&^blank).Count() >= majority || told.With(v.Seat) == everyone {
 		return true
 	}
-	if v.blank {
+	if v.Blank() {
 		blank = blank.With(v.Seat)
 	}
 	return v.soleSiteSuffices(told.With(v.Seat), blank)
@@ -83,7 +83,10 @@ func (v *Voter) soleSiteSuffices(present, blank Seats) bool {
 // one another, if all have a roster that lists inSync and no change of it is under way.
 func Voting(inSync, running, recovering, blank Seats) Seats {
 	for seat := range (running & recovering).All() {
-		v := Voter{Config: Config{Seat: seat}, blank: blank.Has(seat)}
+		v := Voter{Config: Config{Seat: seat}}
+		if blank.Has(seat) {
+			v.trust = recoveringBlank
+		}
 		v.log.base = &wire.RosterEntry{Roster: &wire.Roster{InSync: uint32(inSync)}}
 		if v.enough(running.Without(seat), blank&running.Without(seat)) {
 			// It is no longer blank, which may be enough for others.
@@ -107,7 +110,7 @@ func (v *Voter) Force(on bool) {
 	if on && !v.forcing {
 		v.log.raiseTerm(v.log.term + forcedTerms)
 		v.raft = nil
-		if !v.recovering {
+		if !v.Recovering() {
 			v.save()
 		}
 	}

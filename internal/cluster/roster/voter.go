@@ -39,19 +39,35 @@ type Voter struct {
 	log  raftLog
 	raft *raft.RawNode // nil until needed, and whenever the log has changed under it
 
-	recovering bool
-	blank      bool
-	forcing    bool
-	conflict   *wire.Conflict // the last that it has heard of, which may have been settled
+	trust    trust
+	forcing  bool           // an operator is promoting this server; see Force
+	conflict *wire.Conflict // the last that it has heard of, which may have been settled
 
 	peers     [Voters]peer
-	highWater *wire.Position
+	highWater *wire.Position // see HighWater
 	nextBeat  time.Duration
 
-	promise promise
-	tenure  tenure
-	motion  *motion
+	promise  promise   // its share of some primary's lease, which may be its own
+	ownLease ownLease  // its side of the lease, if it is the primary
+	proposal *proposal // nil unless it is proposing a roster
 }
+
+// trust is how far a voter's log can be relied on to hold all that it has ever agreed to.
+//
+//	starts with a saved log ──▶ recovering ──────┐ enough voters have
+//	                                             ├───────────────────▶ caughtUp
+//	starts with none ─────────▶ recoveringBlank ─┘ told it their logs
+type trust int
+
+const (
+	// recovering: its disk may be old. It gossips and learns, but does not vote, acknowledge or
+	// grant. Its log still counts toward another's recovery, as most restarts lose nothing.
+	recovering trust = iota
+	// recoveringBlank: likewise, but its log is known to be no evidence of anything.
+	recoveringBlank
+	// caughtUp: it takes its full part, and saves each change before it speaks of it.
+	caughtUp
+)
 
 // peer is what a voter knows of another.
 type peer struct {
@@ -61,9 +77,9 @@ type peer struct {
 
 	// The process that has proved to hold the seat now.
 	boot     uint64
-	accepted time.Duration
+	accepted time.Duration // when it proved that
 	reached  time.Duration // when the last message that it has echoed was sent
-	gossip   *wire.Gossip
+	gossip   *wire.Gossip  // the newest from it
 
 	granted time.Duration // when the last ask that it granted was sent
 	raft    [][]byte      // Raft messages to go out
@@ -72,10 +88,11 @@ type peer struct {
 
 // New returns a voter that is recovering.
 func New(c Config, host Host, now time.Duration) (*Voter, error) {
-	v := &Voter{Config: c, host: host, log: foundingLog(), recovering: true, blank: c.Saved == nil}
+	v := &Voter{Config: c, host: host, log: foundingLog(), trust: recovering}
 	// It may have promised the lease to someone just before it stopped.
 	v.promise = promise{to: nobody, until: now + Lease}
 	if c.Saved == nil {
+		v.trust = recoveringBlank
 		return v, nil
 	}
 	var err error
@@ -94,10 +111,10 @@ func (v *Voter) Committed() *wire.Roster { return v.log.base.Roster }
 func (v *Voter) Latest() *wire.Roster { return v.log.rosterAt(v.log.lastIndex()) }
 
 // Recovering reports whether the voter's state may still be older than its word.
-func (v *Voter) Recovering() bool { return v.recovering }
+func (v *Voter) Recovering() bool { return v.trust != caughtUp }
 
 // Blank reports whether the voter started with an empty disk, and is still recovering.
-func (v *Voter) Blank() bool { return v.blank }
+func (v *Voter) Blank() bool { return v.trust == recoveringBlank }
 
 // Heard reports whether messages have gone both ways with seat within a Lease.
 func (v *Voter) Heard(now time.Duration, seat Seat) bool {
@@ -146,7 +163,9 @@ func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 	if v.err != nil || m.From >= Voters || from == v.Seat || g == nil || len(g.Boots) != Voters {
 		return
 	}
-	if v.admit(now, from, m) {
+	v.noteForEcho(from, m)
+	if v.isNewest(now, from, m) {
+		v.accept(now, from, m)
 		v.RaiseHighWater(g.HighWater)
 		v.compareHistories(g)
 		// Raft first: a proposal should arrive as one, to be acknowledged.
@@ -157,42 +176,49 @@ func (v *Voter) Step(now time.Duration, m *wire.PeerMessage) {
 	v.advance(now)
 }
 
-// admit reports whether a message is the newest from the process that holds the
+// noteForEcho keeps any message's stamp, proved or not: a process needs the echo to prove itself.
+func (v *Voter) noteForEcho(from Seat, m *wire.PeerMessage) {
+	if p := &v.peers[from]; m.Boot != p.echoBoot || m.Gossip.Sent > p.echoSent {
+		p.due = p.due || m.Boot != p.echoBoot
+		p.echoBoot, p.echoSent = m.Boot, m.Gossip.Sent
+	}
+}
+
+// isNewest reports whether a message is the newest from the process that holds the
 // seat now. Boots are random and cannot be ordered. So a new process proves that
 // it is the later one by echoing something sent since the last was accepted.
-func (v *Voter) admit(now time.Duration, from Seat, m *wire.PeerMessage) bool {
-	p, g := &v.peers[from], m.Gossip
-	if m.Boot != p.echoBoot || g.Sent > p.echoSent {
-		p.due = p.due || m.Boot != p.echoBoot
-		p.echoBoot, p.echoSent = m.Boot, g.Sent
-	}
-	echo := time.Duration(g.Echo)
+func (v *Voter) isNewest(now time.Duration, from Seat, m *wire.PeerMessage) bool {
+	p, echo := &v.peers[from], time.Duration(m.Gossip.Echo)
 	switch {
 	case m.ToBoot != v.Boot || echo > now:
-		return false
+		return false // it answers an earlier process in this seat
 	case m.Boot != p.boot:
-		if echo <= p.accepted {
-			return false
-		}
-		*p = peer{echoBoot: m.Boot, echoSent: g.Sent, boot: m.Boot, accepted: now, due: true}
-	case g.Sent < p.gossip.Sent:
-		return false
+		return echo > p.accepted
 	}
-	p.gossip, p.reached = g, max(p.reached, echo)
-	return true
+	return m.Gossip.Sent >= p.gossip.Sent
+}
+
+// accept takes a message as the seat's word. Nothing that an earlier process said or granted counts any more.
+func (v *Voter) accept(now time.Duration, from Seat, m *wire.PeerMessage) {
+	p, g := &v.peers[from], m.Gossip
+	if m.Boot != p.boot {
+		*p = peer{echoBoot: m.Boot, echoSent: g.Sent, boot: m.Boot, accepted: now, due: true}
+	}
+	p.gossip, p.reached = g, max(p.reached, time.Duration(g.Echo))
 }
 
 // learn takes over whatever is newer in a peer's log.
 func (v *Voter) learn(g *wire.Gossip) {
 	changed := v.log.raiseTerm(g.Term)
 	if g.Log != nil {
-		if theirs, err := logFrom(g.Log); err == nil && v.log.adopt(theirs) {
-			changed = true
+		if theirs, err := logFrom(g.Log); err == nil {
+			adopted := v.log.adopt(theirs)
+			changed = changed || adopted
 		}
 	}
 	if changed {
 		v.raft = nil
-		if !v.recovering {
+		if !v.Recovering() {
 			v.save()
 		}
 	}
@@ -208,11 +234,11 @@ func (v *Voter) save() {
 
 // advance does whatever has become possible, then speaks.
 func (v *Voter) advance(now time.Duration) {
-	if v.recovering {
+	if v.Recovering() {
 		v.recover(now)
 	}
 	v.renewOwnPromise(now)
-	v.pursueMotion(now)
+	v.pursueProposal(now)
 	for seat := range everyone.Without(v.Seat).All() {
 		if p := &v.peers[seat]; p.due && v.err == nil {
 			v.host.Send(seat, &wire.PeerMessage{From: uint32(v.Seat), Boot: v.Boot, ToBoot: p.echoBoot, Gossip: v.gossipFor(now, seat)})
@@ -231,10 +257,10 @@ func (v *Voter) gossipFor(now time.Duration, to Seat) *wire.Gossip {
 	p := &v.peers[to]
 	g := &wire.Gossip{
 		Sent: int64(now), Echo: p.echoSent, Boots: make([]uint64, Voters),
-		Recovering: v.recovering, Blank: v.blank, Forcing: v.forcing,
+		Recovering: v.Recovering(), Blank: v.Blank(), Forcing: v.forcing,
 		Term: v.log.term, LastEntry: v.log.last(), BaseIndex: v.log.base.Index, Raft: p.raft,
-		Asks: v.tenure.epoch, Promised: v.Promised(now),
-		Released: v.tenure.released, Successors: uint32(v.tenure.successors),
+		Asks: v.ownLease.epoch, Promised: v.Promised(now),
+		Released: v.ownLease.released, Successors: uint32(v.ownLease.successors),
 		HighWater: v.highWater, History: v.history(), Conflict: v.Conflict(),
 	}
 	for seat := range everyone.All() {

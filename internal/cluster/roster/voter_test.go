@@ -45,12 +45,12 @@ func TestWhomARestartedVoterMustHear(t *testing.T) {
 }
 
 func TestAnAnswerDoesNotCountOnceItsGiverHasRestarted(t *testing.T) {
-	v := &Voter{log: foundingLog(), motion: &motion{roster: &wire.Roster{InSync: uint32(Servers)}}}
+	v := &Voter{log: foundingLog(), proposal: &proposal{roster: &wire.Roster{InSync: uint32(Servers)}}}
 	v.peers[1].boot, v.peers[2].boot = 11, 12
-	if !v.counts(1, &wire.Gossip{Boots: []uint64{10, 11, 12, 0, 0}}) {
+	if !v.tally(1, &wire.Gossip{Boots: []uint64{10, 11, 12, 0, 0}}) {
 		t.Fatal("the first answer did not count")
 	}
-	if v.counts(2, &wire.Gossip{Boots: []uint64{10, 99, 12, 0, 0}}) {
+	if v.tally(2, &wire.Gossip{Boots: []uint64{10, 99, 12, 0, 0}}) {
 		t.Error("a majority was made with the answer of a process that may have forgotten it")
 	}
 }

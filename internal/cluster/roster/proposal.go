@@ -14,13 +14,13 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A motion is a roster that this voter is trying to commit. Each attempt is a
+// A proposal is a roster that this voter is trying to commit. Each attempt is a
 // new election, so a voter that can speak but not hear never gets a proposal into
 // a log, where it would cast doubt on the servers that it drops.
-type motion struct {
+type proposal struct {
 	roster   *wire.Roster
-	attempts int
-	retryAt  time.Duration
+	attempts int            // elections so far
+	retryAt  time.Duration  // when the next begins
 	boots    [Voters]uint64 // of the voters that have answered this attempt
 }
 
@@ -28,23 +28,23 @@ type motion struct {
 // is one lower. The attempts go on until that version is decided, one way or the
 // other, or this voter becomes bound to another primary.
 func (v *Voter) Propose(now time.Duration, next *wire.Roster) {
-	v.motion = &motion{roster: next}
+	v.proposal = &proposal{roster: next}
 	v.advance(now)
 }
 
 // Proposing reports whether a proposal is still being tried.
-func (v *Voter) Proposing() bool { return v.motion != nil }
+func (v *Voter) Proposing() bool { return v.proposal != nil }
 
 // Withdraw stops trying. The proposal may still be committed by another voter.
-func (v *Voter) Withdraw() { v.motion = nil }
+func (v *Voter) Withdraw() { v.proposal = nil }
 
-func (v *Voter) pursueMotion(now time.Duration) {
-	m := v.motion
+func (v *Voter) pursueProposal(now time.Duration) {
+	m := v.proposal
 	if m == nil || v.err != nil {
 		return
 	}
-	if !v.heeds(now, v.Seat, v.tenure.epoch) {
-		v.motion = nil
+	if !v.heeds(now, v.Seat, v.ownLease.epoch) {
+		v.proposal = nil
 		return
 	}
 	if now >= m.retryAt {
@@ -60,7 +60,7 @@ func (v *Voter) pursueMotion(now time.Duration) {
 		v.drive(func(node *raft.RawNode) error { return node.Propose(data) })
 	}
 	if v.Committed().Version >= m.roster.Version {
-		v.motion = nil
+		v.proposal = nil
 	}
 }
 
@@ -75,7 +75,10 @@ func (v *Voter) stepRaft(now time.Duration, from Seat, g *wire.Gossip) {
 		case raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp, raftpb.MsgSnap:
 			ok = v.heeds(now, from, g.Asks)
 		case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgAppResp:
-			ok = v.motion != nil && v.heeds(now, v.Seat, v.tenure.epoch) && v.counts(from, g)
+			ok = v.proposal != nil && v.heeds(now, v.Seat, v.ownLease.epoch)
+			if ok {
+				ok = v.tally(from, g)
+			}
 		}
 		if ok {
 			v.drive(func(node *raft.RawNode) error { return node.Step(m) })
@@ -83,9 +86,9 @@ func (v *Voter) stepRaft(now time.Duration, from Seat, g *wire.Gossip) {
 	}
 }
 
-// counts reports whether an answer may count toward the motion's majority.
-func (v *Voter) counts(from Seat, g *wire.Gossip) bool {
-	m := v.motion
+// tally notes an answer to the proposal, and returns whether Raft may count it toward a majority.
+func (v *Voter) tally(from Seat, g *wire.Gossip) (counts bool) {
+	m := v.proposal
 	answered := Seats(0).With(v.Seat).With(from)
 	for seat, boot := range m.boots {
 		if boot == 0 {
@@ -98,16 +101,24 @@ func (v *Voter) counts(from Seat, g *wire.Gossip) bool {
 		}
 		answered = answered.With(Seat(seat))
 	}
-	for index := v.log.base.Index; index <= v.log.lastIndex() && !v.forcing; index++ {
-		if trio := home(v.log.rosterAt(index)); trio != 0 && (answered&^trio).Count() > 1 {
-			return false
-		}
-	}
-	if trio := home(m.roster); trio != 0 && (answered&^trio).Count() > 1 {
+	if v.tooManyFromAway(answered) {
 		return false
 	}
 	m.boots[from] = v.peers[from].boot
 	return true
+}
+
+// tooManyFromAway reports whether a site that is out, or may be, would have both its voices in a
+// majority. With one at most, every commit is on two of the sole site's servers and the witness,
+// which is what soleSiteSuffices rests on. Only a forced promotion disregards the log's rosters.
+func (v *Voter) tooManyFromAway(answered Seats) bool {
+	outvotes := func(r *wire.Roster) bool { return home(r) != 0 && (answered&^home(r)).Count() > 1 }
+	for index := v.log.base.Index; index <= v.log.lastIndex() && !v.forcing; index++ {
+		if outvotes(v.log.rosterAt(index)) {
+			return true
+		}
+	}
+	return outvotes(v.proposal.roster)
 }
 
 // Raft's own account of each election is noise beside the roster's events.
@@ -115,7 +126,7 @@ var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // drive gives Raft one input, saves what comes of it, and queues its messages.
 func (v *Voter) drive(input func(*raft.RawNode) error) {
-	if v.recovering {
+	if v.Recovering() {
 		invariant.Panicf("a voter is taking part in Raft before it has caught up") // it could vote twice in a term
 	}
 	if v.raft == nil && v.err == nil {
@@ -125,12 +136,16 @@ func (v *Voter) drive(input func(*raft.RawNode) error) {
 			ElectionTick: 2, HeartbeatTick: 1, MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 16,
 		})
 	}
-	if v.err != nil || input(v.raft) != nil {
+	if v.err != nil {
+		return
+	}
+	if err := input(v.raft); err != nil {
 		return // an input that Raft refuses is like one that was lost
 	}
 	for v.err == nil && v.raft.HasReady() {
 		rd := v.raft.Ready()
-		if v.err = v.log.record(rd); v.err != nil {
+		v.err = v.log.record(rd)
+		if v.err != nil {
 			return
 		}
 		v.raft.Advance(rd)

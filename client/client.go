@@ -89,6 +89,10 @@ type Options struct {
 	// MemoryBytes bounds the unsaved data that is kept in memory; more goes to
 	// temporary files. The default is 128 MiB.
 	MemoryBytes int64
+	// MetadataCacheBytes is the room for names, attributes and listings that are kept under
+	// leases, and so are never out of date. It is for a program that runs for long: one that
+	// is killed can delay others' changes by a second. The default is none.
+	MetadataCacheBytes int64
 	// Log hears of failovers and retries. The default is silence.
 	Log *slog.Logger
 }
@@ -127,7 +131,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 		return nil, err
 	}
 	log := cmp.Or(o.Log, slog.New(slog.DiscardHandler))
-	router := metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: o.RefuseStale, Log: log})
+	router := metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: o.RefuseStale, CacheBytes: o.MetadataCacheBytes, Log: log})
 	ids, err := idmap.Load(ctx, router, dialer.Cred.Identity().Role)
 	if err != nil {
 		return nil, errors.Join(err, router.Close())

@@ -80,7 +80,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already
 	}
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
-	o.Router = metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", Log: a.log})
+	o.Router = metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", CacheBytes: mount.MetadataCache, Log: a.log})
 	defer o.Router.Close()
 	if err := o.Router.CheckBuild(ctx); err != nil {
 		return err

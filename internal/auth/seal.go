@@ -14,7 +14,7 @@ import (
 // Seal makes and checks the seals on grants, receipts and tickets: HMAC-SHA256,
 // cut to sealLength, under the key that metadata servers and stores share.
 //
-// What is sealed is a purpose, that purpose's fixed count of 64-bit numbers, and
+// What is sealed is a purpose, 64-bit numbers whose count is fixed or comes first, and
 // last a string, so no two different statements have the same bytes.
 type Seal struct{ sealers sync.Pool }
 
@@ -27,6 +27,7 @@ const (
 	forReceipt
 	forTicket
 	forSession
+	forDependencies
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -109,5 +110,13 @@ func (s *Seal) Ticket(holder string, ino uint64) uint64 {
 // The holder is not enough: several people may have one, as when they share a token.
 func (s *Seal) SessionSecret(holder string, session uint64) uint64 {
 	sum := s.sum(forSession, holder, session)
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// Dependencies returns the proof that holder was given an answer which rests on d. Without
+// it anyone could watch, and delay, the changes to directories that are not theirs to see.
+func (s *Seal) Dependencies(holder string, d *wire.Dependencies) uint64 {
+	head := []uint64{uint64(len(d.GetSubjects())), d.GetAsOf().GetEpoch(), d.GetAsOf().GetSeq()}
+	sum := s.sum(forDependencies, holder, append(head, d.GetSubjects()...)...)
 	return binary.LittleEndian.Uint64(sum[:])
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -79,8 +78,8 @@ type caller struct {
 	// rehearseFrom is when its changes may next be rehearsed, by holder.Now. Only receive uses it.
 	rehearseFrom time.Duration
 
-	pathLeases *pathlease.Holder
-	recall     atomic.Uint64 // to be sent
+	number      uint64                      // tells it from the server's other streams
+	leaseholder atomic.Pointer[leaseholder] // nil unless it caches; only receive changes it
 
 	holders      *lockHolders
 	lockSession  uint64        // guarded by their lock
@@ -150,7 +149,7 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	defer c.depart()
 	s.audience.join(c)
 	defer s.audience.leave(c)
-	c.holdPathLeases()
+	c.number = s.streams.Add(1)
 	c.holders = &s.lockHolders
 	context.AfterFunc(ctx, func() { s.lockHolders.leave(c) })
 
@@ -173,6 +172,7 @@ func (s *server) admitStream(c *caller) error {
 }
 
 func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
+	defer c.leaveLeases()
 	defer s.unpark(c)
 	for {
 		batch, err := stream.Recv()
@@ -185,8 +185,8 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if batch.AtWork {
 			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
-		if batch.Recalled != 0 {
-			s.pathLeasesReturned(c, batch.Recalled)
+		if batch.Lease != nil {
+			s.handleLease(c, batch.Lease)
 		} else if len(batch.Requests) == 0 {
 			c.queue(nil, 0)
 		}
@@ -311,7 +311,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.replies, c.cost, c.pinged = nil, 0, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Recall: c.recall.Swap(0), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
+		batch := &wire.Replies{Lease: c.leaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
 		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
@@ -337,7 +337,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 }
 
 func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, replies []*wire.Reply) error {
-	for batch.Standing != nil || batch.Recall != 0 || batch.LockQuestion != 0 || len(replies) > 0 {
+	for batch.Standing != nil || batch.Lease != nil || batch.LockQuestion != 0 || len(replies) > 0 {
 		n := 0
 		for size := 0; n < len(replies) && size < replyBatchBytes; n++ {
 			size += replies[n].SizeVT()

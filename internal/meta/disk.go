@@ -18,6 +18,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/meta/ledger"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -85,8 +86,14 @@ func badSector(holder *seat.Holder, failure error) bool {
 	return true
 }
 
+// watchedJournal is the ledger as the replica sees it, with what the probe knows of its disk.
+type watchedJournal struct {
+	*ledger.Ledger
+	server *server
+}
+
 // DiskStalled implements replica.Journal.
-func (j leasedJournal) DiskStalled() bool { return j.server.holder.Disk.Stalled() }
+func (j watchedJournal) DiskStalled() bool { return j.server.holder.Disk.Stalled() }
 
 // storeDiskLasts is how long a store's word on its disk is believed, if it says no more.
 const storeDiskLasts = 5 * time.Second

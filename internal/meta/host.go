@@ -78,6 +78,7 @@ func (s *server) publish(now time.Duration) {
 	if o == nil && epoch != 0 {
 		o = newOffice(s, epoch)
 		s.office.Store(o)
+		s.lastLeases = o.leases
 		s.tasks.Go(o.run)
 	}
 

@@ -41,8 +41,8 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
 	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
 	"github.com/twinfs/twinfs/internal/meta/ferry"
+	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/ledger"
-	"github.com/twinfs/twinfs/internal/meta/pathlease"
 	"github.com/twinfs/twinfs/internal/net/pace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -58,7 +58,6 @@ type server struct {
 	grid         *config.Grid
 	holder       *seat.Holder
 	ledger       *ledger.Ledger
-	pathLeases   *pathlease.Table
 	ferry        *ferry.Ferry
 	checkpointer checkpointer
 	log          *slog.Logger
@@ -84,14 +83,16 @@ type server struct {
 	editions    storelist.Editions
 	audience    *audience
 	lockHolders lockHolders
+	streams     atomic.Uint64 // ever opened
 
 	standing atomic.Pointer[standing]
 	office   atomic.Pointer[office] // nil unless it is primary
 
-	mu      sync.Mutex
-	replica *replica.Replica // nil before it starts and after it stops
-	outbox  []outgoing
-	lags    [roster.Witness]lagGauge
+	mu         sync.Mutex
+	replica    *replica.Replica    // nil before it starts and after it stops
+	lastLeases *leases.Table[*job] // of the present office, or the last
+	outbox     []outgoing
+	lags       [roster.Witness]lagGauge
 }
 
 // Run serves until ctx ends. A primary hands over before it returns. While its disk
@@ -140,13 +141,12 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	if err != nil {
 		return err
 	}
-	s.pathLeases = newPathLeases(holder.Now(), s.ledger)
 	s.checkpointer = checkpointer{
 		ledger: s.ledger, site: holder.Seat.Site(), log: s.log, wake: wait.NewBell(),
 		leased: func() bool { return s.standing.Load().Current(holder.Now()) },
 	}
-	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log}
-	r, err := replica.New(c, leasedJournal{s.ledger, s}, (*host)(s), holder.Now())
+	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log, EndCacheLeases: s.endCacheLeases}
+	r, err := replica.New(c, watchedJournal{s.ledger, s}, (*host)(s), holder.Now())
 	if err != nil {
 		return errors.Join(err, s.ledger.Close())
 	}
@@ -190,11 +190,10 @@ func (s *server) setReplica(r *replica.Replica) {
 }
 
 func (s *server) tick() {
-	s.pathLeases.Sweep(s.holder.Now(), s.ledger.Committed())
-	s.step(func(r *replica.Replica, now time.Duration) {
-		r.Tick(now)
-		r.Synced(now) // a lease that held up a record may have run out
-	})
+	if o := s.office.Load(); o != nil {
+		o.leases.Tick(s.holder.Now())
+	}
+	s.step((*replica.Replica).Tick)
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
@@ -226,8 +225,6 @@ func (s *server) retireOn(stop context.Context) {
 	case <-stop.Done():
 	}
 	defer s.fail(nil)
-	// Once it is dropped, nobody waits for it, nor for the leases that it has granted.
-	time.Sleep(s.pathLeases.Close(s.holder.Now()))
 	s.step((*replica.Replica).Retire)
 	for awaited, deadline := true, time.Now().Add(handoverPatience); awaited && time.Now().Before(deadline); {
 		time.Sleep(roster.Tick)

@@ -134,7 +134,7 @@ func (s *server) Figures(sheet monitor.Sheet) {
 		}
 	}
 	if status.Serving {
-		s.debtFigures(sheet)
+		s.primaryFigures(sheet)
 	}
 	sheet.Flag("twinfs_metadata_full", "1 if this server is primary, and refuses new files for want of room for metadata.", status.Full)
 	sheet.Gauge("twinfs_damaged_ledgers", "Ledgers that this server could not read, and has set aside.", float64(len(*s.damagedLedgers.Load())))
@@ -142,11 +142,12 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	s.linkFigures(sheet)
 }
 
-func (s *server) debtFigures(sheet monitor.Sheet) {
+func (s *server) primaryFigures(sheet monitor.Sheet) {
 	o := s.office.Load()
 	if o == nil {
 		return
 	}
+	o.leaseFigures(sheet)
 	for site, usable := range o.repairer.UsableStores() {
 		sheet.Gauge("twinfs_usable_stores", "Stores that could take a new copy.", float64(usable), "site", s.grid.Sites[site])
 	}

@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/fairqueue"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/ledger"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/repair"
@@ -40,11 +42,18 @@ type office struct {
 	jobs    *fairqueue.Queue[job]
 	draft   kv.Draft // the sequencer's own
 	batches chan *batch
+
+	leases    *leases.Table[*job]
+	resumable wait.Bell // rings when a recall has ended
+	resumed   []*job    // the sequencer's own: those that it runs before any in the queue
 }
 
 func newOffice(s *server, epoch uint64) *office {
 	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: fairqueue.New[job](), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
+	_, last := s.ledger.Last()
+	o.resumable = wait.NewBell()
+	o.leases = leases.New[*job](s.holder.Now(), leases.Config{Epoch: epoch, First: last, Resumable: o.resumable.Ring})
 	o.valve = valve.New(s.grid.Tuning)
 	o.Manager = sessions.New(o, s.grid.Tuning, s.log)
 	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)

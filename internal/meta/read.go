@@ -29,9 +29,10 @@ func (s *server) answerRead(c call) {
 	if before.Role == wire.Standing_PRIMARY {
 		horizon = ledger.Committed
 	}
-	committed := s.ledger.Committed()
+	env := s.env(c.from.peer, before.Listed)
+	env.Committed.Epoch, env.Committed.Seq = before.Epoch, s.ledger.Committed()
 	view := s.ledger.View(horizon)
-	reply := s.runRead(view, s.env(c.from.peer, before.Listed), c.Request)
+	reply := s.runRead(view, env, c.Request)
 	s.readsCold.observe(s.holder.Now() - began)
 	if err := view.Close(); err != nil {
 		s.log.Error("a read failed", "error", err)
@@ -42,7 +43,6 @@ func (s *server) answerRead(c call) {
 	case !s.stillCurrent(before):
 		c.refuse(wire.WrongServer)
 	case view.Needs() == 0:
-		s.addPathLease(c, reply, before, committed)
 		c.answer(reply)
 	default:
 		s.tasks.Go(func() {

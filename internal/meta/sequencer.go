@@ -40,6 +40,10 @@ type job struct {
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)
+
+	// putAside says that its last run changed nothing, and that the table of leases keeps it
+	// until a recall is over. It is then resumed.
+	putAside, resumed bool
 }
 
 // turnAway ends a job that cannot be confirmed, and with it its stream's turn.
@@ -100,7 +104,7 @@ func (o *office) sequence() {
 	defer close(o.batches)
 	var last time.Time
 	for o.ctx.Err() == nil {
-		if j := o.jobs.Take(o.holder.Now()); j != nil {
+		if j := o.next(o.holder.Now()); j != nil {
 			if len(o.batches) > 0 && o.jobs.Len() < batchJobs {
 				time.Sleep(time.Until(last.Add(recordGap)))
 			}
@@ -114,14 +118,33 @@ func (o *office) sequence() {
 		}
 		select {
 		case <-o.jobs.Filled():
+		case <-o.resumable:
 		case <-restEnds:
 		case <-o.ctx.Done():
 		}
 	}
 	o.jobs.Close()
+	for _, j := range append(o.resumed, o.leases.Abandon()...) {
+		j.turnAway(wire.WrongServer)
+	}
 	for j := o.jobs.Take(0); j != nil; j = o.jobs.Take(0) {
 		j.turnAway(wire.WrongServer)
 	}
+}
+
+// next returns the job to run, or nil. Those that were put aside come first, or a later
+// change to the same file could overtake them.
+func (o *office) next(now time.Duration) *job {
+	if len(o.resumed) == 0 {
+		o.resumed = o.leases.Resume()
+	}
+	if len(o.resumed) == 0 {
+		return o.jobs.Take(now)
+	}
+	j := o.resumed[0]
+	o.resumed[0], o.resumed = nil, o.resumed[1:]
+	j.putAside, j.resumed = false, true
+	return j
 }
 
 func (o *office) runBatch(first *job) {
@@ -133,6 +156,7 @@ func (o *office) runBatch(first *job) {
 	b := &batch{view: o.ledger.View(ledger.Latest)}
 	tx, env := &o.draft, o.env(auth.Identity{}, sites)
 	env.Record = b.view.Seq() + 1
+	env.Committed.Epoch, env.Committed.Seq = o.epoch, b.view.Seq() // as it will be, by any reply
 	tx.Restart(b.view)
 	defer tx.Restart(nil)
 	closesAt := o.holder.Now() + batchTime
@@ -142,7 +166,9 @@ func (o *office) runBatch(first *job) {
 			continue
 		}
 		o.runJob(j, tx, env)
-		b.jobs = append(b.jobs, j)
+		if !j.putAside {
+			b.jobs = append(b.jobs, j)
+		}
 	}
 	if err = b.view.Close(); err != nil {
 		o.fail(err) // another server's disk may be sound
@@ -168,7 +194,13 @@ func (o *office) runBatch(first *job) {
 func (o *office) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 	began, size := o.holder.Now(), tx.Size()
 	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
+	if j.from != nil {
+		env.Callbacks = &jobCallbacks{o, j, env.Record}
+	}
 	j.run(metered, env)
+	if j.resumed {
+		return // its first run was charged
+	}
 	took := o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
 	// The valve limits the contents that ride in the journal, for a client that heeds it.
 	bytes := metered.written - min(inlineBytes(j.save), int(o.valve.Limit()))
@@ -184,7 +216,7 @@ func inlineBytes(save *wire.Save) (n int) {
 
 func (o *office) nextInBatch(b *batch, tx *kv.Draft, closesAt time.Duration) *job {
 	if now := o.holder.Now(); len(b.jobs) < batchJobs && tx.Size() < batchBytes && now < closesAt {
-		return o.jobs.Take(now)
+		return o.next(now)
 	}
 	return nil
 }

@@ -32,6 +32,7 @@ const (
 	userEntries  = 250_000
 	userTrees    = 4        // being copied or deleted; further requests wait
 	clientMemory = 16 << 20 // of uploads; more goes to temporary files
+	clientCache  = 2 << 20  // of names, so that a deep path is not looked up for every request
 )
 
 const (
@@ -145,7 +146,7 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err := id.CheckExpiry(); err != nil {
 		return err
 	}
-	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{MemoryBytes: clientMemory, Umask: umask})
+	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{MemoryBytes: clientMemory, MetadataCacheBytes: clientCache, Umask: umask})
 	if err != nil {
 		return err
 	}

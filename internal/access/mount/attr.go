@@ -57,11 +57,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	var err error
-	reply := fs.lookups.take(in.Pid, n.ino).reply
-	if reply == nil {
-		reply, err = c.getAttr(n, false)
-	}
+	reply, err := c.getAttr(n, false)
 	if err == nil {
 		err = c.followStat(n, reply.Attr)
 	}
@@ -81,7 +77,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // getAttr needs no permission beyond the node's ticket, and so no groups.
 func (c *call) getAttr(n *node, sites bool) (*wire.Reply, error) {
 	reply, err := c.fs.router.Do(c, &wire.Request{
-		Caller: c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil),
+		Caller: c.callerWithoutGroups(),
 		Op:     &wire.Request_GetAttr{GetAttr: &wire.GetAttr{File: n.ref(), Sites: sites}},
 	})
 	if err == nil {

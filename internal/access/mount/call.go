@@ -143,6 +143,13 @@ func (c *call) caller() *wire.Caller {
 	return c.fs.ids.Caller(c.from.Uid, c.from.Gid, groups)
 }
 
+// callerWithoutGroups is for a request that the caller's groups are not expected to decide.
+func (c *call) callerWithoutGroups() *wire.Caller {
+	caller := c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil)
+	caller.GroupsLeftOut = c.from.Uid != 0 && c.fs.ids.NeedsGroups()
+	return caller
+}
+
 // asCaller runs a request whose permission depends on one node. The kernel does
 // not send a caller's supplementary groups and they are slow to read, so they
 // are left out if the node, as last seen, treats all groups alike. That is only
@@ -152,9 +159,7 @@ func (c *call) asCaller(n *node, request func(*wire.Caller) error) error {
 	if c.from.Uid == 0 || !c.fs.ids.NeedsGroups() || groupsMatter(n.attr.Load(), c.from.Uid) {
 		return request(c.caller())
 	}
-	caller := c.fs.ids.Caller(c.from.Uid, c.from.Gid, nil)
-	caller.GroupsLeftOut = true
-	err := request(caller)
+	err := request(c.callerWithoutGroups())
 	if errors.Is(err, wire.AccessDenied) {
 		return request(c.caller())
 	}

@@ -45,13 +45,8 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		return fs.status(err)
 	}
 	var handle *files.Handle
-	found := fs.lookups.take(in.Pid, n.ino)
 	err := c.asCaller(n, func(caller *wire.Caller) (err error) {
-		if flags.Read && !flags.Write && found.reply.GetGrant() != nil && found.caller.EqualVT(caller) {
-			handle, err = fs.engine.OpenAs(c, caller, found.reply, found.asked, flags)
-		} else {
-			handle, err = fs.engine.Open(c, caller, n.ref(), flags)
-		}
+		handle, err = fs.engine.Open(c, caller, n.ref(), flags)
 		return err
 	})
 	if err != nil {

@@ -39,7 +39,6 @@ type fileSystem struct {
 	streams   handleTable[dirStream]
 	writable  fileSet
 	locked    fileSet // through which a lock has been asked for
-	lookups   lastLookups
 	rematches rematches
 	following trails // to the name after a symbolic link
 

@@ -4,8 +4,8 @@
 //
 // Invariants:
 //   - The kernel may cache no name and no attribute: every time-out is zero, so
-//     each step of each path is looked up by a server, as the calling user, unless
-//     the router has a lease on it.
+//     each step of each path is looked up as the calling user, by a server or in the
+//     router's cache, which is kept current by leases.
 //   - Reads and writes bypass the page cache where the kernel can still map such
 //     files. Pages that do exist are dropped by every open.
 //   - A node id is the inode's number, which is never used twice. The exception is
@@ -53,6 +53,9 @@ const (
 	// maxBackground bounds the requests that nobody waits for. Releases are among
 	// them, and would queue behind one another at the kernel's default of 12.
 	maxBackground = 1024
+
+	// MetadataCache is the room that a mount's router should have: some 150,000 files.
+	MetadataCache = 192 << 20
 
 	// drainTime is how long an unmount waits for the calls in progress.
 	drainTime = 3 * time.Second

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,21 +48,6 @@ func TestOnlyNodesThatHaveLongGoneUnusedAreIdle(t *testing.T) {
 	}
 }
 
-func TestALookupServesOnlyTheCallThatMadeIt(t *testing.T) {
-	var lookups lastLookups
-	found := keptLookup{reply: &wire.Reply{Attr: &wire.Attr{Ino: 5}}, came: time.Now().Add(time.Hour)}
-	stat := systemCall{number: unix.SYS_NEWFSTATAT}
-	lookups.keep(7, stat, found)
-	if lookups.take(8, 5).reply != nil || lookups.take(7, 5).reply == nil || lookups.take(7, 5).reply != nil {
-		t.Error("the answer is not for its own thread, once")
-	}
-	for _, in := range []systemCall{unknownCall, {number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_PATH}}} {
-		if lookups.keep(7, in, found); lookups.take(7, 5).reply != nil {
-			t.Errorf("the look-up of call %d was kept for a later one", in.number)
-		}
-	}
-}
-
 func TestOnlyASignalThatWillKillIsFatal(t *testing.T) {
 	for _, c := range []struct {
 		name, status string
@@ -97,12 +81,12 @@ func TestGroupsAreThoseOfTheProcess(t *testing.T) {
 
 func TestAnUnknownSystemCallIsNeverTakenForAStat(t *testing.T) {
 	for _, text := range []string{"", "running", "-1 0x7ffd 0x7fdc", "x y z w"} {
-		if call := parseSystemCall([]byte(text)); call.statsPath() || call.needs() != 0 {
+		if call := parseSystemCall([]byte(text)); call.needs() != 0 {
 			t.Errorf("%q was read as %+v", text, call)
 		}
 	}
 	open := systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_WRONLY}}
-	if open.opensToRead() || open.needs() != unix.W_OK {
+	if open.needs() != unix.W_OK {
 		t.Error("an open for writing was misread")
 	}
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -28,24 +27,13 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 }
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
-	var answer keptLookup
-	open := c.fs.lookups.begin(c.from.Pid)
-	err = c.asCaller(dir, func(caller *wire.Caller) (err error) {
-		answer.caller, answer.asked = caller, time.Now()
-		answer.reply, err = c.fs.router.Step(c, caller, &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}, Open: open})
-		return err
-	})
+	reply, err := c.ask(dir, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}})
 	if errors.Is(err, wire.NotFound) && c.fs.rematches.has(c.from.Pid) {
 		if taken := c.reserve(dir, name); taken != nil {
 			return taken, false, nil
 		}
 	}
-	found = answer.reply.GetAttr()
-	if err == nil && found.Mode&unix.S_IFMT == unix.S_IFREG {
-		answer.came = time.Now()
-		c.fs.lookups.keep(c.from.Pid, c.systemCall(), answer)
-	}
-	return found, answer.reply.GetStale(), err
+	return reply.GetAttr(), reply.GetStale(), err
 }
 
 // guardSpecialFile checks the permission to open a FIFO or a socket. The kernel

@@ -39,19 +39,6 @@ func parseSystemCall(text []byte) systemCall {
 	return unknownCall
 }
 
-// statsPath reports whether the call is stat or lstat, and will ask for the attributes.
-func (c systemCall) statsPath() bool {
-	const byDescriptorOrCached = unix.AT_EMPTY_PATH | unix.AT_STATX_DONT_SYNC
-	return c.number == unix.SYS_STATX && c.args[2]&byDescriptorOrCached == 0 && c.args[3]&unix.STATX_BASIC_STATS != 0 ||
-		c.number == unix.SYS_NEWFSTATAT && c.args[3]&byDescriptorOrCached == 0
-}
-
-// opensToRead reports whether the call opens a file for reading and nothing else.
-func (c systemCall) opensToRead() bool {
-	const other = unix.O_ACCMODE | unix.O_PATH | unix.O_TRUNC | unix.O_DIRECTORY | unix.O_EXCL
-	return c.number == unix.SYS_OPENAT && c.args[2]&other == 0
-}
-
 // getsXattrOfPath reports whether the call is getxattr or lgetxattr.
 func (c systemCall) getsXattrOfPath() bool {
 	return c.number == unix.SYS_GETXATTR || c.number == unix.SYS_LGETXATTR

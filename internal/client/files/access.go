@@ -35,7 +35,7 @@ func newAccess(router *metaclient.Router, caller *wire.Caller, read bool) *acces
 func (p *access) bind(opened *wire.Reply) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now()
+	p.file, p.grant, p.got = opened.Attr.Ref(), opened.Grant, time.Now().Add(-time.Duration(opened.CachedFor))
 }
 
 func (p *access) ref() *wire.Ref {

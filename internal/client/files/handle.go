@@ -61,7 +61,11 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	v := e.acquire(file.GetIno(), f.Private)
 	asked := time.Now()
 	open := &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}
-	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
+	ask := e.router.Do
+	if f.Private { // it shows where its generation is, and could not find that again from an old layout
+		ask = e.router.DoAfresh
+	}
+	reply, err := ask(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
 	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
 		if readOnly := e.router.Writable(); readOnly != nil {
 			err = readOnly
@@ -75,15 +79,6 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		return nil, err
 	}
 	return v.join(ctx, caller, reply, asked, f)
-}
-
-// OpenAs is Open for reading, with a reply that the caller already has: it was
-// asked for at the given time, and this client has saved nothing to the file since.
-func (e *Engine) OpenAs(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
-	if e.find(opened.Attr.GetIno()) != nil { // it may have unsaved work, or be saving
-		return e.Open(ctx, caller, opened.Attr.Ref(), f)
-	}
-	return e.acquire(opened.Attr.GetIno(), f.Private).join(ctx, caller, opened, asked, f)
 }
 
 // Create opens the named file, making it if there is none.

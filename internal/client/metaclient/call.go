@@ -70,7 +70,7 @@ func (c *Call) mayHaveHappened() bool {
 func (c *Call) attempt() *wire.Request {
 	return &wire.Request{
 		Id: c.id, Session: c.session, Secret: c.router.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.doubt,
-		Caller: c.req.Caller, Expect: c.req.Expect, Op: c.req.Op,
+		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds, Op: c.req.Op,
 	}
 }
 

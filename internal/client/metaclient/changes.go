@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -40,6 +41,9 @@ func (r *Router) startChange(ctx context.Context, c *Call) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.caches {
+		r.cache.Changing(leaseclock.Now(), c.req)
+	}
 	r.enqueue(c)
 }
 

@@ -53,13 +53,13 @@ type line struct {
 
 // outbox holds what waits to be sent on one stream.
 type outbox struct {
-	requests []*wire.Request
-	ping     bool
-	atWork   bool
-	recalled uint64
-	echo     atomic.Int64 // read as late as can be, so not under Router.mu
-	ready    wait.Bell
-	cancel   context.CancelFunc
+	requests  []*wire.Request
+	ping      bool
+	atWork    bool
+	surrender *wire.LeaseRequest // of a lease that was granted on this stream
+	echo      atomic.Int64       // read as late as can be, so not under Router.mu
+	ready     wait.Bell
+	cancel    context.CancelFunc
 }
 
 func newLine(name string, near bool, s server) *line {
@@ -241,11 +241,13 @@ func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
 		case <-out.ready:
 		}
 		r.mu.Lock()
-		requests, ping, atWork, recalled := out.requests, out.ping, out.atWork, out.recalled
-		out.requests, out.ping, out.atWork, out.recalled = nil, false, false, 0
+		requests, ping, atWork, leases := out.requests, out.ping, out.atWork, r.leaseRequests(out)
+		out.requests, out.ping, out.atWork = nil, false, false
 		r.mu.Unlock()
-		if recalled != 0 && !send(&wire.Requests{Recalled: recalled}) {
-			return
+		for _, lease := range leases {
+			if !send(&wire.Requests{Lease: lease}) {
+				return
+			}
 		}
 		if ping && !send(&wire.Requests{AtWork: atWork}) {
 			return
@@ -278,10 +280,8 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	if l.out != out {
 		return
 	}
-	if batch.Recall != 0 {
-		r.steps.drop()
-		out.recalled = batch.Recall
-		out.ready.Ring()
+	if batch.Lease != nil {
+		r.receiveLease(out, batch.Lease)
 	}
 	if batch.LockQuestion != 0 {
 		r.question = lockQuestion{l.name, batch.LockQuestion}
@@ -300,6 +300,7 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	l.answered.Store(true)
 	if batch.Standing != nil {
 		l.standing = batch.Standing
+		r.followPrimary()
 	}
 	if l.takesChanges() { // otherwise the wait for another primary has begun
 		out.echo.Store(batch.Stamp)
@@ -328,14 +329,12 @@ func (r *Router) hangUp(l *line, cause error) {
 	if l.out != nil {
 		l.out.cancel()
 	}
-	if l.standing != nil {
-		r.steps.drop() // the server can no longer recall them
-	}
 	for _, c := range l.calls {
 		r.takeBack(c)
 	}
 	l.out, l.standing, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
 	l.answered.Store(false)
+	r.followPrimary()
 	if cause != nil {
 		l.asked = time.Time{}
 	} else if l.asked.IsZero() {

@@ -18,7 +18,7 @@
 //   - Every wait is bounded; the bounds are the constants below.
 //
 // One mutex guards a Router, its lines and its calls. It is never held across
-// I/O or a callback.
+// I/O or a callback. The cache's lock comes after it.
 package metaclient
 
 import (
@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -83,6 +84,7 @@ const (
 type Options struct {
 	Dialer      *transport.Dialer // its Site is the site that reads prefer
 	RefuseStale bool              // fail reads that cannot be shown to be current
+	CacheBytes  int64             // of answers that are kept under leases; with none, every read asks a server
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
@@ -104,11 +106,16 @@ type Router struct {
 	inlineLimit atomic.Uint32
 	stop        context.CancelFunc
 	workers     sync.WaitGroup
-	steps       steps
+	cache       *cache.Cache
+	caches      bool
+	grantor     atomic.Pointer[grantor] // changed under mu; nil if there is none
+	claimLost   wait.Bell
 	questioned  wait.Bell // rings for a new question
 
 	mu       sync.Mutex
 	closed   bool
+	leaving  bool      // it has stopped caching, and is about to close
+	listings int       // being fetched for the cache
 	worked   time.Time // when its last call began, KeepAlives aside
 	doubted  time.Time // when it last had reason to ping every server, but was idle
 	doubtDue time.Time // when it will; zero if it has
@@ -164,6 +171,7 @@ func start(o Options, lines []*line) *Router {
 		writable: outage{limit: readOnlyAfter, hindsight: hindsight, announced: true, since: now.Add(-hindsight)},
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},
 	}
+	r.newCache(o.CacheBytes)
 	r.sites.Store(uint32(wire.BothSites))
 	for _, l := range lines {
 		l.asked = now
@@ -180,6 +188,7 @@ func start(o Options, lines []*line) *Router {
 
 // Close ends the session if it can do so quickly, and fails the calls that remain.
 func (r *Router) Close() error {
+	r.stopCaching()
 	r.closeSession()
 	r.mu.Lock()
 	r.closed = true
@@ -197,15 +206,24 @@ func (r *Router) Close() error {
 var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
 
 // Do sends a request where its class belongs and waits for the answer. The
-// caller must not modify req afterwards. If a server answered, Do returns its
+// caller must not modify req afterwards, nor the reply, which a cache may share. If a server answered, Do returns its
 // reply even with an error, so that a stale NotFound can be told from a sure one.
 //
 // A change that names no session moves on if its session, or its lock epoch, has ended.
-// One that finds its name reserved waits for that to end. A Create without an inode
+// One that finds its name reserved, or its directory held, waits for that to end. A Create without an inode
 // number is given one.
 func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	if req.Class() == wire.Read {
+		return r.read(ctx, req, false)
+	}
 	reply, err := r.Start(ctx, req).Wait(ctx)
 	if req.Session == 0 && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)) {
+		reply, err = r.Start(ctx, req).Wait(ctx)
+	}
+	for ended := 0; errors.Is(err, wire.Held) && ended < maxHoldsEnded; ended++ {
+		if err := r.endHold(ctx, req.Caller, reply); err != nil {
+			return nil, err
+		}
 		reply, err = r.Start(ctx, req).Wait(ctx)
 	}
 	for waited := time.Duration(0); errors.Is(err, wire.Reserved) && waited < reservedLimit; waited += reservedPause {
@@ -235,10 +253,12 @@ func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
 // DoBeforeChange is Do for a read that says what a change is to be made to. A stale answer
 // could lead it to the wrong file. So it waits for a current one, or fails as the change would.
 func (r *Router) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
-	c := r.newCall(read)
-	c.current = true
-	r.startQuery(c)
-	return c.Wait(ctx)
+	return r.read(ctx, read, true)
+}
+
+// DoAfresh is Do for a read that a server must answer, as it is about where copies are.
+func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
+	return r.query(ctx, read, false)
 }
 
 // Ask sends a request to the named server, whatever its role.

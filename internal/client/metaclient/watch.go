@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -103,6 +104,9 @@ func (r *Router) watch(ctx context.Context) {
 		now := time.Now()
 		r.mu.Lock()
 		r.listen(now)
+		if len(r.changes.pending) > 0 {
+			r.cache.Renew(leaseclock.Now())
+		}
 		if now.Sub(swept) >= time.Second {
 			swept = now
 			r.expireQueries(now)

@@ -276,14 +276,19 @@ func (p *primary) finishResigning(now time.Duration) {
 	}
 }
 
-// readLeased reports whether any follower may still be answering reads.
+// readLeased reports whether any follower may still be answering reads, or any client
+// using its cache. It is for a primary that is leaving office.
 func (p *primary) readLeased(now time.Duration) bool {
+	cachesEnd := time.Duration(0)
+	if p.EndCacheLeases != nil {
+		cachesEnd = p.EndCacheLeases(now)
+	}
 	for seat := range p.others().All() {
 		if now < p.peers[seat].leaseEnd {
 			return true
 		}
 	}
-	return false
+	return now < cachesEnd
 }
 
 // stepDown gives the write lease back only if no read lease is left under it. Otherwise a

@@ -77,6 +77,9 @@ type Config struct {
 	Saved *wire.RosterLog
 	Names [roster.Voters]string
 	Log   *slog.Logger
+	// EndCacheLeases, if set, stops the host from granting its clients any more under the
+	// write lease, and returns when those that they still have will be over.
+	EndCacheLeases func(now time.Duration) time.Duration
 }
 
 // ErrDiverged stops a replica whose commits the grid has given up, by a forced

@@ -177,6 +177,15 @@ func (d *Draft) MergeInto(tx Txn) {
 	}
 }
 
+// Writes visits the last write to each key, in no order. The value is nil for a delete and only then.
+func (d *Draft) Writes(visit func(key, value []byte) bool) {
+	for _, w := range d.writes {
+		if !visit(w.key, w.value) {
+			return
+		}
+	}
+}
+
 // Each visits the last write to each key, in order of key. The value is nil for a
 // delete and only then.
 func (d *Draft) Each(visit func(key, value []byte)) {

@@ -12,6 +12,11 @@ func (c *call) getAttr(op *wire.GetAttr) error {
 	if err != nil {
 		return err
 	}
+	if n.isDir() {
+		if err := c.seeEntries(n); err != nil {
+			return err
+		}
+	}
 	if op.Sites {
 		sites, err := catalog.Sites(c.r, c.env.Env, n.ino, n.contents)
 		if err != nil {

@@ -61,6 +61,9 @@ func (c *call) create(op *wire.Create) (result, error) {
 		return result{}, err
 	}
 	n.store(c.tx)
+	if op.Hold {
+		return res, c.hold(p.dir)
+	}
 	return res, nil
 }
 

@@ -58,17 +58,25 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 	case dir.links == 0:
 		return nil, wire.NotFound
 	case string(name) == "..":
+		c.rests.on(wire.InodeSubject(dir.parent))
 		return loadInode(c.r, dir.parent)
 	}
 	value, ok := c.r.Get(entryKey(dir.ino, name))
 	if !ok {
-		return nil, nil
+		return nil, c.seeEntries(dir)
 	}
 	ino, _, err := decodeEntry(value)
 	if err != nil {
 		return nil, err
 	}
-	return loadInode(c.r, ino)
+	n, err := loadInode(c.r, ino)
+	if err == nil {
+		c.rests.onInode(n) // which has this name, unless there are several
+		if n.links > 1 {
+			c.rests.on(wire.EntriesSubject(dir.ino))
+		}
+	}
+	return n, err
 }
 
 // A place is a name in a directory that the caller may search.
@@ -109,72 +117,22 @@ func (c *call) lookup(op *wire.Lookup) error {
 	}
 	c.reply.Attr, err = c.attr(n, c.r.Peek)
 	if err == nil && op.Open && n.kind() == typeFile && c.scopeRights(n.ino)&mayRead != 0 {
-		c.openToo()
+		if opened := c.tryOpen(n); opened != nil {
+			opened.Resolved = c.reply.Resolved
+			c.reply = opened
+		}
 	}
 	return err
 }
 
-// openToo adds what an Open for reading would reply, if that would surely succeed.
-func (c *call) openToo() {
+// tryOpen returns what an Open for reading would reply, if that would surely succeed.
+func (c *call) tryOpen(n *inode) *wire.Reply {
 	opening := *c
-	opening.reply = &wire.Reply{Resolved: c.reply.Resolved}
-	if opening.unlessGuessed(opening.open(&wire.Open{File: c.reply.Attr.Ref(), Read: true})) == nil {
-		c.reply = opening.reply
+	opening.reply = new(wire.Reply)
+	if opening.unlessGuessed(opening.openInode(n, &wire.Open{Read: true})) != nil {
+		return nil
 	}
-}
-
-func (c *call) readDir(op *wire.ReadDir) error {
-	dir, err := c.load(op.GetDir())
-	switch {
-	case err != nil:
-		return err
-	case !dir.isDir():
-		return wire.NotDirectory
-	case len(op.After) > MaxName:
-		return wire.NameTooLong
-	case !c.permits(dir, mayRead) && c.held(dir, op.Held)&mayRead == 0:
-		return wire.AccessDenied
-	}
-	// The count spares a scan over the tombstones of an emptied directory. Peek may
-	// be out of date, so an answer of none is confirmed.
-	if a, err := loadActivity(c.r.Peek, dir.ino); err == nil && a.entries == 0 {
-		if a, err = loadActivity(c.r.Get, dir.ino); err != nil || a.entries == 0 {
-			return err
-		}
-	}
-	limit := MaxPage
-	if op.Limit > 0 && op.Limit < MaxPage {
-		limit = int(op.Limit)
-	}
-	searchable := c.permits(dir, mayExec)
-	first := append(entryKey(dir.ino, op.After), 0)
-	c.r.Scan(first, entryKey(dir.ino+1, nil), func(key, value []byte) bool {
-		if c.reply.More = len(c.reply.Entries) == limit; c.reply.More {
-			return false
-		}
-		entry := &wire.Entry{Name: bytes.Clone(key[keyHead:])}
-		entry.Attr, err = c.entryAttr(value, searchable, op.Attrs)
-		c.reply.Entries = append(c.reply.Entries, entry)
-		return err == nil
-	})
-	return err
-}
-
-func (c *call) entryAttr(value []byte, searchable, whole bool) (*wire.Attr, error) {
-	ino, kind, err := decodeEntry(value)
-	switch {
-	case err != nil:
-		return nil, err
-	case !searchable:
-		return &wire.Attr{Ino: ino, Mode: kind}, nil
-	case !whole:
-		return &wire.Attr{Ino: ino, Mode: kind, Ticket: c.env.Seal.Ticket(c.holder, ino)}, nil
-	}
-	n, err := loadInode(c.r, ino)
-	if err != nil {
-		return nil, err
-	}
-	return c.attr(n, c.r.Peek)
+	return opening.reply
 }
 
 // attach gives n a free name. The caller stores n.

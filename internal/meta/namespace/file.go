@@ -11,6 +11,10 @@ func (c *call) open(op *wire.Open) error {
 	if err != nil {
 		return err
 	}
+	return c.openInode(n, op)
+}
+
+func (c *call) openInode(n *inode, op *wire.Open) error {
 	held := c.held(n, op.Held)
 	res := result{n, showAttr | showGrant | showLayout, rightsOf(op.Read || op.Execute, op.Write)}
 	if res.rights == 0 {

@@ -58,6 +58,7 @@ type inode struct {
 	rdev     uint32           // of a device
 	defaults acl.List         // of a directory
 	revision uint64           // of a directory: see activity
+	heldBy   uint64           // of a directory: the session that has a hold on it, or zero
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -71,6 +72,7 @@ const (
 	hasProject
 	isTrashed
 	isInUse
+	isHeld
 	endOfFlags
 )
 
@@ -88,7 +90,7 @@ func flag(bit uint64, set bool) uint64 {
 func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
-		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse)
+		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -107,6 +109,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.trashed() {
 		w = w.Int(n.deleted - n.ctime).Uint32(n.deletedBy)
+	}
+	if n.heldBy != 0 {
+		w = w.Uint(n.heldBy)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -147,6 +152,9 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 		if n.deleted, n.deletedBy = n.ctime+r.Int(), r.Uint32(); !n.trashed() {
 			r.Fail()
 		}
+	}
+	if flags&isHeld != 0 {
+		n.heldBy = r.Uint()
 	}
 	switch n.kind() {
 	case typeFile:
@@ -191,6 +199,9 @@ func (n *inode) store(tx *quota.Books) {
 // other change to its times.
 func (c *call) touch(n *inode) error {
 	if n.isDir() {
+		if err := c.checkNotHeld(n); err != nil {
+			return err
+		}
 		a, err := loadActivity(c.r.Get, n.ino)
 		if err != nil {
 			return err

@@ -34,6 +34,11 @@ type Env struct {
 	GrantSkew  int64
 	// Lister, if set, answers ListStores more briefly than with the whole table.
 	Lister Lister
+	// Committed is the newest committed record that the keys include. With no epoch,
+	// no answer may be cached.
+	Committed struct{ Epoch, Seq uint64 }
+	// Callbacks, if set, has a say in every change.
+	Callbacks Callbacks
 }
 
 // A Lister fills in the reply to a ListStores that has been allowed.
@@ -108,6 +113,9 @@ type call struct {
 	brief     bool // layouts are to be mere summaries
 	guessed   bool // some decision turned on groups that the caller left out
 	unlocking bool // the session is in the state SessionUnlocking
+
+	ignoreHolds bool
+	rests       *dependencies // nil unless the answer is to be cached
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
@@ -119,19 +127,27 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 			return c, wire.Errorf(wire.Unauthorized, "%s may only list the stores", c.holder)
 		}
 	}
+	c.ignoreHolds = req.GetIgnoreHolds() && req.Class() == wire.Read
+	if c.mayCache(req) {
+		c.rests = new(dependencies)
+		r = accountReads{r, c.rests}
+	}
 	var err error
 	c.who, err = accounts.Resolve(r, env.Peer, req.GetCaller())
 	return c, err
 }
 
 func (c *call) finish(req *wire.Request, err error) *wire.Reply {
-	if err == nil {
-		c.reply.Id = req.GetId()
-		return c.reply
+	reply := c.reply
+	if err != nil {
+		reply = &wire.Reply{Failure: wire.FailureOf(err), LockEpoch: c.reply.LockEpoch}
+		if kind := wire.KindOf(err); kind == wire.NeedsRepair || kind == wire.Held {
+			reply.Attr = c.reply.Attr
+		}
 	}
-	reply := &wire.Reply{Id: req.GetId(), Failure: wire.FailureOf(err), LockEpoch: c.reply.LockEpoch}
-	if wire.KindOf(err) == wire.NeedsRepair {
-		reply.Attr = c.reply.Attr
+	reply.Id, reply.Stale = req.GetId(), c.ignoreHolds
+	if req.Class() == wire.Read && (err == nil || err == wire.NotFound || err == wire.NoAttribute) {
+		reply.Dependencies = c.sealDependencies()
 	}
 	return reply
 }
@@ -192,6 +208,8 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return c.create(op.Create)
 	case *wire.Request_Reserve:
 		return c.reserve(op.Reserve)
+	case *wire.Request_EndHold:
+		return result{}, c.endHold(op.EndHold)
 	case *wire.Request_Link:
 		return c.link(op.Link)
 	case *wire.Request_Remove:

@@ -118,7 +118,7 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 		// A first attempt that failed can safely run again. Once there has been a
 		// retry, an earlier copy may still be on its way, and must fail too.
 		kind := wire.KindOf(err)
-		if !req.Retry || kind == wire.NeedsCopy || kind == wire.NeedsRepair {
+		if !req.Retry || kind == wire.NeedsCopy || kind == wire.NeedsRepair || kind == wire.Held || kind == wire.Recalling {
 			return err
 		}
 		o = outcome{id: req.Id, failure: uint32(kind) + 1}
@@ -141,7 +141,10 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 		if res.file != nil {
 			o.ino, o.generation, o.size = res.file.ino, res.file.contents.Generation, res.file.contents.Size
 		}
-		return c.present(res, req)
+		if err := c.present(res, req); err != nil {
+			return err
+		}
+		return c.recallFirst(tx)
 	})
 	return o, err
 }

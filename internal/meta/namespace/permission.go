@@ -130,7 +130,11 @@ func (c *call) load(ref *wire.Ref) (*inode, error) {
 	if err := c.checkTicket(ref); err != nil {
 		return nil, err
 	}
-	return loadInode(c.r, ref.Ino)
+	n, err := loadInode(c.r, ref.Ino)
+	if err == nil {
+		c.rests.onInode(n)
+	}
+	return n, err
 }
 
 // grant seals rights to an inode's contents, or with ino zero, to uploads for

@@ -114,6 +114,8 @@ func (c *call) inScope(req *wire.Request) bool {
 	case *wire.Request_QuotaQuery:
 		q := op.QuotaQuery.GetQuestion()
 		return q == wire.QuotaQuery_USERS || q == wire.QuotaQuery_GROUPS || q != wire.QuotaQuery_PROJECTS && sees(op.QuotaQuery.File)
+	case *wire.Request_EndHold:
+		return sees(op.EndHold.GetDir())
 	case *wire.Request_ReadLink:
 		return sees(op.ReadLink.GetFile())
 	case *wire.Request_Access:

@@ -18,6 +18,7 @@ import (
 //
 // See journal/checkpoints-for-stale-reads.md.
 func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.Reply {
+	req = pastHolds(req)
 	reply := Read(states[0], env, req)
 	f := fallback{latest: states[0], older: states[1:], site: site, env: env, req: req}
 	switch {
@@ -33,6 +34,11 @@ func ReadStale(states []kv.Reader, site int, env Env, req *wire.Request) *wire.R
 	}
 	reply.Stale = true
 	return reply
+}
+
+// pastHolds returns a read as a site that can recall nothing must answer it.
+func pastHolds(req *wire.Request) *wire.Request {
+	return &wire.Request{Id: req.Id, Session: req.Session, Secret: req.Secret, Caller: req.Caller, IgnoreHolds: true, Op: req.Op}
 }
 
 // A fallback finds older generations for one request.
@@ -91,7 +97,7 @@ func (f fallback) replaceEntries(entries []*wire.Entry) {
 // Each is an ordinary request, and passes that state's own checks of permission.
 func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open bool) []*wire.Request {
 	lookup := func(from *wire.Ref, names [][]byte) *wire.Request {
-		return &wire.Request{Caller: f.req.Caller, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: from, Names: names, Open: open}}}
+		return &wire.Request{Caller: f.req.Caller, IgnoreHolds: true, Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: from, Names: names, Open: open}}}
 	}
 	tries := []*wire.Request{lookup(dir, names)}
 	// The directory may itself have been replaced.

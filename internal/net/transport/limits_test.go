@@ -15,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// sink answers each batch, until one has a recall: then it stops reading.
+// sink answers each batch, until one says AtWork: then it stops reading.
 type sink struct{ wire.UnimplementedMetaServer }
 
 func (sink) Calls(s wire.Meta_CallsServer) error {
@@ -24,7 +24,7 @@ func (sink) Calls(s wire.Meta_CallsServer) error {
 		if err != nil {
 			return err
 		}
-		if s.Send(&wire.Replies{}); batch.Recalled != 0 {
+		if s.Send(&wire.Replies{}); batch.AtWork {
 			<-s.Context().Done()
 		}
 	}
@@ -86,7 +86,7 @@ func TestBytesThatNobodyReadsCutOffOnlyTheirAccount(t *testing.T) {
 		}
 		hangUp()
 	}
-	part.Recalled = 1
+	part.AtWork = true
 	var err error
 	for i := 0; i < 5 && err == nil; i++ {
 		err = exchange(t.Context(), connect("mallory"), part)

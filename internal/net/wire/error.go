@@ -52,6 +52,8 @@ const (
 	CrossProject   // a rename or link between projects that only a copy can stand in for
 	Reserved       // the name is kept for a regular file, for a moment; try again
 	LocksExpired   // the session has lost its locks since the change's lock epoch; nothing was changed
+	Held           // another client holds the directory, and nothing was changed; send EndHold
+	Recalling      // never leaves the primary: the change has been put aside until callbacks are released
 )
 
 var kinds = [...]struct {
@@ -95,6 +97,8 @@ var kinds = [...]struct {
 	CrossProject:   {"not in the same project", syscall.EXDEV},
 	Reserved:       {"another client is creating the name", syscall.EBUSY},
 	LocksExpired:   {"locks expired", syscall.EIO},
+	Held:           {"another client holds the directory", syscall.EBUSY},
+	Recalling:      {"the change waits for a recall", syscall.EIO},
 }
 
 func (k Kind) Error() string {

@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32, 0}
+	return file_meta_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Lock_Kind int32
@@ -228,14 +228,14 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{34, 0}
 }
 
-// Requests is a batch. An empty one is a ping, answered with a Standing.
+// Requests is a batch. One with neither requests nor lease is a ping, answered with a Standing.
 type Requests struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	Recalled uint64                 `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"` // the client has obeyed this recall
+	Lease    *LeaseRequest          `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
 	// On a ping: the client is at work, so for 30 s it is to hear of a new standing at
 	// once. Others are told in turn, which among thousands takes up to 2 s.
 	AtWork bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
@@ -283,11 +283,11 @@ func (x *Requests) GetRequests() []*Request {
 	return nil
 }
 
-func (x *Requests) GetRecalled() uint64 {
+func (x *Requests) GetLease() *LeaseRequest {
 	if x != nil {
-		return x.Recalled
+		return x.Lease
 	}
-	return 0
+	return nil
 }
 
 func (x *Requests) GetAtWork() bool {
@@ -308,7 +308,7 @@ type Replies struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`                               // sent first, on every change, and for a ping
-	Recall        uint64                 `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`                                  // if not zero, drop every lease on a path, then send this back
+	Lease         *LeaseReply            `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
 	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
 	LockQuestion  uint64                 `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
 	unknownFields protoimpl.UnknownFields
@@ -359,11 +359,11 @@ func (x *Replies) GetStanding() *Standing {
 	return nil
 }
 
-func (x *Replies) GetRecall() uint64 {
+func (x *Replies) GetLease() *LeaseReply {
 	if x != nil {
-		return x.Recall
+		return x.Lease
 	}
-	return 0
+	return nil
 }
 
 func (x *Replies) GetStamp() int64 {
@@ -520,7 +520,9 @@ type Request struct {
 	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
 	// For a change: the session's lock epoch, as the client knew it when it last checked that it
 	// had lost no lock. The change fails with LocksExpired if the epoch has moved on.
-	LockEpoch uint64 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
+	LockEpoch   uint64 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
+	ToCache     bool   `protobuf:"varint,100,opt,name=to_cache,json=toCache,proto3" json:"to_cache,omitempty"`             // for a read: the reply is to have its dependencies, if it can be cached
+	IgnoreHolds bool   `protobuf:"varint,101,opt,name=ignore_holds,json=ignoreHolds,proto3" json:"ignore_holds,omitempty"` // for a read: the reply is flagged as stale, and never Held
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -551,6 +553,7 @@ type Request struct {
 	//	*Request_QuotaChange
 	//	*Request_TrashChange
 	//	*Request_Reserve
+	//	*Request_EndHold
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -655,6 +658,20 @@ func (x *Request) GetLockEpoch() uint64 {
 		return x.LockEpoch
 	}
 	return 0
+}
+
+func (x *Request) GetToCache() bool {
+	if x != nil {
+		return x.ToCache
+	}
+	return false
+}
+
+func (x *Request) GetIgnoreHolds() bool {
+	if x != nil {
+		return x.IgnoreHolds
+	}
+	return false
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -916,6 +933,15 @@ func (x *Request) GetReserve() *Reserve {
 	return nil
 }
 
+func (x *Request) GetEndHold() *EndHold {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EndHold); ok {
+			return x.EndHold
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -1106,6 +1132,10 @@ type Request_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,57,opt,name=reserve,proto3,oneof"`
 }
 
+type Request_EndHold struct {
+	EndHold *EndHold `protobuf:"bytes,102,opt,name=end_hold,json=endHold,proto3,oneof"`
+}
+
 type Request_KeepAlive struct {
 	// For the primary, outside any transaction.
 	KeepAlive *KeepAlive `protobuf:"bytes,70,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
@@ -1195,6 +1225,8 @@ func (*Request_QuotaChange) isRequest_Op() {}
 func (*Request_TrashChange) isRequest_Op() {}
 
 func (*Request_Reserve) isRequest_Op() {}
+
+func (*Request_EndHold) isRequest_Op() {}
 
 func (*Request_KeepAlive) isRequest_Op() {}
 
@@ -1310,7 +1342,8 @@ type Reply struct {
 	Quotas        *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Trash         *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
-	LeaseNanos    int64                  `protobuf:"varint,30,opt,name=lease_nanos,json=leaseNanos,proto3" json:"lease_nanos,omitempty"`
+	Dependencies  *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
+	CachedFor     int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"` // never from a server: the nanoseconds since a cached reply was asked for
 	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1521,9 +1554,16 @@ func (x *Reply) GetStatus() *Status {
 	return nil
 }
 
-func (x *Reply) GetLeaseNanos() int64 {
+func (x *Reply) GetDependencies() *Dependencies {
 	if x != nil {
-		return x.LeaseNanos
+		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *Reply) GetCachedFor() int64 {
+	if x != nil {
+		return x.CachedFor
 	}
 	return 0
 }
@@ -1597,9 +1637,6 @@ type Lookup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Dir   *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
 	Names [][]byte               `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	// If one name leads to a directory, the server may promise in lease_nanos that it
-	// will go on doing so for this caller, unless it sends a recall.
-	Lease bool `protobuf:"varint,10,opt,name=lease,proto3" json:"lease,omitempty"`
 	// If it finds a regular file that the caller may read, the reply is also that of
 	// an Open for reading.
 	Open          bool `protobuf:"varint,11,opt,name=open,proto3" json:"open,omitempty"`
@@ -1649,13 +1686,6 @@ func (x *Lookup) GetNames() [][]byte {
 		return x.Names
 	}
 	return nil
-}
-
-func (x *Lookup) GetLease() bool {
-	if x != nil {
-		return x.Lease
-	}
-	return false
 }
 
 func (x *Lookup) GetOpen() bool {
@@ -1783,12 +1813,15 @@ func (x *Access) GetNewOwner() *AttrChange {
 
 // ReadDir lists in order of name, without "." and "..". Reply: entries, more.
 type ReadDir struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Attrs         bool                   `protobuf:"varint,4,opt,name=attrs,proto3" json:"attrs,omitempty"` // whole attributes, if the caller may search dir; else ino and type
-	Held          *Grant                 `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`    // from an Open of dir: stands in for the read permission
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Dir   *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	After []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Attrs bool                   `protobuf:"varint,4,opt,name=attrs,proto3" json:"attrs,omitempty"` // whole attributes, if the caller may search dir; else ino and type
+	Held  *Grant                 `protobuf:"bytes,5,opt,name=held,proto3" json:"held,omitempty"`    // from an Open of dir: stands in for the read permission
+	// With attrs: each entry also has what an Open for reading or a ReadLink would give, as far
+	// as the caller may and the reply has room.
+	Open          bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1858,10 +1891,20 @@ func (x *ReadDir) GetHeld() *Grant {
 	return nil
 }
 
+func (x *ReadDir) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Attr          *Attr                  `protobuf:"bytes,2,opt,name=attr,proto3" json:"attr,omitempty"`
+	Layout        *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`
+	Grant         *Grant                 `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+	Target        []byte                 `protobuf:"bytes,5,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1906,6 +1949,27 @@ func (x *Entry) GetName() []byte {
 func (x *Entry) GetAttr() *Attr {
 	if x != nil {
 		return x.Attr
+	}
+	return nil
+}
+
+func (x *Entry) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Entry) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *Entry) GetTarget() []byte {
+	if x != nil {
+		return x.Target
 	}
 	return nil
 }
@@ -2434,8 +2498,11 @@ type Create struct {
 	Save    *Save          `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
 	Replace Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
 	// For a new inode, in this order, after the save. Nobody sees it without them.
-	Change        *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
-	Xattrs        []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // only their name, value and remove are used
+	Change *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
+	Xattrs []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // only their name, value and remove are used
+	// It asks for a hold on the directory. If that is given, the reply has dependencies, and
+	// the directory's names unless it says more.
+	Hold          bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2568,6 +2635,60 @@ func (x *Create) GetXattrs() []*SetXattr {
 	return nil
 }
 
+func (x *Create) GetHold() bool {
+	if x != nil {
+		return x.Hold
+	}
+	return false
+}
+
+// EndHold ends the hold on a directory. While a session has one, it may answer plain creates
+// there before they are committed. Whatever could notice that is refused with Held, and the
+// directory in attr. From any other session, this waits for the holder to commit them.
+type EndHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndHold) Reset() {
+	*x = EndHold{}
+	mi := &file_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndHold) ProtoMessage() {}
+
+func (x *EndHold) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
+func (*EndHold) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *EndHold) GetDir() *Ref {
+	if x != nil {
+		return x.Dir
+	}
+	return nil
+}
+
 // Reserve keeps a free name for a regular file, for a few seconds or until this
 // session creates one there. Reply: attr if the name is taken, or else nothing.
 type Reserve struct {
@@ -2580,7 +2701,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2713,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2726,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reserve) GetDir() *Ref {
@@ -2634,7 +2755,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2767,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2780,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Link) GetFile() *Ref {
@@ -2696,7 +2817,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2708,7 +2829,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2721,7 +2842,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -2759,7 +2880,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2892,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2905,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -2845,7 +2966,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2978,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2991,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -2933,7 +3054,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2945,7 +3066,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2958,7 +3079,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -2989,7 +3110,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3122,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3135,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -3076,7 +3197,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3209,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3222,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -3161,7 +3282,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3294,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3307,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3240,7 +3361,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3373,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3386,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3327,7 +3448,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3460,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3473,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3415,7 +3536,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3427,7 +3548,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3440,7 +3561,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3470,7 +3591,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3603,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3616,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3530,7 +3651,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3663,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3676,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -3576,7 +3697,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3709,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3722,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -3621,7 +3742,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3754,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3767,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3667,7 +3788,7 @@ type Confine struct {
 
 func (x *Confine) Reset() {
 	*x = Confine{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3800,7 @@ func (x *Confine) String() string {
 func (*Confine) ProtoMessage() {}
 
 func (x *Confine) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3813,7 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confine.ProtoReflect.Descriptor instead.
 func (*Confine) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Confine) GetOnlySite() uint32 {
@@ -3711,7 +3832,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3844,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3857,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3750,7 +3871,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3883,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3896,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3790,19 +3911,19 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\x83\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\x9c\x01\n" +
 	"\bRequests\x12.\n" +
-	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12\x1a\n" +
-	"\brecalled\x18\x02 \x01(\x04R\brecalled\x12\x17\n" +
+	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
+	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12\x17\n" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
-	"\x04echo\x18\v \x01(\x03R\x04echo\"\xb9\x01\n" +
+	"\x04echo\x18\v \x01(\x03R\x04echoJ\x04\b\x02\x10\x03\"\xd4\x01\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
-	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12\x16\n" +
-	"\x06recall\x18\x03 \x01(\x04R\x06recall\x12\x14\n" +
+	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12+\n" +
+	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12#\n" +
-	"\rlock_question\x18\x14 \x01(\x04R\flockQuestion\"\x8f\x03\n" +
+	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\x8f\x03\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -3821,7 +3942,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xf1\x10\n" +
+	"\aPRIMARY\x10\x03\"\xe0\x11\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -3833,7 +3954,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06caller\x18\x06 \x01(\v2\x11.twinfs.v1.CallerR\x06caller\x12)\n" +
 	"\x06expect\x18\t \x01(\v2\x11.twinfs.v1.ExpectR\x06expect\x12\x1d\n" +
 	"\n" +
-	"lock_epoch\x18o \x01(\x04R\tlockEpoch\x12+\n" +
+	"lock_epoch\x18o \x01(\x04R\tlockEpoch\x12\x19\n" +
+	"\bto_cache\x18d \x01(\bR\atoCache\x12!\n" +
+	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +
@@ -3867,7 +3990,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eaccount_change\x182 \x01(\v2\x18.twinfs.v1.AccountChangeH\x00R\raccountChange\x12;\n" +
 	"\fquota_change\x187 \x01(\v2\x16.twinfs.v1.QuotaChangeH\x00R\vquotaChange\x12;\n" +
 	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x12.\n" +
-	"\areserve\x189 \x01(\v2\x12.twinfs.v1.ReserveH\x00R\areserve\x125\n" +
+	"\areserve\x189 \x01(\v2\x12.twinfs.v1.ReserveH\x00R\areserve\x12/\n" +
+	"\bend_hold\x18f \x01(\v2\x12.twinfs.v1.EndHoldH\x00R\aendHold\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -3888,7 +4012,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xa9\a\n" +
+	"generation\"\xea\a\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -3917,37 +4041,41 @@ const file_meta_proto_rawDesc = "" +
 	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12,\n" +
 	"\x06quotas\x18\x19 \x01(\v2\x14.twinfs.v1.QuotaPageR\x06quotas\x12*\n" +
 	"\x05trash\x18\x1a \x01(\v2\x14.twinfs.v1.TrashPageR\x05trash\x12)\n" +
-	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12\x1f\n" +
-	"\vlease_nanos\x18\x1e \x01(\x03R\n" +
-	"leaseNanos\x12#\n" +
-	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04madeJ\x04\b\x13\x10\x14\":\n" +
+	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
+	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12\x1d\n" +
+	"\n" +
+	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
+	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04madeJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"j\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"Z\n" +
 	"\x06Lookup\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\fR\x05names\x12\x14\n" +
-	"\x05lease\x18\n" +
-	" \x01(\bR\x05lease\x12\x12\n" +
-	"\x04open\x18\v \x01(\bR\x04open\"C\n" +
+	"\x05names\x18\x02 \x03(\fR\x05names\x12\x12\n" +
+	"\x04open\x18\v \x01(\bR\x04openJ\x04\b\n" +
+	"\x10\v\"C\n" +
 	"\aGetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x14\n" +
 	"\x05sites\x18\x02 \x01(\bR\x05sites\"t\n" +
 	"\x06Access\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04mask\x18\x02 \x01(\rR\x04mask\x122\n" +
-	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\x93\x01\n" +
+	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\xa7\x01\n" +
 	"\aReadDir\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05attrs\x18\x04 \x01(\bR\x05attrs\x12$\n" +
-	"\x04held\x18\x05 \x01(\v2\x10.twinfs.v1.GrantR\x04held\"@\n" +
+	"\x04held\x18\x05 \x01(\v2\x10.twinfs.v1.GrantR\x04held\x12\x12\n" +
+	"\x04open\x18\x06 \x01(\bR\x04open\"\xab\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
-	"\x04attr\x18\x02 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\".\n" +
+	"\x04attr\x18\x02 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12)\n" +
+	"\x06layout\x18\x03 \x01(\v2\x11.twinfs.v1.LayoutR\x06layout\x12&\n" +
+	"\x05grant\x18\x04 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\fR\x06target\".\n" +
 	"\bReadLink\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\"\xa8\x01\n" +
 	"\x04Open\x12\"\n" +
@@ -3975,7 +4103,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
-	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xdb\x03\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xef\x03\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -3991,12 +4119,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x123\n" +
 	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
-	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\"/\n" +
+	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12\x12\n" +
+	"\x04hold\x18d \x01(\bR\x04hold\"/\n" +
 	"\aReplace\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
 	"\n" +
-	"\x06UNLINK\x10\x02J\x04\b\x14\x10\x15\"?\n" +
+	"\x06UNLINK\x10\x02J\x04\b\x14\x10\x15\"+\n" +
+	"\aEndHold\x12 \n" +
+	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\"?\n" +
 	"\aReserve\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"`\n" +
@@ -4120,7 +4251,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
 	(Create_Replace)(0),   // 1: twinfs.v1.Create.Replace
@@ -4149,154 +4280,165 @@ var file_meta_proto_goTypes = []any{
 	(*KeepAlive)(nil),     // 24: twinfs.v1.KeepAlive
 	(*Hold)(nil),          // 25: twinfs.v1.Hold
 	(*Create)(nil),        // 26: twinfs.v1.Create
-	(*Reserve)(nil),       // 27: twinfs.v1.Reserve
-	(*Link)(nil),          // 28: twinfs.v1.Link
-	(*Remove)(nil),        // 29: twinfs.v1.Remove
-	(*Rename)(nil),        // 30: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 31: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 32: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 33: twinfs.v1.SetXattr
-	(*Save)(nil),          // 34: twinfs.v1.Save
-	(*Upload)(nil),        // 35: twinfs.v1.Upload
-	(*Edit)(nil),          // 36: twinfs.v1.Edit
-	(*Lock)(nil),          // 37: twinfs.v1.Lock
-	(*TestLock)(nil),      // 38: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 39: twinfs.v1.SetLock
-	(*AskHolder)(nil),     // 40: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),  // 41: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),    // 42: twinfs.v1.Switchover
-	(*Confine)(nil),       // 43: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 44: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 45: twinfs.v1.Promote
-	(*Position)(nil),      // 46: twinfs.v1.Position
-	(*Caller)(nil),        // 47: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 48: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 49: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 50: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 51: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 52: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 53: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 54: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 55: twinfs.v1.Ref
-	(*Failure)(nil),       // 56: twinfs.v1.Failure
-	(*Attr)(nil),          // 57: twinfs.v1.Attr
-	(*Layout)(nil),        // 58: twinfs.v1.Layout
-	(*Grant)(nil),         // 59: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 60: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 61: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 62: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 63: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 64: twinfs.v1.TrashPage
-	(*Status)(nil),        // 65: twinfs.v1.Status
-	(*BlobID)(nil),        // 66: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 67: twinfs.v1.Receipt
+	(*EndHold)(nil),       // 27: twinfs.v1.EndHold
+	(*Reserve)(nil),       // 28: twinfs.v1.Reserve
+	(*Link)(nil),          // 29: twinfs.v1.Link
+	(*Remove)(nil),        // 30: twinfs.v1.Remove
+	(*Rename)(nil),        // 31: twinfs.v1.Rename
+	(*AttrChange)(nil),    // 32: twinfs.v1.AttrChange
+	(*SetAttr)(nil),       // 33: twinfs.v1.SetAttr
+	(*SetXattr)(nil),      // 34: twinfs.v1.SetXattr
+	(*Save)(nil),          // 35: twinfs.v1.Save
+	(*Upload)(nil),        // 36: twinfs.v1.Upload
+	(*Edit)(nil),          // 37: twinfs.v1.Edit
+	(*Lock)(nil),          // 38: twinfs.v1.Lock
+	(*TestLock)(nil),      // 39: twinfs.v1.TestLock
+	(*SetLock)(nil),       // 40: twinfs.v1.SetLock
+	(*AskHolder)(nil),     // 41: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),  // 42: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),    // 43: twinfs.v1.Switchover
+	(*Confine)(nil),       // 44: twinfs.v1.Confine
+	(*GetStatus)(nil),     // 45: twinfs.v1.GetStatus
+	(*Promote)(nil),       // 46: twinfs.v1.Promote
+	(*LeaseRequest)(nil),  // 47: twinfs.v1.LeaseRequest
+	(*LeaseReply)(nil),    // 48: twinfs.v1.LeaseReply
+	(*Position)(nil),      // 49: twinfs.v1.Position
+	(*Caller)(nil),        // 50: twinfs.v1.Caller
+	(*AccountQuery)(nil),  // 51: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),    // 52: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),    // 53: twinfs.v1.TrashQuery
+	(*AccountChange)(nil), // 54: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),   // 55: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),   // 56: twinfs.v1.TrashChange
+	(*Upkeep)(nil),        // 57: twinfs.v1.Upkeep
+	(*Ref)(nil),           // 58: twinfs.v1.Ref
+	(*Failure)(nil),       // 59: twinfs.v1.Failure
+	(*Attr)(nil),          // 60: twinfs.v1.Attr
+	(*Layout)(nil),        // 61: twinfs.v1.Layout
+	(*Grant)(nil),         // 62: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 63: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),  // 64: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),   // 65: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),     // 66: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),     // 67: twinfs.v1.TrashPage
+	(*Status)(nil),        // 68: twinfs.v1.Status
+	(*Dependencies)(nil),  // 69: twinfs.v1.Dependencies
+	(*BlobID)(nil),        // 70: twinfs.v1.BlobID
+	(*Receipt)(nil),       // 71: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
-	7,  // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	9,  // 1: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
-	6,  // 2: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
-	0,  // 3: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	46, // 4: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	47, // 5: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	8,  // 6: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	11, // 7: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	12, // 8: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	13, // 9: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	14, // 10: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	16, // 11: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	17, // 12: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	18, // 13: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	19, // 14: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	38, // 15: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	20, // 16: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	48, // 17: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	49, // 18: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	50, // 19: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	21, // 20: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23, // 21: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22, // 22: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26, // 23: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	28, // 24: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	29, // 25: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	30, // 26: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	32, // 27: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	33, // 28: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	34, // 29: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	39, // 30: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	51, // 31: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	52, // 32: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	53, // 33: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	27, // 34: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	24, // 35: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	54, // 36: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	42, // 37: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	43, // 38: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	40, // 39: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	44, // 40: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	45, // 41: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	41, // 42: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	55, // 43: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	56, // 44: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	57, // 45: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	58, // 46: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	59, // 47: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15, // 48: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	37, // 49: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	60, // 50: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	61, // 51: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	62, // 52: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	63, // 53: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	64, // 54: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	65, // 55: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	10, // 56: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	55, // 57: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	55, // 58: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	55, // 59: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	31, // 60: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	55, // 61: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	59, // 62: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	57, // 63: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	55, // 64: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	55, // 65: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	59, // 66: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	55, // 67: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	55, // 68: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25, // 69: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	55, // 70: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	34, // 71: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,  // 72: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	31, // 73: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	33, // 74: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	55, // 75: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	55, // 76: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	55, // 77: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	55, // 78: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	55, // 79: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	55, // 80: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	55, // 81: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	31, // 82: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	55, // 83: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	55, // 84: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	59, // 85: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	35, // 86: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	36, // 87: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	31, // 88: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	66, // 89: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	67, // 90: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,  // 91: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,  // 92: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	55, // 93: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	37, // 94: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	55, // 95: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	37, // 96: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	59, // 97: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,  // 98: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,  // 99: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	99, // [99:100] is the sub-list for method output_type
-	98, // [98:99] is the sub-list for method input_type
-	98, // [98:98] is the sub-list for extension type_name
-	98, // [98:98] is the sub-list for extension extendee
-	0,  // [0:98] is the sub-list for field type_name
+	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
+	47,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	9,   // 2: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	6,   // 3: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
+	48,  // 4: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	0,   // 5: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
+	49,  // 6: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	50,  // 7: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	8,   // 8: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	11,  // 9: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	12,  // 10: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	13,  // 11: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	14,  // 12: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	16,  // 13: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	17,  // 14: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	18,  // 15: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	19,  // 16: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	39,  // 17: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	20,  // 18: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	51,  // 19: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	52,  // 20: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	53,  // 21: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	21,  // 22: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23,  // 23: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22,  // 24: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26,  // 25: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29,  // 26: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	30,  // 27: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	31,  // 28: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	33,  // 29: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	34,  // 30: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	35,  // 31: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	40,  // 32: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	54,  // 33: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	55,  // 34: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	56,  // 35: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	28,  // 36: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	27,  // 37: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	24,  // 38: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	57,  // 39: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	43,  // 40: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	44,  // 41: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	41,  // 42: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	45,  // 43: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	46,  // 44: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	42,  // 45: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	58,  // 46: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	59,  // 47: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	60,  // 48: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	61,  // 49: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	62,  // 50: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 51: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	38,  // 52: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	63,  // 53: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	64,  // 54: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	65,  // 55: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	66,  // 56: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	67,  // 57: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	68,  // 58: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	69,  // 59: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	10,  // 60: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	58,  // 61: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	58,  // 62: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	58,  // 63: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	32,  // 64: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	58,  // 65: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	62,  // 66: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	60,  // 67: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	61,  // 68: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	62,  // 69: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	58,  // 70: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	58,  // 71: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	62,  // 72: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	58,  // 73: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	58,  // 74: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 75: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	58,  // 76: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	35,  // 77: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 78: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32,  // 79: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	34,  // 80: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	58,  // 81: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	58,  // 82: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	58,  // 83: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	58,  // 84: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	58,  // 85: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	58,  // 86: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	58,  // 87: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	58,  // 88: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32,  // 89: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	58,  // 90: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	58,  // 91: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	62,  // 92: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	36,  // 93: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	37,  // 94: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32,  // 95: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	70,  // 96: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	71,  // 97: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 98: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 99: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	58,  // 100: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	38,  // 101: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	58,  // 102: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	38,  // 103: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	62,  // 104: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 105: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 106: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	106, // [106:107] is the sub-list for method output_type
+	105, // [105:106] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4306,6 +4448,7 @@ func file_meta_proto_init() {
 	}
 	file_types_proto_init()
 	file_accounts_proto_init()
+	file_leases_proto_init()
 	file_quota_proto_init()
 	file_upkeep_proto_init()
 	file_status_proto_init()
@@ -4338,6 +4481,7 @@ func file_meta_proto_init() {
 		(*Request_QuotaChange)(nil),
 		(*Request_TrashChange)(nil),
 		(*Request_Reserve)(nil),
+		(*Request_EndHold)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
@@ -4347,15 +4491,15 @@ func file_meta_proto_init() {
 		(*Request_Promote)(nil),
 		(*Request_AnswerHolder)(nil),
 	}
-	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,7 +25,7 @@ func (m *Requests) CloneVT() *Requests {
 		return (*Requests)(nil)
 	}
 	r := new(Requests)
-	r.Recalled = m.Recalled
+	r.Lease = m.Lease.CloneVT()
 	r.AtWork = m.AtWork
 	r.Echo = m.Echo
 	if rhs := m.Requests; rhs != nil {
@@ -52,7 +52,7 @@ func (m *Replies) CloneVT() *Replies {
 	}
 	r := new(Replies)
 	r.Standing = m.Standing.CloneVT()
-	r.Recall = m.Recall
+	r.Lease = m.Lease.CloneVT()
 	r.Stamp = m.Stamp
 	r.LockQuestion = m.LockQuestion
 	if rhs := m.Replies; rhs != nil {
@@ -114,6 +114,8 @@ func (m *Request) CloneVT() *Request {
 	r.Caller = m.Caller.CloneVT()
 	r.Expect = m.Expect.CloneVT()
 	r.LockEpoch = m.LockEpoch
+	r.ToCache = m.ToCache
+	r.IgnoreHolds = m.IgnoreHolds
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -380,6 +382,15 @@ func (m *Request_Reserve) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_EndHold) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_EndHold)(nil)
+	}
+	r := new(Request_EndHold)
+	r.EndHold = m.EndHold.CloneVT()
+	return r
+}
+
 func (m *Request_KeepAlive) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_KeepAlive)(nil)
@@ -502,7 +513,8 @@ func (m *Reply) CloneVT() *Reply {
 	r.Quotas = m.Quotas.CloneVT()
 	r.Trash = m.Trash.CloneVT()
 	r.Status = m.Status.CloneVT()
-	r.LeaseNanos = m.LeaseNanos
+	r.Dependencies = m.Dependencies.CloneVT()
+	r.CachedFor = m.CachedFor
 	r.Made = m.Made.CloneVT()
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -567,7 +579,6 @@ func (m *Lookup) CloneVT() *Lookup {
 	}
 	r := new(Lookup)
 	r.Dir = m.Dir.CloneVT()
-	r.Lease = m.Lease
 	r.Open = m.Open
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -635,6 +646,7 @@ func (m *ReadDir) CloneVT() *ReadDir {
 	r.Limit = m.Limit
 	r.Attrs = m.Attrs
 	r.Held = m.Held.CloneVT()
+	r.Open = m.Open
 	if rhs := m.After; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -657,10 +669,17 @@ func (m *Entry) CloneVT() *Entry {
 	}
 	r := new(Entry)
 	r.Attr = m.Attr.CloneVT()
+	r.Layout = m.Layout.CloneVT()
+	r.Grant = m.Grant.CloneVT()
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Name = tmpBytes
+	}
+	if rhs := m.Target; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Target = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -875,6 +894,7 @@ func (m *Create) CloneVT() *Create {
 	r.Save = m.Save.CloneVT()
 	r.Replace = m.Replace
 	r.Change = m.Change.CloneVT()
+	r.Hold = m.Hold
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -900,6 +920,23 @@ func (m *Create) CloneVT() *Create {
 }
 
 func (m *Create) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *EndHold) CloneVT() *EndHold {
+	if m == nil {
+		return (*EndHold)(nil)
+	}
+	r := new(EndHold)
+	r.Dir = m.Dir.CloneVT()
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *EndHold) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1361,7 +1398,7 @@ func (this *Requests) EqualVT(that *Requests) bool {
 			}
 		}
 	}
-	if this.Recalled != that.Recalled {
+	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
 	if this.AtWork != that.AtWork {
@@ -1406,10 +1443,10 @@ func (this *Replies) EqualVT(that *Replies) bool {
 	if !this.Standing.EqualVT(that.Standing) {
 		return false
 	}
-	if this.Recall != that.Recall {
+	if this.Stamp != that.Stamp {
 		return false
 	}
-	if this.Stamp != that.Stamp {
+	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
 	if this.LockQuestion != that.LockQuestion {
@@ -1512,6 +1549,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.Expect.EqualVT(that.Expect) {
+		return false
+	}
+	if this.ToCache != that.ToCache {
+		return false
+	}
+	if this.IgnoreHolds != that.IgnoreHolds {
 		return false
 	}
 	if this.LockEpoch != that.LockEpoch {
@@ -2427,6 +2470,31 @@ func (this *Request_AnswerHolder) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_EndHold) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_EndHold)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EndHold, that.EndHold; p != q {
+		if p == nil {
+			p = &EndHold{}
+		}
+		if q == nil {
+			q = &EndHold{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Expect) EqualVT(that *Expect) bool {
 	if this == that {
 		return true
@@ -2558,9 +2626,6 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Trash.EqualVT(that.Trash) {
 		return false
 	}
-	if this.LeaseNanos != that.LeaseNanos {
-		return false
-	}
 	if this.Edition != that.Edition {
 		return false
 	}
@@ -2571,6 +2636,12 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.InodeRange != that.InodeRange {
+		return false
+	}
+	if !this.Dependencies.EqualVT(that.Dependencies) {
+		return false
+	}
+	if this.CachedFor != that.CachedFor {
 		return false
 	}
 	if this.LockEpoch != that.LockEpoch {
@@ -2625,9 +2696,6 @@ func (this *Lookup) EqualVT(that *Lookup) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
-	}
-	if this.Lease != that.Lease {
-		return false
 	}
 	if this.Open != that.Open {
 		return false
@@ -2710,6 +2778,9 @@ func (this *ReadDir) EqualVT(that *ReadDir) bool {
 	if !this.Held.EqualVT(that.Held) {
 		return false
 	}
+	if this.Open != that.Open {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2730,6 +2801,15 @@ func (this *Entry) EqualVT(that *Entry) bool {
 		return false
 	}
 	if !this.Attr.EqualVT(that.Attr) {
+		return false
+	}
+	if !this.Layout.EqualVT(that.Layout) {
+		return false
+	}
+	if !this.Grant.EqualVT(that.Grant) {
+		return false
+	}
+	if string(this.Target) != string(that.Target) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3026,11 +3106,33 @@ func (this *Create) EqualVT(that *Create) bool {
 			}
 		}
 	}
+	if this.Hold != that.Hold {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Create) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Create)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *EndHold) EqualVT(that *EndHold) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.Dir.EqualVT(that.Dir) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *EndHold) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*EndHold)
 	if !ok {
 		return false
 	}
@@ -3616,10 +3718,15 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.Recalled != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recalled))
+	if m.Lease != nil {
+		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x1a
 	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
@@ -3673,15 +3780,20 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.Lease != nil {
+		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.Stamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stamp))
 		i--
 		dAtA[i] = 0x20
-	}
-	if m.Recall != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Recall))
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.Standing != nil {
 		size, err := m.Standing.MarshalToSizedBufferVT(dAtA[:i])
@@ -3872,6 +3984,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.IgnoreHolds {
+		i--
+		if m.IgnoreHolds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ToCache {
+		i--
+		if m.ToCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Expect != nil {
 		size, err := m.Expect.MarshalToSizedBufferVT(dAtA[:i])
@@ -4885,6 +5021,33 @@ func (m *Request_AnswerHolder) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_EndHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_EndHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EndHold != nil {
+		size, err := m.EndHold.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Expect) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4982,6 +5145,25 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.CachedFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CachedFor))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Dependencies != nil {
+		size, err := m.Dependencies.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.InodeRange != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InodeRange))
 		i--
@@ -5016,13 +5198,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc1
-	}
-	if m.LeaseNanos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseNanos))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.Trash != nil {
 		size, err := m.Trash.MarshalToSizedBufferVT(dAtA[:i])
@@ -5317,16 +5492,6 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Lease {
-		i--
-		if m.Lease {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
-	}
 	if len(m.Names) > 0 {
 		for iNdEx := len(m.Names) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Names[iNdEx])
@@ -5492,6 +5657,16 @@ func (m *ReadDir) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Open {
+		i--
+		if m.Open {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Held != nil {
 		size, err := m.Held.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5566,6 +5741,33 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Target) > 0 {
+		i -= len(m.Target)
+		copy(dAtA[i:], m.Target)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Target)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.Grant != nil {
+		size, err := m.Grant.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.Layout != nil {
+		size, err := m.Layout.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.Attr != nil {
 		size, err := m.Attr.MarshalToSizedBufferVT(dAtA[:i])
@@ -6078,6 +6280,18 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Hold {
+		i--
+		if m.Hold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Xattrs) > 0 {
 		for iNdEx := len(m.Xattrs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Xattrs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6184,6 +6398,49 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
 		i--
 		dAtA[i] = 0x12
+	}
+	if m.Dir != nil {
+		size, err := m.Dir.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EndHold) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EndHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *EndHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.Dir != nil {
 		size, err := m.Dir.MarshalToSizedBufferVT(dAtA[:i])
@@ -7334,8 +7591,9 @@ func (m *Requests) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Recalled != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recalled))
+	if m.Lease != nil {
+		l = m.Lease.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AtWork {
 		n += 2
@@ -7363,11 +7621,12 @@ func (m *Replies) SizeVT() (n int) {
 		l = m.Standing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Recall != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Recall))
-	}
 	if m.Stamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stamp))
+	}
+	if m.Lease != nil {
+		l = m.Lease.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LockQuestion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockQuestion))
@@ -7455,6 +7714,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Op.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.ToCache {
+		n += 3
+	}
+	if m.IgnoreHolds {
+		n += 3
 	}
 	if m.LockEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
@@ -7967,6 +8232,20 @@ func (m *Request_AnswerHolder) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_EndHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EndHold != nil {
+		l = m.EndHold.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Expect) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8081,9 +8360,6 @@ func (m *Reply) SizeVT() (n int) {
 		l = m.Trash.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LeaseNanos != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseNanos))
-	}
 	if m.Edition != 0 {
 		n += 10
 	}
@@ -8095,6 +8371,13 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.InodeRange != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InodeRange))
+	}
+	if m.Dependencies != nil {
+		l = m.Dependencies.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CachedFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CachedFor))
 	}
 	if m.LockEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
@@ -8134,9 +8417,6 @@ func (m *Lookup) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Lease {
-		n += 2
 	}
 	if m.Open {
 		n += 2
@@ -8207,6 +8487,9 @@ func (m *ReadDir) SizeVT() (n int) {
 		l = m.Held.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Open {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8223,6 +8506,18 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Attr != nil {
 		l = m.Attr.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Layout != nil {
+		l = m.Layout.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Grant != nil {
+		l = m.Grant.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Target)
+	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -8441,6 +8736,23 @@ func (m *Create) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Hold {
+		n += 3
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *EndHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Dir != nil {
+		l = m.Dir.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8924,11 +9236,11 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recalled", wireType)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
 			}
-			m.Recalled = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8938,11 +9250,28 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Recalled |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lease == nil {
+				m.Lease = &LeaseRequest{}
+			}
+			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AtWork", wireType)
@@ -9103,25 +9432,6 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Recall", wireType)
-			}
-			m.Recall = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Recall |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stamp", wireType)
@@ -9141,6 +9451,42 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lease == nil {
+				m.Lease = &LeaseReply{}
+			}
+			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockQuestion", wireType)
@@ -11160,6 +11506,87 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_AnswerHolder{AnswerHolder: v}
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToCache = bool(v != 0)
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoreHolds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoreHolds = bool(v != 0)
+		case 102:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndHold", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_EndHold); ok {
+				if err := oneof.EndHold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EndHold{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_EndHold{EndHold: v}
+			}
+			iNdEx = postIndex
 		case 111:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)
@@ -12036,25 +12463,6 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaseNanos", wireType)
-			}
-			m.LeaseNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaseNanos |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 40:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Edition", wireType)
@@ -12110,6 +12518,61 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InodeRange |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dependencies", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dependencies == nil {
+				m.Dependencies = &Dependencies{}
+			}
+			if err := m.Dependencies.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedFor", wireType)
+			}
+			m.CachedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CachedFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12341,26 +12804,6 @@ func (m *Lookup) UnmarshalVT(dAtA []byte) error {
 			m.Names = append(m.Names, make([]byte, postIndex-iNdEx))
 			copy(m.Names[len(m.Names)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lease", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Lease = bool(v != 0)
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
@@ -12826,6 +13269,26 @@ func (m *ReadDir) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Open = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12945,6 +13408,112 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Attr.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Layout", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Layout == nil {
+				m.Layout = &Layout{}
+			}
+			if err := m.Layout.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Grant", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Grant == nil {
+				m.Grant = &Grant{}
+			}
+			if err := m.Grant.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Target", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Target = append(m.Target[:0], dAtA[iNdEx:postIndex]...)
+			if m.Target == nil {
+				m.Target = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -14274,6 +14843,113 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Xattrs = append(m.Xattrs, &SetXattr{})
 			if err := m.Xattrs[len(m.Xattrs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Hold = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EndHold) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EndHold: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EndHold: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dir", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dir == nil {
+				m.Dir = &Ref{}
+			}
+			if err := m.Dir.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -16,7 +16,7 @@ import (
 )
 
 // A gate is a directory that one keeper opens and shuts with chmod. Mounts look for a
-// name two steps below it, which their leases on paths let them do without asking. No
+// name two steps below it, which their caches let them do without asking. No
 // lease may take anyone through a gate that has been shut.
 const (
 	gateOpen, gateShut = 0, 1 // as a Call's value

@@ -152,7 +152,7 @@ func (r *run) dial(name, site string) (*Front, error) {
 		return nil, err
 	}
 	r.logs = append(r.logs, log)
-	c, err := client.Dial(r.ctx, r.grid.Path(), client.Options{Site: site, Log: slog.New(slog.NewTextHandler(log, nil))})
+	c, err := client.Dial(r.ctx, r.grid.Path(), client.Options{Site: site, MetadataCacheBytes: 1 << 20, Log: slog.New(slog.NewTextHandler(log, nil))})
 	if err != nil {
 		return nil, err
 	}

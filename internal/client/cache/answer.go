@@ -1,0 +1,129 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+var (
+	notFound    = &wire.Reply{Failure: wire.FailureOf(wire.NotFound)}
+	noAttribute = &wire.Reply{Failure: wire.FailureOf(wire.NoAttribute)}
+)
+
+// Answer returns what a server would answer to a read, or nil if the cache cannot tell.
+// The reply must not be changed.
+func (c *Cache) Answer(now time.Time, req *wire.Request) *wire.Reply {
+	k := keyOf(req)
+	if k.question == 0 {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.use(now) {
+		if reply := c.answer(now, k, req); reply != nil {
+			c.stats.Hits++
+			return reply
+		}
+	}
+	c.stats.Misses++
+	return nil
+}
+
+func (c *Cache) answer(now time.Time, k key, req *wire.Request) *wire.Reply {
+	for _, who := range [...]person{k.who, k.who.whateverGroups()} {
+		if it := c.items[key{who, k.question, k.ino, k.detail}]; c.usable(it) {
+			return it.repeat(now, req)
+		}
+		if k.question == lookup && len(req.GetLookup().Names) == 1 {
+			if reply := c.search(directory{who, k.ino}, req.GetLookup().Names[0]); reply != nil {
+				return reply
+			}
+		}
+	}
+	for _, m := range c.inodes[k.ino] {
+		if k.who.mayUse(m.key.who) && c.usable(m.item) && m.covers() {
+			if reply := m.infer(now, k); reply != nil {
+				return reply
+			}
+		}
+	}
+	return nil
+}
+
+// repeat answers the very question that the item is for.
+func (it *item) repeat(now time.Time, req *wire.Request) *wire.Reply {
+	switch op := req.GetReadDir(); {
+	case it.key.question == open, it.key.question == execute:
+		return it.opened(now, &wire.Entry{Attr: it.reply.Attr, Layout: it.reply.Layout, Grant: it.reply.Grant})
+	case op.GetLimit() != 0 && int(op.Limit) < len(it.entries):
+		return nil
+	case op.GetAttrs() && slices.ContainsFunc(it.entries, func(e *wire.Entry) bool {
+		return !mention{it, e}.coversTimes()
+	}):
+		return nil
+	}
+	return it.reply
+}
+
+// opened says how old the grant is, since stores honour it only for a time.
+func (it *item) opened(now time.Time, e *wire.Entry) *wire.Reply {
+	return &wire.Reply{Attr: e.Attr, Layout: e.Layout, Grant: e.Grant, CachedFor: int64(max(now.Sub(it.asked), 1))}
+}
+
+// search answers a look-up from the page of a listing that would have the name.
+func (c *Cache) search(dir directory, name []byte) *wire.Reply {
+	if !plain(name) {
+		return nil
+	}
+	for _, page := range c.pages[dir] {
+		at, found := slices.BinarySearchFunc(page.entries, name, func(e *wire.Entry, name []byte) int { return bytes.Compare(e.Name, name) })
+		within := string(name) > page.key.detail && (at < len(page.entries) || !page.reply.More)
+		switch {
+		case !within || !c.usable(page):
+		case !found:
+			return notFound
+		case mention{page, page.entries[at]}.covers():
+			return &wire.Reply{Attr: page.entries[at].Attr, Resolved: 1}
+		}
+	}
+	return nil
+}
+
+// plain reports whether a name is one that a listing would have, if it existed.
+func plain(name []byte) bool {
+	return len(name) > 0 && len(name) <= wire.MaxName && string(name) != "." && string(name) != ".." && !bytes.ContainsAny(name, "/\x00")
+}
+
+// infer answers a question about an inode from its description.
+func (m mention) infer(now time.Time, k key) *wire.Reply {
+	e := m.entry
+	readable := e.Grant.GetRead()
+	switch {
+	case k.question == getAttr && m.coversTimes():
+		return &wire.Reply{Attr: e.Attr}
+	case k.question == open && readable:
+		return m.opened(now, e)
+	case k.question == access && readable && k.detail == string(rune(syscall.S_IROTH)):
+		return new(wire.Reply)
+	case k.question == readLink && e.Target != nil:
+		return &wire.Reply{Data: e.Target}
+	case k.question == listXattr && !e.Attr.HasXattrs:
+		return new(wire.Reply)
+	case k.question == getXattr && !e.Attr.HasXattrs && needsNoRight(k.detail):
+		return noAttribute
+	}
+	return nil
+}
+
+// needsNoRight reports whether anyone may ask for an extended attribute. Listing tools ask
+// every file for these.
+func needsNoRight(name string) bool {
+	label, isSecurity := strings.CutPrefix(name, "security.")
+	return name == acl.AccessXattr || name == acl.DefaultXattr || isSecurity && label != "" && plain([]byte(name))
+}

@@ -1,0 +1,183 @@
+// Package cache is a client's memory of the metadata servers' answers, and its side of the
+// protocol of callbacks and leases that package leases describes. It does no I/O, and
+// reads no clock.
+//
+// It decides no permissions. An answer is kept for the very caller to whom a server gave
+// it, with the subjects that the server says it rests on. The cache then asks the primary
+// for callbacks on those, as of the record at which the answer was read.
+//
+// Invariants:
+//   - An answer is reused only under a lease, and only while each of its callbacks has been
+//     granted and none has been given up.
+//   - A callback that has been given up never comes back. Another on the same subject is
+//     another object, so an answer that a recall has overtaken cannot be reused.
+//   - An answer relies on a callback only if it is no older than what that was granted on.
+//   - The client's own changes need no care: the primary recalls its callbacks like anyone's.
+//     Releasing them first, as Changing does, only saves time.
+//
+// There is one lock, under which only the functions in Options are called.
+package cache
+
+import (
+	"container/list"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Options configures a Cache.
+type Options struct {
+	Bytes int64 // of answers
+	// Send is called when there is something in the Outbox.
+	Send func()
+	// ClaimLost is called when a Claim may have been lost.
+	ClaimLost func()
+}
+
+// A Cache is safe for concurrent use.
+type Cache struct {
+	o Options
+
+	mu    sync.Mutex
+	epoch uint64 // of the primary that it deals with; zero if there is none
+	lease lease
+	callbacks
+	outbox *wire.LeaseRequest
+
+	items  map[key]*item
+	inodes map[uint64][]mention  // where each inode is described
+	pages  map[directory][]*item // of listings
+	order  list.List             // of items; the next to be evicted is at the back
+	stats  Stats
+}
+
+// Stats are a cache's figures.
+type Stats struct {
+	Hits, Misses, Recalls uint64
+	Bytes                 int64
+	Callbacks             int
+}
+
+// New returns a Cache that has no primary yet.
+func New(o Options) *Cache {
+	c := &Cache{o: o}
+	c.clear()
+	return c
+}
+
+func (c *Cache) clear() {
+	for _, cb := range c.bySubject {
+		cb.state = gone
+	}
+	c.lease = lease{last: c.lease.last}
+	c.callbacks = callbacks{lastAsked: c.lastAsked, bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
+	c.items, c.inodes, c.pages = map[key]*item{}, map[uint64][]mention{}, map[directory][]*item{}
+	c.order.Init()
+	c.outbox, c.stats.Bytes = nil, 0
+}
+
+// Reset forgets everything, and from now on deals with the primary of an epoch, or with
+// none if that is zero. It returns the last word for the primary before, if one is needed.
+func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lease.everAsked || len(c.bySubject) > 0 {
+		surrender = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true}
+	}
+	c.clear()
+	c.epoch = epoch
+	c.o.ClaimLost()
+	return surrender
+}
+
+// say returns the message that is to be sent next.
+func (c *Cache) say() *wire.LeaseRequest {
+	if c.outbox == nil {
+		c.outbox = &wire.LeaseRequest{Epoch: c.epoch}
+		c.o.Send()
+	}
+	return c.outbox
+}
+
+// Outbox takes what is to be sent to the primary, if anything.
+func (c *Cache) Outbox() *wire.LeaseRequest {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	req := c.outbox
+	c.outbox = nil
+	return req
+}
+
+// Receive acts on the primary's word.
+func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if reply.Epoch != c.epoch {
+		return
+	}
+	for _, verdict := range reply.Verdicts {
+		c.settle(now, verdict)
+	}
+	for _, s := range reply.Recalled {
+		c.stats.Recalls++
+		c.giveUp(wire.Subject(s))
+		c.backOff(now, wire.Subject(s))
+	}
+	c.lease.answered(reply)
+	if reply.Revoked {
+		c.clear()
+		c.say().Surrender = true
+		c.o.ClaimLost()
+	}
+}
+
+// Stats returns the cache's figures.
+func (c *Cache) Stats() Stats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	stats := c.stats
+	stats.Callbacks = len(c.bySubject)
+	return stats
+}
+
+// A lease is the cache lease, and the request for its renewal.
+type lease struct {
+	end       time.Time
+	last      uint64    // the number of the last request
+	asked     time.Time // when that was made; zero once it has been answered
+	nextAsk   time.Time
+	everAsked bool
+}
+
+// use reports whether the lease holds, and asks for its renewal in good time. So a client
+// that is not using its cache costs the primary nothing, and holds up nobody.
+func (c *Cache) use(now time.Time) bool {
+	l := &c.lease
+	if c.epoch != 0 && !now.Before(l.nextAsk) {
+		l.last++
+		l.asked, l.nextAsk, l.everAsked = now, now.Add(wire.CacheLease), true
+		c.say().Renewal = l.last
+	}
+	return now.Before(l.end)
+}
+
+func (l *lease) answered(reply *wire.LeaseReply) {
+	if reply.Renewal != l.last || l.asked.IsZero() {
+		return
+	}
+	// It runs from when it was asked for, less an allowance for the clocks' rates.
+	if term := time.Duration(reply.Term); term > 0 {
+		l.end, l.nextAsk = l.asked.Add(term-term/16), l.asked.Add(term*2/5)
+	}
+	l.asked = time.Time{}
+}
+
+// Renew counts as a use of the cache, for a client that has work under a Claim to finish.
+func (c *Cache) Renew(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.claims > 0 {
+		c.use(now)
+	}
+}

@@ -1,0 +1,205 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A subject that is changing gets no callback, so the cache stops asking for a while.
+const (
+	firstBackoff = 125 * time.Millisecond
+	lastBackoff  = 2 * time.Second
+	maxUnsettled = 1 << 14
+)
+
+// callbackState only ever moves to the right: asked, granted, gone.
+type callbackState int
+
+const (
+	asked callbackState = iota
+	granted
+	gone // refused, recalled or released
+)
+
+type callback struct {
+	subject wire.Subject
+	asOf    uint64 // the record since which the subject has not changed, once it is granted
+	state   callbackState
+	users   int  // items and claims; it is released with the last
+	claimed bool // a Claim has rested on it
+
+	misses int // of a directory's entries: look-ups that a listing would have spared
+}
+
+// callbacks are those that the cache has, or has asked for.
+type callbacks struct {
+	bySubject map[wire.Subject]*callback
+	asked     map[uint64][]*callback // by the request that is to settle them
+	lastAsked uint64
+	unsettled map[wire.Subject]backoff
+	claims    int
+}
+
+type backoff struct {
+	until  time.Time
+	length time.Duration
+}
+
+func allGranted(callbacks []*callback) bool {
+	return !slices.ContainsFunc(callbacks, func(cb *callback) bool { return cb.state != granted })
+}
+
+func anyGone(callbacks []*callback) bool {
+	return slices.ContainsFunc(callbacks, func(cb *callback) bool { return cb.state == gone })
+}
+
+func (c *Cache) isUnsettled(now time.Time, s wire.Subject) bool {
+	return now.Before(c.unsettled[s].until)
+}
+
+func (c *Cache) backOff(now time.Time, s wire.Subject) {
+	if len(c.unsettled) >= maxUnsettled {
+		clear(c.unsettled)
+	}
+	b := c.unsettled[s]
+	if now.Sub(b.until) > lastBackoff {
+		b.length = 0
+	}
+	b.length = min(max(2*b.length, firstBackoff), lastBackoff)
+	c.unsettled[s] = backoff{now.Add(b.length), b.length}
+}
+
+// rely returns the callbacks for an answer's common subjects, and those that can be had for
+// the rest. It asks for any that are new. If the answer cannot be cached it returns none.
+func (c *Cache) rely(now time.Time, d *wire.Dependencies) (common []*callback, rest map[wire.Subject]*callback) {
+	if c.epoch == 0 || d.GetAsOf().GetEpoch() != c.epoch || d.Common == 0 || int(d.Common) > len(d.Subjects) {
+		return nil, nil
+	}
+	// A callback that was granted on a later record says nothing of what came before that.
+	tooNew := func(s wire.Subject) bool { return c.bySubject[s] != nil && c.bySubject[s].asOf > d.AsOf.Seq }
+	for _, s := range d.Subjects[:d.Common] {
+		if s := wire.Subject(s); tooNew(s) || c.bySubject[s] == nil && c.isUnsettled(now, s) {
+			return nil, nil
+		}
+	}
+	var wanted []*callback
+	for i, s := range d.Subjects {
+		s := wire.Subject(s)
+		if tooNew(s) || rest[s] != nil {
+			continue
+		}
+		cb := c.bySubject[s]
+		if cb == nil {
+			cb = &callback{subject: s, asOf: d.AsOf.Seq}
+			c.bySubject[s], wanted = cb, append(wanted, cb)
+		}
+		cb.users++
+		switch {
+		case i < int(d.Common):
+			common = append(common, cb)
+		case rest == nil:
+			rest = map[wire.Subject]*callback{s: cb}
+		default:
+			rest[s] = cb
+		}
+	}
+	if len(wanted) > 0 {
+		c.lastAsked++
+		c.asked[c.lastAsked] = wanted
+		c.say().Wanted = append(c.say().Wanted, &wire.CallbackRequest{Id: c.lastAsked, On: d})
+	}
+	return common, rest
+}
+
+func (c *Cache) settle(now time.Time, verdict *wire.CallbackReply) {
+	slices.Sort(verdict.Refused)
+	for _, cb := range c.asked[verdict.Id] {
+		_, refused := slices.BinarySearch(verdict.Refused, uint64(cb.subject))
+		switch {
+		case cb.state == gone:
+		case refused:
+			c.drop(cb)
+			c.backOff(now, cb.subject)
+		default:
+			cb.state = granted
+		}
+	}
+	delete(c.asked, verdict.Id)
+}
+
+// drop ends a callback here. The items that rest on it are cleared away when they are next met.
+func (c *Cache) drop(cb *callback) {
+	cb.state = gone
+	delete(c.bySubject, cb.subject)
+	if cb.claimed {
+		c.o.ClaimLost()
+	}
+}
+
+// giveUp tells the primary that the cache no longer uses a callback, whether or not it had one.
+func (c *Cache) giveUp(s wire.Subject) {
+	if cb := c.bySubject[s]; cb != nil {
+		c.drop(cb)
+	}
+	c.say().Released = append(c.say().Released, uint64(s))
+}
+
+func (c *Cache) stopUsing(cb *callback) {
+	if cb.users--; cb.users == 0 && cb.state != gone {
+		c.giveUp(cb.subject)
+	}
+}
+
+// A Claim is a right that rests on callbacks, such as a hold on a directory.
+type Claim struct {
+	cache *Cache
+	on    []*callback // guarded by the cache's lock; nil once it has been released
+}
+
+// Claim asks for the callbacks that a right rests on. The result may be lost from the start.
+func (c *Cache) Claim(now time.Time, d *wire.Dependencies) *Claim {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.use(now)
+	on, rest := c.rely(now, d)
+	for _, cb := range rest {
+		c.stopUsing(cb)
+	}
+	for _, cb := range on {
+		cb.claimed = true
+	}
+	if on != nil {
+		c.claims++
+	}
+	return &Claim{cache: c, on: on}
+}
+
+// Holds reports whether the right may be used just now.
+func (cl *Claim) Holds(now time.Time) bool {
+	cl.cache.mu.Lock()
+	defer cl.cache.mu.Unlock()
+	return cl.on != nil && allGranted(cl.on) && cl.cache.use(now)
+}
+
+// Lost reports whether the right will never hold again.
+func (cl *Claim) Lost() bool {
+	cl.cache.mu.Lock()
+	defer cl.cache.mu.Unlock()
+	return cl.on == nil || anyGone(cl.on)
+}
+
+// Release gives the right up.
+func (cl *Claim) Release() {
+	c := cl.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, cb := range cl.on {
+		c.stopUsing(cb)
+	}
+	if cl.on != nil {
+		c.claims = max(c.claims-1, 0)
+	}
+	cl.on = nil
+}

@@ -1,0 +1,155 @@
+package cache
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A directory's first visit is fetched in bulk: one listing brings the names, attributes and
+// layouts, and also answers for the names that are absent.
+const (
+	// maxPages is how many pages of one directory are fetched so.
+	maxPages = 32
+	// A page is fetched unasked after this many look-ups have had to go to a server.
+	missesForFirstPage = 2
+	missesForNextPage  = 64
+)
+
+// Widen returns the request to send for a read that the cache could not answer. It may also
+// return a listing that is worth fetching meanwhile, and is to be given to Fill like any answer.
+func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Request) {
+	k := keyOf(req)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if k.question == 0 || c.epoch == 0 {
+		if op := req.GetOpen(); op.GetHeld() != nil {
+			c.doubtLayout(op.File.GetIno())
+		}
+		return req, nil
+	}
+	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Op: req.Op, ToCache: true}
+	dir, entries := directory{k.who, k.ino}, wire.EntriesSubject(k.ino)
+	switch cb := c.bySubject[entries]; {
+	case k.question == readDir && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
+		return req, nil
+	case k.question == readDir:
+		op := req.GetReadDir()
+		wider.Op = &wire.Request_ReadDir{ReadDir: &wire.ReadDir{Dir: op.Dir, After: op.After, Limit: op.Limit, Held: op.Held, Attrs: true, Open: true}}
+	case k.question == lookup && cb != nil && cb.state == granted:
+		op := req.GetLookup()
+		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
+		if cb.misses++; cb.misses%missesForNextPage == missesForFirstPage {
+			listing = c.nextPage(dir, req.Caller, op.Dir)
+		}
+	}
+	return wider, listing
+}
+
+func (c *Cache) livePages(dir directory) []*item {
+	for _, page := range c.pages[dir] {
+		if anyGone(page.restsOn) {
+			c.evict(page)
+		}
+	}
+	return c.pages[dir]
+}
+
+// nextPage returns the request for the first page that the cache lacks, or nil.
+func (c *Cache) nextPage(dir directory, caller *wire.Caller, ref *wire.Ref) *wire.Request {
+	var after []byte
+	c.livePages(dir)
+	for range maxPages {
+		page := c.items[key{dir.who, readDir, dir.ino, string(after)}]
+		switch {
+		case page == nil:
+			list := &wire.ReadDir{Dir: ref, After: after, Attrs: true, Open: true}
+			return &wire.Request{Caller: caller, ToCache: true, Op: &wire.Request_ReadDir{ReadDir: list}}
+		case !page.reply.More || len(page.entries) == 0:
+			return nil
+		}
+		after = page.entries[len(page.entries)-1].Name
+	}
+	return nil
+}
+
+// doubtLayout is for a file whose reader is asking again where its bytes are. Layouts change
+// with no recall, and grants run out, so the next open had better ask too.
+func (c *Cache) doubtLayout(ino uint64) {
+	for _, m := range c.inodes[ino] {
+		if m.key.question == open && c.items[m.key] == m.item {
+			c.evict(m.item)
+		}
+	}
+	for i, m := range c.inodes[ino] {
+		c.inodes[ino][i].entry = &wire.Entry{Attr: m.entry.Attr, Target: m.entry.Target}
+	}
+}
+
+// Changing releases the callbacks that a change is likely to touch, so that the primary
+// need not recall them. It must come before the change is sent.
+func (c *Cache) Changing(now time.Time, req *wire.Request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	who := personOf(req.Caller)
+	switch op := req.Op.(type) {
+	case *wire.Request_Create:
+		c.changingName(now, who, op.Create.GetDir(), nil)
+	case *wire.Request_Reserve:
+		c.changingName(now, who, op.Reserve.GetDir(), nil)
+	case *wire.Request_Link:
+		c.changingInode(now, op.Link.GetFile().GetIno())
+		c.changingName(now, who, op.Link.GetDir(), nil)
+	case *wire.Request_Remove:
+		c.changingName(now, who, op.Remove.GetDir(), op.Remove.GetName())
+	case *wire.Request_Rename:
+		c.changingName(now, who, op.Rename.GetFromDir(), op.Rename.GetFromName())
+		c.changingName(now, who, op.Rename.GetToDir(), op.Rename.GetToName())
+	case *wire.Request_SetAttr:
+		c.changingInode(now, op.SetAttr.GetFile().GetIno())
+	case *wire.Request_SetXattr:
+		c.changingInode(now, op.SetXattr.GetFile().GetIno())
+	case *wire.Request_Save:
+		c.changingInode(now, op.Save.GetFile().GetIno())
+	}
+}
+
+func (c *Cache) changingName(now time.Time, who person, dir *wire.Ref, name []byte) {
+	if name != nil {
+		find := &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir, Names: [][]byte{name}}}}
+		if found := c.answer(now, key{who, lookup, dir.GetIno(), string(name)}, find).GetAttr(); found != nil {
+			c.changingSubject(now, wire.InodeSubject(found.Ino))
+		}
+	}
+	c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
+	c.holdOff(now, wire.EntriesSubject(dir.GetIno()))
+}
+
+func (c *Cache) changingInode(now time.Time, ino uint64) {
+	c.changingSubject(now, wire.InodeSubject(ino))
+	for _, m := range c.inodes[ino] {
+		if a := m.entry.Attr; !isDir(a) && a.Nlink == 1 {
+			if i := slices.IndexFunc(m.restsOn, func(cb *callback) bool { return cb.subject.IsEntries() }); i >= 0 {
+				c.changingSubject(now, m.restsOn[i].subject)
+			}
+		}
+	}
+}
+
+func (c *Cache) changingSubject(now time.Time, s wire.Subject) {
+	if c.bySubject[s] != nil {
+		c.giveUp(s)
+		c.holdOff(now, s)
+	}
+}
+
+// holdOff spares the primary a request that it would refuse.
+func (c *Cache) holdOff(now time.Time, s wire.Subject) {
+	if len(c.unsettled) >= maxUnsettled {
+		clear(c.unsettled)
+	}
+	if b := c.unsettled[s]; b.until.Before(now.Add(firstBackoff)) {
+		c.unsettled[s] = backoff{until: now.Add(firstBackoff)}
+	}
+}

@@ -1,0 +1,216 @@
+package cache
+
+import (
+	"bytes"
+	"container/list"
+	"encoding/binary"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// What memory holds beside an answer's encoded size, roughly.
+	itemOverhead  = 900
+	entryOverhead = 700
+)
+
+// A person is a request's caller, as a key.
+type person struct {
+	named, groupsLeftOut bool
+	uid, gid             uint32
+	groups               string
+}
+
+func personOf(c *wire.Caller) person {
+	var groups []byte
+	for _, gid := range c.GetGroups() {
+		groups = binary.LittleEndian.AppendUint32(groups, gid)
+	}
+	return person{c != nil, c.GetGroupsLeftOut(), c.GetUid(), c.GetGid(), string(groups)}
+}
+
+// whateverGroups returns the person for whom a server answers only what no group could change.
+func (p person) whateverGroups() person { return person{p.named, true, p.uid, p.gid, ""} }
+
+// mayUse reports whether an answer that was given to one person is right for p too.
+func (p person) mayUse(givenTo person) bool { return givenTo == p || givenTo == p.whateverGroups() }
+
+type question byte
+
+const (
+	lookup question = iota + 1
+	getAttr
+	access
+	readDir
+	readLink
+	open
+	execute
+	getXattr
+	listXattr
+)
+
+// A key is a request.
+type key struct {
+	who      person
+	question question
+	ino      uint64
+	detail   string // the names, the mask or the like
+}
+
+// keyOf returns a key with no question for a request that is never answered from a cache.
+func keyOf(req *wire.Request) (k key) {
+	switch op := req.Op.(type) {
+	case *wire.Request_Lookup:
+		// No name has a zero byte, so a server refuses what could be mistaken here.
+		if names := op.Lookup.GetNames(); !slices.ContainsFunc(names, hasZero) && len(names) > 0 {
+			k = key{question: lookup, ino: op.Lookup.GetDir().GetIno(), detail: string(bytes.Join(names, []byte{0}))}
+		}
+	case *wire.Request_GetAttr:
+		if !op.GetAttr.GetSites() { // where the copies are changes with no recall
+			k = key{question: getAttr, ino: op.GetAttr.GetFile().GetIno()}
+		}
+	case *wire.Request_Access:
+		if op.Access.GetNewOwner() == nil && op.Access.GetMask() < 8 {
+			k = key{question: access, ino: op.Access.GetFile().GetIno(), detail: string(rune(op.Access.GetMask()))}
+		}
+	case *wire.Request_ReadDir:
+		k = key{question: readDir, ino: op.ReadDir.GetDir().GetIno(), detail: string(op.ReadDir.GetAfter())}
+	case *wire.Request_ReadLink:
+		k = key{question: readLink, ino: op.ReadLink.GetFile().GetIno()}
+	case *wire.Request_Open:
+		if o := op.Open; o.GetRead() != o.GetExecute() && !o.Write && o.Held == nil && o.From == 0 {
+			k = key{question: open, ino: o.File.GetIno()}
+			if o.Execute {
+				k.question = execute
+			}
+		}
+	case *wire.Request_GetXattr:
+		k = key{question: getXattr, ino: op.GetXattr.GetFile().GetIno(), detail: string(op.GetXattr.GetName())}
+	case *wire.Request_ListXattr:
+		k = key{question: listXattr, ino: op.ListXattr.GetFile().GetIno()}
+	}
+	k.who = personOf(req.Caller)
+	return k
+}
+
+func hasZero(name []byte) bool { return bytes.IndexByte(name, 0) >= 0 }
+
+// An item is one answer.
+type item struct {
+	key   key
+	reply *wire.Reply
+	asked time.Time
+	size  int64
+	place *list.Element
+
+	restsOn []*callback
+	// entries are the inodes that it describes. For a listing, some rest on further callbacks.
+	entries []*wire.Entry
+	further map[wire.Subject]*callback
+}
+
+// A mention is an item's description of an inode.
+type mention struct {
+	*item
+	entry *wire.Entry
+}
+
+// A directory is one person's view of it.
+type directory struct {
+	who person
+	ino uint64
+}
+
+func isDir(a *wire.Attr) bool { return a.GetMode()&syscall.S_IFMT == syscall.S_IFDIR }
+
+func (it *item) has(s wire.Subject) bool {
+	return it.further[s] != nil && it.further[s].state == granted
+}
+
+// covers reports whether the entry's attributes are current, apart from a directory's times.
+func (m mention) covers() bool {
+	a := m.entry.Attr
+	return m.key.question != readDir || !isDir(a) && a.Nlink <= 1 || m.has(wire.InodeSubject(a.Ino))
+}
+
+// coversTimes is covers for the whole of the attributes.
+func (m mention) coversTimes() bool {
+	return m.covers() && (!isDir(m.entry.Attr) || m.has(wire.EntriesSubject(m.entry.Attr.Ino)))
+}
+
+// Fill keeps the answer to a request that was made at the given time, if it can.
+func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
+	k := keyOf(req)
+	if k.question == 0 || reply.GetDependencies() == nil {
+		return
+	}
+	it := &item{key: k, reply: reply, asked: asked, entries: reply.Entries}
+	if reply.Attr != nil && !isDir(reply.Attr) && k.question != execute { // whose grant is no right to read
+		it.entries = []*wire.Entry{{Attr: reply.Attr, Layout: reply.Layout, Grant: reply.Grant}}
+	}
+	it.size = itemOverhead + int64(reply.SizeVT()+len(k.detail)+entryOverhead*len(it.entries))
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if it.size > c.o.Bytes/4 {
+		return
+	}
+	if it.restsOn, it.further = c.rely(asked, reply.Dependencies); it.restsOn == nil {
+		return
+	}
+	if old := c.items[k]; old != nil {
+		c.evict(old)
+	}
+	c.items[k], it.place = it, c.order.PushFront(it)
+	for _, entry := range it.entries {
+		c.inodes[entry.Attr.GetIno()] = append(c.inodes[entry.Attr.GetIno()], mention{it, entry})
+	}
+	if dir := (directory{k.who, k.ino}); k.question == readDir {
+		c.pages[dir] = append(c.pages[dir], it)
+	}
+	for c.stats.Bytes += it.size; c.stats.Bytes > c.o.Bytes; {
+		c.evict(c.order.Back().Value.(*item))
+	}
+}
+
+func (c *Cache) evict(it *item) {
+	delete(c.items, it.key)
+	c.order.Remove(it.place)
+	c.stats.Bytes -= it.size
+	for _, entry := range it.entries {
+		removeFrom(c.inodes, entry.Attr.GetIno(), func(m mention) bool { return m.item == it })
+	}
+	if it.key.question == readDir {
+		removeFrom(c.pages, directory{it.key.who, it.key.ino}, func(page *item) bool { return page == it })
+	}
+	for _, cb := range it.restsOn {
+		c.stopUsing(cb)
+	}
+	for _, cb := range it.further {
+		c.stopUsing(cb)
+	}
+}
+
+// removeFrom leaves the old slice as it was, since someone may be ranging over it.
+func removeFrom[K comparable, V any](lists map[K][]V, k K, unwanted func(V) bool) {
+	if lists[k] = slices.DeleteFunc(slices.Clone(lists[k]), unwanted); len(lists[k]) == 0 {
+		delete(lists, k)
+	}
+}
+
+// usable reports whether an item may be reused, given the lease. It evicts one that never will be.
+func (c *Cache) usable(it *item) bool {
+	switch {
+	case it == nil || c.items[it.key] != it:
+		return false
+	case allGranted(it.restsOn):
+		c.order.MoveToFront(it.place)
+		return true
+	case anyGone(it.restsOn):
+		c.evict(it)
+	}
+	return false
+}

@@ -1,0 +1,198 @@
+package leases
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// holdGrace is how long after its lease a directory's holder has to commit the files that it
+	// made there. It stops answering alone with the lease, as for any other callback.
+	holdGrace = wire.CacheLease / 2
+	// promptAnswer is how soon a recall must be answered. A client that always took nearly a
+	// lease would otherwise cost as much as one that never answers.
+	promptAnswer = wire.CacheLease * 3 / 4
+	// maxLateAccounts bounds Stats.Late.
+	maxLateAccounts = 100
+)
+
+// A recall is a callback that has been taken back, and may still be in use.
+type recall struct {
+	subject        wire.Subject
+	holder         *Holder // nil for a hold that an earlier primary may have granted
+	sent, deadline time.Duration
+}
+
+// A Change is a transaction that is about to be numbered.
+type Change[C any] struct {
+	Job     C
+	Touched []wire.Subject
+	Record  uint64 // that it would be part of
+	By      uint64 // tells its client from others
+	Resumed bool   // it has been returned by Resume, and has had its turn
+}
+
+// queue is the changes that have been put aside.
+type queue[C any] struct {
+	waiting []Change[C]
+	queued  map[wire.Subject]int // how many of them touch each subject
+	due     bool                 // a recall has ended since the last Resume
+}
+
+// Admit reports whether a change may be made now. If not, the table keeps it for Resume.
+// One goroutine calls both, and runs what Resume returns before any other change.
+func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	admitted := true
+	for _, s := range c.Touched {
+		t.recall(now, s)
+		recalling := len(t.recalls[s]) > 0
+		t.history.note(now, s, c.Record, c.By, recalling)
+		if recalling || t.queued[s] > 0 && !c.Resumed {
+			admitted = false
+		}
+	}
+	if !admitted {
+		t.waiting = append(t.waiting, c)
+		for _, s := range c.Touched {
+			t.queued[s]++
+		}
+	}
+	return admitted
+}
+
+// recall takes back every callback on a subject. A client whose lease has ended is not
+// waited for: it will hear of this before it hears of a renewal.
+func (t *Table[C]) recall(now time.Duration, s wire.Subject) {
+	for _, id := range t.callbacks.holdersOf(s) {
+		h := t.holders[id]
+		t.forget(h, s)
+		t.stats.Recalled++
+		if h.state != departed {
+			h.say().Recalled = append(h.say().Recalled, uint64(s))
+		}
+		deadline := h.leaseEnd
+		if s.IsHold() {
+			deadline = h.lastLeaseEnd + holdGrace
+		}
+		t.await(now, &recall{subject: s, holder: h, sent: now, deadline: deadline})
+	}
+	// Whoever held the directory under the last primary must first find this one.
+	if _, known := t.history.last(s); s.IsHold() && !known {
+		t.await(now, &recall{subject: s, sent: now, deadline: t.began + wire.CacheLease + holdGrace})
+	}
+}
+
+func (t *Table[C]) await(now time.Duration, r *recall) {
+	if now < r.deadline {
+		t.recalls[r.subject] = append(t.recalls[r.subject], r)
+	}
+}
+
+// release is a client's word that it has stopped using a callback. A hold is ended by a
+// change instead, which follows the files that were made under it.
+func (t *Table[C]) release(now time.Duration, h *Holder, s wire.Subject) {
+	if s.IsHold() {
+		return
+	}
+	t.forget(h, s)
+	t.endRecallsOf(s, func(r *recall) bool {
+		if r.holder == h && now-r.sent > promptAnswer {
+			t.late(now, h)
+		}
+		return r.holder == h
+	})
+}
+
+// Vacate says that a directory's holder has committed its files, and ended the hold.
+func (t *Table[C]) Vacate(dir uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := wire.HoldSubject(dir)
+	for _, id := range t.callbacks.holdersOf(s) {
+		t.forget(t.holders[id], s)
+	}
+	t.endRecallsOf(s, func(*recall) bool { return true })
+}
+
+// MayHold reports whether a client should be given a hold on a directory.
+func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return h != nil && !h.barred(now) && t.history.alone(now, dir, by)
+}
+
+func (t *Table[C]) expireRecalls(now time.Duration) {
+	t.endRecalls(func(r *recall) bool {
+		// A lease that was nearly over gave its holder no time to answer.
+		if now >= r.deadline && r.holder != nil && r.deadline-r.sent >= wire.CacheLease/2 {
+			t.late(now, r.holder)
+		}
+		return now >= r.deadline
+	})
+}
+
+func (t *Table[C]) late(now time.Duration, h *Holder) {
+	h.bar(now)
+	if name := h.account.name; t.stats.Late[name] > 0 || len(t.stats.Late) < maxLateAccounts {
+		t.stats.Late[name]++
+	}
+}
+
+func (t *Table[C]) endRecalls(ended func(*recall) bool) {
+	for s := range t.recalls {
+		t.endRecallsOf(s, ended)
+	}
+}
+
+func (t *Table[C]) endRecallsOf(s wire.Subject, ended func(*recall) bool) {
+	if len(t.recalls[s]) == 0 {
+		return
+	}
+	if t.recalls[s] = slices.DeleteFunc(t.recalls[s], ended); len(t.recalls[s]) == 0 {
+		delete(t.recalls, s)
+		t.due = true
+		t.Resumable()
+	}
+}
+
+// Resume returns, in order, the changes that have no more to wait for.
+func (t *Table[C]) Resume() (ready []C) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.due {
+		return nil
+	}
+	t.due = false
+	ahead := map[wire.Subject]bool{} // touched by a change that goes on waiting
+	t.waiting = slices.DeleteFunc(t.waiting, func(c Change[C]) bool {
+		waits := slices.ContainsFunc(c.Touched, func(s wire.Subject) bool { return ahead[s] || len(t.recalls[s]) > 0 })
+		for _, s := range c.Touched {
+			if waits {
+				ahead[s] = true
+			} else if t.queued[s]--; t.queued[s] == 0 {
+				delete(t.queued, s)
+			}
+		}
+		if !waits {
+			ready = append(ready, c.Job)
+		}
+		return !waits
+	})
+	return ready
+}
+
+// Abandon returns all the changes that are waiting, when the epoch is over.
+func (t *Table[C]) Abandon() (jobs []C) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, c := range t.waiting {
+		jobs = append(jobs, c.Job)
+	}
+	t.waiting = nil
+	clear(t.queued)
+	return jobs
+}

@@ -1,0 +1,199 @@
+// Package leases is the primary's record of what its clients have cached, and the rules
+// for granting and recalling that. It does no I/O, and reads no clock.
+//
+// A callback is a promise to tell a client before a subject changes. It has no time limit.
+// The cache lease says that a client has heard every recall so far, and without one it uses
+// nothing that it has cached. So a change waits for each holder only until that holder has
+// answered, or until the lease that it had at the time of the recall is over. The design is
+// that of AFS's callbacks and of volume leases; see journal/leases.md.
+//
+// Invariants:
+//   - A callback is granted only if no change to its subject has been admitted since the
+//     client read it, and none is waiting.
+//   - A change is admitted only if no client can still be using a callback on its subjects.
+//   - A renewal never reaches a client ahead of an earlier recall: both leave by Outbox.
+//   - No cache lease outlasts the write lease under which it was granted.
+//   - Changes that share a subject are admitted in the order in which they came.
+//
+// A table lasts for one epoch. It has one lock, under which it calls only the functions
+// that wake a goroutine.
+package leases
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Config describes a Table.
+type Config struct {
+	Epoch uint64
+	// First is the newest record that was numbered before the table began to see changes.
+	First uint64
+	// Resumable is called when Resume may have something to return.
+	Resumable func()
+	// Limits bound the callbacks. The zero value stands for DefaultLimits.
+	Limits Limits
+}
+
+// Limits say how many callbacks there may be.
+type Limits struct{ Holder, Account, Total int }
+
+// DefaultLimits keep a table within about 3 GiB.
+var DefaultLimits = Limits{Holder: 1 << 18, Account: 1 << 23, Total: 1 << 25}
+
+// A Table holds one epoch's callbacks, and the changes of type C that wait for their recall.
+type Table[C any] struct {
+	Config
+	began time.Duration
+
+	mu        sync.Mutex
+	closed    bool
+	holders   map[holderID]*Holder
+	lastID    holderID
+	accounts  map[string]*account
+	callbacks index
+	history   history
+	recalls   map[wire.Subject][]*recall // those that changes must wait for
+	departed  []*Holder                  // whose streams have ended, oldest first
+	sweepAt   time.Duration              // when idle holders may next be looked for
+	queue[C]
+	stats Stats
+}
+
+// Stats are a table's figures.
+type Stats struct {
+	Holders, Callbacks, Waiting int
+	Granted, Refused, Recalled  uint64
+	// Late counts the recalls that were not answered in time, by account.
+	Late map[string]uint64
+}
+
+// New returns the table of a primary that takes office now.
+func New[C any](now time.Duration, c Config) *Table[C] {
+	if c.Limits == (Limits{}) {
+		c.Limits = DefaultLimits
+	}
+	return &Table[C]{
+		Config: c, began: now, holders: map[holderID]*Holder{}, accounts: map[string]*account{},
+		callbacks: newIndex(), history: newHistory(now, c.First), recalls: map[wire.Subject][]*recall{},
+		queue: queue[C]{queued: map[wire.Subject]int{}}, stats: Stats{Late: map[string]uint64{}},
+	}
+}
+
+// Handle acts on a client's request, whose seals the caller has checked. The primary's own
+// lease holds until writeLeaseEnd.
+func (t *Table[C]) Handle(now, writeLeaseEnd time.Duration, h *Holder, req *wire.LeaseRequest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if req.Surrender {
+		t.surrender(h)
+	}
+	for _, s := range req.Released {
+		t.release(now, h, wire.Subject(s))
+	}
+	for _, want := range req.Wanted {
+		verdict := &wire.CallbackReply{Id: want.Id}
+		for _, s := range want.On.GetSubjects() {
+			if t.mayGrant(now, h, wire.Subject(s), want.On.AsOf) {
+				t.grant(h, wire.Subject(s))
+			} else {
+				t.stats.Refused++
+				verdict.Refused = append(verdict.Refused, s)
+			}
+		}
+		h.say().Verdicts = append(h.say().Verdicts, verdict)
+	}
+	if req.Renewal != 0 {
+		t.renew(now, writeLeaseEnd, h, req.Renewal)
+	}
+}
+
+func (t *Table[C]) mayGrant(now time.Duration, h *Holder, s wire.Subject, asOf *wire.Position) bool {
+	switch {
+	case t.closed, h.state != serving, h.barred(now), asOf.GetEpoch() != t.Epoch:
+		return false
+	case !t.history.quietSince(now, s, asOf.GetSeq()), t.queued[s] > 0, len(t.recalls[s]) > 0:
+		return false
+	}
+	return len(h.subjects) < t.Limits.Holder && h.account.callbacks < t.Limits.Account && t.stats.Callbacks < t.Limits.Total
+}
+
+func (t *Table[C]) grant(h *Holder, s wire.Subject) {
+	t.stats.Granted++
+	if _, has := h.subjects[s]; !has {
+		h.subjects[s] = struct{}{}
+		t.callbacks.add(s, h.id)
+		h.account.callbacks++
+		t.stats.Callbacks++
+	}
+}
+
+// forget removes a callback, and tells nobody.
+func (t *Table[C]) forget(h *Holder, s wire.Subject) {
+	if _, has := h.subjects[s]; has {
+		delete(h.subjects, s)
+		t.callbacks.remove(s, h.id)
+		h.account.callbacks--
+		t.stats.Callbacks--
+	}
+}
+
+func (t *Table[C]) renew(now, writeLeaseEnd time.Duration, h *Holder, number uint64) {
+	reply := h.say()
+	reply.Renewal, reply.Term = number, 0
+	if end := min(now+wire.CacheLease, writeLeaseEnd); now < end && !t.closed && h.state == serving && !h.barred(now) {
+		reply.Term = int64(end - now)
+		h.leaseEnd, h.lastLeaseEnd = max(h.leaseEnd, end), max(h.lastLeaseEnd, end)
+	}
+}
+
+// Outbox takes what is to be sent to a client, if anything.
+func (t *Table[C]) Outbox(h *Holder) *wire.LeaseReply {
+	if !h.hasMail.Load() {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	reply := h.outbox
+	h.outbox = nil
+	h.hasMail.Store(false)
+	reply.Epoch = t.Epoch
+	return reply
+}
+
+// Close grants no more, asks every client for its lease, and returns when the last of those
+// that have not been surrendered will end. A primary that hands over must wait until then.
+func (t *Table[C]) Close(now time.Duration) (end time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, h := range t.holders {
+		if !t.closed && now < h.leaseEnd {
+			h.revoke()
+		}
+		end = max(end, h.leaseEnd)
+	}
+	t.closed = true
+	return end
+}
+
+// Tick ends the waits that have run out, and tidies a little.
+func (t *Table[C]) Tick(now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expireRecalls(now)
+	t.history.age(now)
+	t.clearDeparted(now)
+	t.makeRoom(now)
+}
+
+// Stats returns the table's figures.
+func (t *Table[C]) Stats() Stats {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stats := t.stats
+	stats.Holders, stats.Waiting, stats.Late = len(t.holders), len(t.waiting), maps.Clone(stats.Late)
+	return stats
+}

@@ -1,0 +1,171 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file says which subjects an answer rests on, and which a change touches. A cache is
+// right only if they agree: a change that would alter an answer must touch one of its subjects.
+// The primary's own transactions are exempt, as they alter only layouts, which are hints,
+// and inodes with no name, which are never cached. See journal/leases.md.
+
+// Callbacks is the primary's record of what its clients have cached.
+type Callbacks interface {
+	// Admit reports whether a change to the subjects may be made now. If not, it is
+	// run again once their callbacks have been recalled.
+	Admit(touched []wire.Subject) bool
+	// MayHold reports whether the client seems to be alone in filling a directory.
+	MayHold(dir uint64) bool
+	// Vacate says that a directory's holder has ended the hold.
+	Vacate(dir uint64)
+}
+
+// subject returns what covers the inode as it is. One with no name has none.
+func (n *inode) subject() (s wire.Subject, ok bool) {
+	if n.isDir() || n.links > 1 {
+		return wire.InodeSubject(n.ino), n.links > 0
+	}
+	return wire.EntriesSubject(n.parent), n.links > 0
+}
+
+// dependencies collects what an answer rests on. A nil one collects nothing.
+type dependencies struct {
+	common, entries []uint64
+	forbidden       bool
+}
+
+func (d *dependencies) on(s wire.Subject) {
+	if d != nil && !slices.Contains(d.common, uint64(s)) {
+		d.common = append(d.common, uint64(s))
+	}
+}
+
+func (d *dependencies) forbid() {
+	if d != nil {
+		d.forbidden = true
+	}
+}
+
+func (d *dependencies) onInode(n *inode) {
+	if s, ok := n.subject(); ok {
+		d.on(s)
+	} else {
+		d.forbid()
+	}
+}
+
+// entryOn adds what one entry's attributes rest on, beyond the listing itself. The times
+// of a directory that is held may already be out of date.
+func (d *dependencies) entryOn(n *inode) {
+	if d != nil && (n.isDir() || n.links > 1) {
+		d.entries = append(d.entries, uint64(wire.InodeSubject(n.ino)))
+	}
+	if d != nil && n.isDir() && n.heldBy == 0 {
+		d.entries = append(d.entries, uint64(wire.EntriesSubject(n.ino)))
+	}
+}
+
+// accountReads notes the records that decide whom a request acts for.
+type accountReads struct {
+	kv.Reader
+	rests *dependencies
+}
+
+func (r accountReads) Get(key []byte) ([]byte, bool) {
+	r.rests.on(wire.AccountSubject(key))
+	return r.Reader.Get(key)
+}
+
+// maxCachedPath bounds the names of a look-up whose answer may be cached.
+const maxCachedPath = 64
+
+// mayCache reports whether the request wants dependencies, and is of a kind that has them.
+// What a token's scopes allow rests on every directory above, so that is never cached.
+func (c *call) mayCache(req *wire.Request) bool {
+	if c.env.Committed.Epoch == 0 || c.env.Peer.Scopes != nil || c.ignoreHolds {
+		return false
+	}
+	switch op := req.GetOp().(type) {
+	case *wire.Request_Create:
+		return op.Create.GetHold()
+	case *wire.Request_Lookup:
+		return req.ToCache && len(op.Lookup.GetNames()) <= maxCachedPath
+	case *wire.Request_GetAttr:
+		return req.ToCache && !op.GetAttr.GetSites()
+	case *wire.Request_Access:
+		return req.ToCache && op.Access.GetNewOwner() == nil
+	case *wire.Request_Open:
+		return req.ToCache && op.Open.GetHeld() == nil && !op.Open.GetWrite()
+	case *wire.Request_ReadDir, *wire.Request_ReadLink, *wire.Request_GetXattr, *wire.Request_ListXattr:
+		return req.ToCache
+	}
+	return false
+}
+
+func (c *call) sealDependencies() *wire.Dependencies {
+	if c.rests == nil || c.rests.forbidden {
+		return nil
+	}
+	d := &wire.Dependencies{
+		AsOf:     &wire.Position{Epoch: c.env.Committed.Epoch, Seq: c.env.Committed.Seq},
+		Subjects: append(c.rests.common, c.rests.entries...), Common: uint32(len(c.rests.common)),
+	}
+	d.Seal = c.env.Seal.Dependencies(c.holder, d)
+	return d
+}
+
+// recallFirst refuses, for now, a change to what some client has cached. It goes by the
+// keys that the change wrote, so that no rule can forget to say.
+func (c *call) recallFirst(before kv.Reader) error {
+	if c.env.Callbacks == nil {
+		return nil
+	}
+	touched := make([]wire.Subject, 0, 4)
+	for key, value := range c.tx.Writes {
+		switch {
+		case accounts.Owns(key):
+			touched = append(touched, wire.AccountSubject(key))
+		case key[0] == entryTable, key[0] == activityTable:
+			touched = append(touched, wire.EntriesSubject(idOf(key)))
+		case key[0] == inodeTable:
+			touched = c.touchedBy(touched, before, key, value)
+		}
+	}
+	slices.Sort(touched)
+	if touched = slices.Compact(touched); len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
+		return wire.Recalling
+	}
+	return nil
+}
+
+// touchedBy adds the subjects of an inode that is being written. It is the old state that
+// clients have cached.
+func (c *call) touchedBy(touched []wire.Subject, before kv.Reader, key, value []byte) []wire.Subject {
+	was, existed := before.Get(key)
+	if !existed || bytes.Equal(was, value) {
+		return touched
+	}
+	old, err := decodeInode(idOf(key), was)
+	if err != nil {
+		return touched // nobody can have read it
+	}
+	if old.isDir() && value != nil {
+		if now, err := decodeInode(old.ino, value); err == nil && now.heldBy != old.heldBy {
+			if old.heldBy != 0 && old.heldBy != c.session {
+				touched = append(touched, wire.HoldSubject(old.ino))
+			}
+			if now.heldBy = old.heldBy; bytes.Equal(now.encode(), was) {
+				return touched
+			}
+		}
+	}
+	if s, ok := old.subject(); ok {
+		touched = append(touched, s)
+	}
+	return touched
+}

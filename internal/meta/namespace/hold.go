@@ -1,0 +1,73 @@
+package namespace
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A session that holds a directory may have files there that no server knows of. The hold is
+// in the directory's inode, so every server can refuse what might notice them: a name found
+// absent, a listing, the directory's times, and any change to the directory itself. The files
+// that are committed are not in doubt, so others can use those without ending the hold.
+
+// maxHeldNames is how many names a new holder is told of, so that it can tell which are free.
+const maxHeldNames = 256
+
+func (c *call) checkNotHeld(dir *inode) error {
+	if dir.heldBy == 0 || dir.heldBy == c.session || c.ignoreHolds {
+		return nil
+	}
+	c.reply.Attr = &wire.Attr{Ino: dir.ino, Ticket: c.env.Seal.Ticket(c.holder, dir.ino)}
+	return wire.Held
+}
+
+// seeEntries comes before any answer that rests on which names a directory lacks.
+func (c *call) seeEntries(dir *inode) error {
+	c.rests.on(wire.EntriesSubject(dir.ino))
+	return c.checkNotHeld(dir)
+}
+
+// hold gives the session a directory in which it has just made a file, if that is wise.
+func (c *call) hold(dir *inode) error {
+	if c.rests == nil || c.env.Callbacks == nil || c.checkNotHeld(dir) != nil || !c.env.Callbacks.MayHold(dir.ino) {
+		return nil
+	}
+	a, err := loadActivity(c.r.Get, dir.ino)
+	if err != nil {
+		return err
+	}
+	if dir.heldBy == 0 {
+		dir.heldBy = c.session
+		dir.store(c.tx)
+	}
+	c.reply.More = a.entries > maxHeldNames || !c.surelyPermits(dir, mayRead)
+	if !c.reply.More {
+		c.r.Scan(entryKey(dir.ino, nil), entryKey(dir.ino+1, nil), func(key, _ []byte) bool {
+			c.reply.Names = append(c.reply.Names, bytes.Clone(key[keyHead:]))
+			return uint64(len(c.reply.Names)) < a.entries
+		})
+	}
+	c.rests.common = deleteSubject(c.rests.common, wire.EntriesSubject(dir.ino)) // its own files change those
+	c.rests.on(wire.HoldSubject(dir.ino))
+	c.reply.Dependencies = c.sealDependencies()
+	return nil
+}
+
+func deleteSubject(subjects []uint64, s wire.Subject) []uint64 {
+	return slices.DeleteFunc(subjects, func(other uint64) bool { return other == uint64(s) })
+}
+
+func (c *call) endHold(op *wire.EndHold) error {
+	dir, err := c.load(op.GetDir())
+	if err != nil || dir.heldBy == 0 {
+		return err
+	}
+	if dir.heldBy == c.session && c.env.Callbacks != nil {
+		c.env.Callbacks.Vacate(dir.ino)
+	}
+	dir.heldBy = 0
+	dir.store(c.tx)
+	return nil
+}

@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"hash/fnv"
+	"time"
+)
+
+// CacheLease is the longest term of a cache lease, and so the longest that a client
+// which does not answer can hold up a change to what it has cached.
+const CacheLease = time.Second
+
+// A Subject is something that a callback is about.
+//
+// It has no room for the top bit of an inode's number. Inodes that are a billion
+// sessions apart can therefore share one, which causes a needless recall.
+type Subject uint64
+
+const (
+	inodeSubject Subject = iota
+	entriesSubject
+	holdSubject
+	kindBits = 2
+)
+
+// InodeSubject covers the owner, mode, ACLs and place of a directory, and all that can be
+// asked about a file with several names. A path through a directory rests on nothing else,
+// so it outlasts changes to the entries.
+func InodeSubject(ino uint64) Subject { return Subject(ino)<<kindBits | inodeSubject }
+
+// EntriesSubject covers a directory's names and times, and all that can be asked about
+// those of its files that have no other name.
+func EntriesSubject(dir uint64) Subject { return Subject(dir)<<kindBits | entriesSubject }
+
+// HoldSubject covers a client's right to make files in a directory without asking.
+func HoldSubject(dir uint64) Subject { return Subject(dir)<<kindBits | holdSubject }
+
+// AccountSubject covers one record of a user, a centre or a credential. It borrows a number
+// that no inode has.
+func AccountSubject(key []byte) Subject {
+	h := fnv.New32a()
+	h.Write(key)
+	return InodeSubject(uint64(max(h.Sum32(), RootIno+1)))
+}
+
+// IsHold reports whether the subject is a HoldSubject.
+func (s Subject) IsHold() bool { return s&(1<<kindBits-1) == holdSubject }
+
+// IsEntries reports whether the subject is an EntriesSubject.
+func (s Subject) IsEntries() bool { return s&(1<<kindBits-1) == entriesSubject }

@@ -146,6 +146,13 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 			flipped[at] ^= 1 << random.IntN(8)
 			harmed[fmt.Sprint("flipped at ", at)], harmed[fmt.Sprint("cut at ", at)] = flipped, data[:at]
 		}
+		// A table's footer says how to read the rest.
+		for bit := 0; bit < 3 && strings.HasSuffix(path, ".sst"); bit++ {
+			const versionFromEnd = 12
+			flipped := append([]byte{}, data...)
+			flipped[len(data)-versionFromEnd] ^= 1 << bit
+			harmed[fmt.Sprint("with its version flipped in bit ", bit)] = flipped
+		}
 		for how, data := range harmed {
 			disk := image()
 			if must(t, disk.Remove(path)); data != nil {

@@ -20,9 +20,10 @@ func (l *Ledger) pebbleOptions() *pebble.Options {
 	o := &pebble.Options{
 		FS: guardedFS{l.fs, l},
 		// Pebble would take a database that has lost its manifest for none, and delete its tables.
-		ErrorIfNotExists:   l.Whole(),
-		ReadOnly:           l.options.readOnly,
-		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		ErrorIfNotExists: l.Whole(),
+		ReadOnly:         l.options.readOnly,
+		// From this format on, a table's footer has a checksum too.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
 		DisableWAL:         true,
 		CacheSize:          l.options.CacheBytes - l.options.rowBytes(), // memtables are counted against it
 		MemTableSize:       uint64(memtable),

@@ -22,4 +22,5 @@ and they start afresh. In a test, four clients that each store every fourth byte
 **Considered and dropped:** saving before each write-back is answered, which would make `munmap` wait for the save. When the kernel
 invalidates a file it writes dirty pages back one at a time, so that would cost a commit for every 4 KiB.
 
-A store of the value that a byte already has cannot be seen, and is not saved.
+A store of the value that a byte already has cannot be seen, and is not saved. It must still set the file's time, as the comparison with a
+local disk found. So when no byte of any page differs, one byte of the newest generation is saved as it is.

@@ -25,6 +25,7 @@ var closingTests = []twinTest{
 	{"a chmod of an open file does not undo a later one", chmodIsNotPostponed},
 	{"O_SYNC saves each write", syncedWritesAreSaved},
 	{"a mapping is saved by msync and by its end", mappingIsSaved},
+	{"a store that changes no byte still sets the time", idleStoreSetsTime},
 	{"times set before the close are kept", timesSetBeforeCloseAreKept},
 	{"signals do not break changes", signalsDoNotBreakChanges},
 }
@@ -137,6 +138,20 @@ func mappingIsSaved(t *testing.T, dir twins) {
 		}
 		return nil
 	})
+}
+
+// make(1) goes by the time, whatever the bytes are.
+func idleStoreSetsTime(t *testing.T, dir twins) {
+	file, then := dir.join("file"), time.Unix(1_000_000_000, 0)
+	save(t, file.here, "same")
+	must(t, os.Chtimes(file.here, then, then))
+	mapped := mapFile(t, open(t, file.here, os.O_RDWR), 4, unix.PROT_READ|unix.PROT_WRITE)
+	copy(mapped, "same")
+	must(t, unix.Msync(mapped, unix.MS_SYNC))
+	if info, err := os.Stat(file.there); err != nil || info.ModTime().Equal(then) {
+		t.Fatalf("the time has not moved (%v)", err)
+	}
+	wantContents(t, file.there, "same")
 }
 
 func timesSetBeforeCloseAreKept(t *testing.T, dir twins) {

@@ -209,7 +209,7 @@ func (p *Pages) Save(ctx context.Context) error {
 		defer close(done)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if h := p.writer; h != nil {
+		if h := p.writer; len(p.dirty) > 0 {
 			if err = p.merge(p.engine.ctx, h); err != nil {
 				h.view.failWriters(err)
 			}
@@ -226,7 +226,9 @@ func (p *Pages) Save(ctx context.Context) error {
 func (p *Pages) merge(ctx context.Context, h *Handle) error {
 	spans := p.spans()
 	if len(spans) == 0 {
-		return nil
+		// The stores changed nothing, but must set the time. So one byte is saved as it is.
+		at := slices.Min(slices.Collect(maps.Keys(p.dirty)))
+		spans = []span{{at, at + 1}}
 	}
 	if err := h.Save(ctx); err != nil { // these writes came earlier
 		return err

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,20 +12,26 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/testing/check"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
 // survives inflicts faults on a grid under load, through real mounts, and judges
-// every call. internal/testing/check/faults.go says what each fault must lead to.
+// every call. internal/testing/faults says what each fault must lead to.
 func survives(t *testing.T, names ...string) {
 	t.Helper()
-	faults, err := check.FaultsNamed(names...)
+	chosen, err := faults.Named(names...)
 	if err != nil {
 		t.Fatal(err)
 	}
+	survivesWith(t, 3, chosen)
+}
+
+func survivesWith(t *testing.T, workers int, chosen []faults.Fault) {
+	t.Helper()
 	g := gridtest.Start(t, "--set=grace=10s")
 	recorder := check.NewRecorder(io.Discard)
-	if err := check.Run(t.Context(), check.Options{Dir: g.Dir, Seed: 1, Workers: 3, Faults: faults, Out: t.Output()}, recorder); err != nil {
+	if err := check.RunLab(t.Context(), g.Dir, check.Options{Seed: 1, Workers: workers, Faults: chosen, Out: t.Output()}, recorder); err != nil {
 		t.Fatal(err)
 	}
 	history, _ := recorder.Flush()
@@ -97,6 +104,10 @@ func TestTheLeaseHolderDiesWhileContentsAreOwed(t *testing.T) { row(t, "holder-d
 
 func TestEveryProcessDiesAtOnce(t *testing.T) { row(t, "everything-dies") }
 
+func TestEveryProcessDiesAndOneSiteReturnsFirst(t *testing.T) {
+	row(t, "clients-die", "one-site-returns")
+}
+
 func TestASwitchoverShowsOnlyAsAPause(t *testing.T) { row(t, "switchover", "switchover") }
 
 func TestALossyFullLinkCausesNoFailover(t *testing.T) { row(t, "bad-link") }
@@ -123,6 +134,23 @@ func TestBusyProcessorsCauseNoFailover(t *testing.T) {
 	survives(t, "none")
 }
 
+// The tests above repeat the faults that matter most. This one leaves none out, and has a
+// load that is light enough for the race detector, under which .ci/run runs it.
+func TestEveryFaultInTheTable(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	var shares [10][]faults.Fault
+	for i, f := range faults.Table {
+		shares[i%len(shares)] = append(shares[i%len(shares)], f)
+	}
+	for i, share := range shares {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			survivesWith(t, 1, share)
+		})
+	}
+}
+
 func TestRandomFaults(t *testing.T) {
 	gridtest.Long(t)
 	gridtest.NeedFUSE(t)
@@ -140,9 +168,12 @@ func TestRecordsMadeApartAreJudgedTogether(t *testing.T) {
 	g, dir := gridtest.Start(t), t.TempDir()
 	north, south, audit := filepath.Join(dir, gridtest.North), filepath.Join(dir, gridtest.South), filepath.Join(dir, "audit")
 	var recorders sync.WaitGroup
-	for _, site := range g.Config().Sites {
+	grid, gateways := g.Config(), g.Status().Gateways
+	for _, site := range grid.Sites {
 		recorders.Go(func() {
-			_, err := g.Try("check", "record", g.Mount(site)+"/work", "--name", site, "--for=1s", "--workers=3", "--out", filepath.Join(dir, site))
+			certificate, _ := grid.WebCertificate(site + "-gateway")
+			_, err := g.Try("check", "record", g.Mount(site)+"/work", "--name", site, "--for=1s", "--workers=3", "--out", filepath.Join(dir, site),
+				"--site", site, "--in-grid=/work", "--credential=admin", "--gateway", gateways[site+"-gateway"], "--gateway-certificate", certificate)
 			if err != nil {
 				t.Error(err)
 			}
@@ -150,7 +181,7 @@ func TestRecordsMadeApartAreJudgedTogether(t *testing.T) {
 	}
 	recorders.Wait()
 	g.Run("check", "audit", g.Mount(gridtest.South)+"/work", north, south, "--out", audit)
-	t.Log(g.Run("check", "judge", "--skew=30ms", "--allow=pauses", north, south, audit))
+	t.Log(g.Run("check", "judge", "--skew=30ms", "--allow=pauses", "--pauses", north, south, audit))
 
 	if err := os.Rename(g.Mount(gridtest.North)+"/work/new", g.Mount(gridtest.North)+"/lost"); err != nil {
 		t.Fatal(err)

@@ -19,15 +19,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/check"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
 func init() { register(groupLab, checkCommand) }
 
-func checkCommand(*app) *cobra.Command {
+func checkCommand(a *app) *cobra.Command {
 	var o check.Options
+	var gridDir string
 	var names, known, tuning []string
-	for _, f := range check.Faults {
+	for _, f := range faults.Table {
 		known = append(known, f.Name)
 	}
 	cmd := &cobra.Command{
@@ -36,32 +39,32 @@ func checkCommand(*app) *cobra.Command {
 		Long: `Break a grid under load, and check every call against the promises.
 
 It starts a grid of its own, unless --dir names one that is running. Clients work
-at both sites, through mounts and the Go client, while faults strike one after
+at both sites, through mounts, gateways and the Go client, while faults strike one after
 another. The record and the logs of a failure are kept.
 
 The faults are: ` + strings.Join(known, ", ") + ".",
 		Example: "  twinfs check --for 5m\n  twinfs check --seed 7 --faults site-dies,link-cut",
 		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if o.Faults, err = check.FaultsNamed(names...); err != nil {
+			if o.Faults, err = faults.Named(names...); err != nil {
 				return fmt.Errorf("%w; `twinfs check --help` lists them", err)
 			}
 			o.Seed, o.Out = cmp.Or(o.Seed, 1+rand.Uint64N(1e9)), cmd.OutOrStdout()
-			return runCheck(cmd.Context(), o, tuning)
+			return runCheck(cmd.Context(), gridDir, o, tuning)
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&o.Dir, "dir", "", "the folder of a running `twinfs up`, whose disks may be wiped")
+	flags.StringVar(&gridDir, "dir", "", "the folder of a running `twinfs up`, whose disks may be wiped")
 	flags.Uint64Var(&o.Seed, "seed", 0, "decides the faults and the work; by default a random one")
 	flags.DurationVar(&o.Duration, "for", time.Minute, "how long to draw faults for")
 	flags.StringSliceVar(&names, "faults", nil, "inflict these, in order, instead")
 	flags.IntVar(&o.Workers, "workers", 6, "workers on each mount and each Go client")
 	flags.StringArrayVar(&tuning, "set", nil, "put `KEY=VALUE` in the tuning of its own grid")
-	cmd.AddCommand(recordCommand(), auditCommand(), judgeCommand())
+	cmd.AddCommand(recordCommand(a), auditCommand(a), judgeCommand())
 	return cmd
 }
 
-func runCheck(ctx context.Context, o check.Options, tuning []string) error {
+func runCheck(ctx context.Context, gridDir string, o check.Options, tuning []string) error {
 	if o.Workers < 1 {
 		return errors.New("give --workers 1 or more")
 	}
@@ -71,15 +74,15 @@ func runCheck(ctx context.Context, o check.Options, tuning []string) error {
 	}
 	fmt.Fprintf(o.Out, "seed %d, in %s\n", o.Seed, dir)
 	h, err := recordTo(filepath.Join(dir, "record.jsonl"), func(r *check.Recorder) error {
-		if o.Dir == "" {
-			o.Dir = filepath.Join(dir, "grid")
-			stop, err := startGrid(o.Dir, tuning)
+		if gridDir == "" {
+			gridDir = filepath.Join(dir, "grid")
+			stop, err := startGrid(gridDir, tuning)
 			if err != nil {
 				return err
 			}
 			defer stop()
 		}
-		return check.Run(ctx, o, r)
+		return check.RunLab(ctx, gridDir, o, r)
 	})
 	if err == nil {
 		err = judge(o.Out, h, 0, false)
@@ -151,15 +154,61 @@ func judge(out io.Writer, h *check.History, skew time.Duration, asJSON bool) err
 	return nil
 }
 
-// recordFlags adds what record and audit share. The front exists once they are parsed.
-func recordFlags(cmd *cobra.Command) (out *string, front func(dir string) *check.Front) {
-	host, _ := os.Hostname()
-	name := cmd.Flags().String("name", host, "this client's name, which no other may have")
-	out = cmd.Flags().String("out", "record.jsonl", "where to write the record; not in the grid")
-	return out, func(dir string) *check.Front { return check.Mount(*name, cmd.Flag("site").Value.String(), dir) }
+// recording is what record and audit share.
+type recording struct {
+	app                              *app
+	name, out                        string
+	gridFolder, gateway, certificate string
 }
 
-func recordCommand() *cobra.Command {
+func newRecording(a *app, cmd *cobra.Command, out string) *recording {
+	r, flags := &recording{app: a}, cmd.Flags()
+	host, _ := os.Hostname()
+	flags.StringVar(&r.name, "name", host, "this client's name, which no other may have")
+	flags.StringVar(&r.out, "out", out, "where to write the record; not in the grid")
+	flags.StringVar(&r.gridFolder, "in-grid", "", "the folder's `path` in the grid, to work through the Go client too")
+	flags.StringVar(&r.gateway, "gateway", "", "a gateway's `URL`, to work through that too; it needs --in-grid and --credential")
+	flags.StringVar(&r.certificate, "gateway-certificate", "", "the `file` of the gateway's certificate")
+	return r
+}
+
+// run connects to a folder of a mount in each way that the flags ask for, and records some work.
+func (r *recording) run(ctx context.Context, folder string, work func([]*adapter.Client, *check.Recorder) error) error {
+	site := r.app.site
+	clients := []*adapter.Client{adapter.Mount(r.name, site, adapter.Local(folder))}
+	if r.gridFolder != "" {
+		c, err := r.app.client(ctx, false)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		// Ctrl-C must let calls end, since one that was abandoned may happen at any time.
+		clients = append(clients, adapter.Library(context.WithoutCancel(ctx), r.name+"-client", site, c, gridPath(r.gridFolder)))
+	}
+	if r.gateway != "" {
+		if r.gridFolder == "" || r.certificate == "" || r.app.credential == "" {
+			return errors.New("with --gateway, give --in-grid, --credential and --gateway-certificate too")
+		}
+		grid, err := r.app.grid()
+		if err != nil {
+			return err
+		}
+		url := strings.TrimSuffix(r.gateway, "/") + gridPath(r.gridFolder)
+		c, err := adapter.DialGateway(r.name+"-gateway", site, url, r.app.credentialPath(grid), r.certificate)
+		if err != nil {
+			return err
+		}
+		defer c.Gateway.Close()
+		clients = append(clients, c)
+	}
+	_, err := recordTo(r.out, func(recorder *check.Recorder) error {
+		recorder.Eager = true
+		return work(clients, recorder)
+	})
+	return err
+}
+
+func recordCommand(a *app) *cobra.Command {
 	var load check.Load
 	cmd := &cobra.Command{
 		Use:   "record FOLDER",
@@ -167,17 +216,18 @@ func recordCommand() *cobra.Command {
 		Long: `Work in a folder of a mount, and record every call, while something else injects faults.
 
 Run one on each mount, all on the same new folder. When the faults have stopped,
-run audit, and give all the records to judge. Ctrl-C ends it early, in good order.`,
+run audit, and give all the records to judge. Ctrl-C ends it early, in good order.
+The record of one that was killed can be judged too.`,
 		Example: "  twinfs check record /grid/trial --site northgate --for 10m --out n1.jsonl",
 		Args:    argCount(1, 1),
 	}
-	out, front := recordFlags(cmd)
+	recording := newRecording(a, cmd, "record.jsonl")
 	duration := cmd.Flags().Duration("for", time.Minute, "how long to work")
 	cmd.Flags().IntVar(&load.Workers, "workers", 8, "workers")
 	cmd.Flags().Uint64Var(&load.Seed, "seed", 1, "decides the work, along with the name")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		_, err := recordTo(*out, func(r *check.Recorder) error {
-			load.Fronts, load.Recorder = []*check.Front{front(args[0])}, r
+		return recording.run(cmd.Context(), args[0], func(clients []*adapter.Client, r *check.Recorder) error {
+			load.Clients, load.Recorder = clients, r
 			stop, err := load.Start(cmd.Context())
 			if err != nil {
 				return err
@@ -186,30 +236,29 @@ run audit, and give all the records to judge. Ctrl-C ends it early, in good orde
 			wait.Sleep(cmd.Context(), *duration)
 			return nil
 		})
-		return err
 	}
 	return cmd
 }
 
-func auditCommand() *cobra.Command {
+func auditCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "audit FOLDER RECORD...",
 		Short:   "Read back all that some records changed, as one more record",
 		Example: "  twinfs check audit /grid/trial --out audit.jsonl n1.jsonl s1.jsonl",
 		Args:    argCount(2, -1),
 	}
-	out, front := recordFlags(cmd)
-	cmd.Flag("out").DefValue, *out = "audit.jsonl", "audit.jsonl"
+	recording := newRecording(a, cmd, "audit.jsonl")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		h, err := check.ReadFiles(args[1:]...)
 		if err != nil {
 			return err
 		}
-		_, err = recordTo(*out, func(r *check.Recorder) error {
-			check.Audit(cmd.Context(), front(args[0]), h, r)
+		return recording.run(cmd.Context(), args[0], func(clients []*adapter.Client, r *check.Recorder) error {
+			for _, c := range clients {
+				check.Audit(cmd.Context(), c, h, r)
+			}
 			return cmd.Context().Err()
 		})
-		return err
 	}
 	return cmd
 }
@@ -223,9 +272,11 @@ func judgeCommand() *cobra.Command {
 	}
 	skew := cmd.Flags().Duration("skew", 0, "how far the recording machines' clocks may differ, such as 30ms")
 	asJSON := cmd.Flags().Bool("json", false, "print the verdict as JSON")
+	pauses := cmd.Flags().Bool("pauses", false, "also print each fault's longest calls")
 	allow := cmd.Flags().String("allow", "errors", "what faults that are not in the records excuse: pauses, single-site or errors")
+	cmd.MarkFlagsMutuallyExclusive("json", "pauses")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		allowance, ok := map[string]check.Allowance{"pauses": {}, "single-site": {SingleSite: true}, "errors": check.Anything}[*allow]
+		allowance, ok := map[string]faults.Allowance{"pauses": {}, "single-site": {SingleSite: true}, "errors": faults.Anything}[*allow]
 		if !ok {
 			return fmt.Errorf("--allow cannot be %q; choose pauses, single-site or errors", *allow)
 		}
@@ -235,6 +286,9 @@ func judgeCommand() *cobra.Command {
 		}
 		if len(h.Episodes) == 0 {
 			h.AllowAnyFault(allowance)
+		}
+		if *pauses {
+			h.WritePauses(cmd.OutOrStdout())
 		}
 		return judge(cmd.OutOrStdout(), h, *skew, *asJSON)
 	}

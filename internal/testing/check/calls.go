@@ -11,32 +11,71 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/testing/adapter"
 )
 
-// caller makes calls through a front, and records them.
+// caller makes calls through a client, and records them.
 type caller struct {
-	*Front
+	*adapter.Client
 	recorder *Recorder
 	audit    bool
+	owners   *sync.Map // name to *sync.Mutex, for all the callers of this client
 }
 
-// do times and records a call. The body fills in what it saw.
-func (k caller) do(op Op, name string, body func(*Call) error) *Call {
-	k.calls.RLock()
-	defer k.calls.RUnlock()
-	return k.record(op, name, body)
+func newCaller(c *adapter.Client, r *Recorder) caller {
+	return caller{Client: c, recorder: r, owners: new(sync.Map)}
 }
 
-func (k caller) record(op Op, name string, body func(*Call) error) *Call {
-	c := &Call{Client: k.name, Site: k.site, Op: op, Path: name, Audit: k.audit, Start: k.recorder.now()}
+// own keeps a mount's other workers off a file, since they would share its view.
+func (k caller) own(name string) (release func()) {
+	if !k.isMount() {
+		return func() {}
+	}
+	owner, _ := k.owners.LoadOrStore(name, new(sync.Mutex))
+	owner.(*sync.Mutex).Lock()
+	return owner.(*sync.Mutex).Unlock
+}
+
+// do times and records a call. A change comes with all that it means to do, and the body
+// fills in what it saw.
+func (k caller) do(c Call, body func(*Call) error) *Call {
+	defer k.Use()()
+	return k.record(&c, body)
+}
+
+func (k caller) record(c *Call, body func(*Call) error) *Call {
+	c.Client, c.Site, c.Audit = k.Name, k.Site, k.audit
+	k.recorder.begin(c)
 	if err := body(c); err != nil {
 		c.Errno, c.Detail = errnoOf(err), err.Error()
+	}
+	if c.Errno == "EIO" && k.Kind == adapter.KindGateway && k.Dead() {
+		c.Errno = "ECONNABORTED" // as from a mount that is killed
 	}
 	c.End = k.recorder.now()
 	k.recorder.add(entry{Call: c})
 	return c
+}
+
+func isAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+
+// errnoOf names an error as a program would see it. EIO comes last, since the
+// client's flag of staleness is one too.
+func errnoOf(err error) string {
+	for _, errno := range []syscall.Errno{unix.EROFS, unix.ENOSPC, unix.ENOENT, unix.EEXIST, unix.ESTALE, unix.EACCES, unix.EINTR, unix.EIO} {
+		if errors.Is(err, errno) {
+			return unix.ErrnoName(errno)
+		}
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return unix.ErrnoName(errno)
+	}
+	return "OTHER"
 }
 
 // slotOf splits "file#3", which stands for the fourth slot of a file that many
@@ -59,7 +98,7 @@ func (k caller) write(name string, value uint64, size int, pause func()) error {
 	if offset < 0 {
 		flag, offset = overwriting, 0
 	}
-	f, err := k.open(name, flag)
+	f, err := k.Files.Open(name, flag)
 	if err != nil {
 		return err
 	}
@@ -69,7 +108,7 @@ func (k caller) write(name string, value uint64, size int, pause func()) error {
 // writeAndClose writes two halves, with a pause between them. A child that this process forks
 // just then closes its copy of the descriptor, which on a mount saves the first half. So a
 // file that others write too gets all the bytes in one call.
-func (k caller) writeAndClose(f file, name string, data []byte, offset int64, pause func()) error {
+func (k caller) writeAndClose(f adapter.File, name string, data []byte, offset int64, pause func()) error {
 	half := len(data) / 2
 	if k.isMount() && !isOwnName(name) {
 		half = len(data)
@@ -92,34 +131,33 @@ func (k caller) save(name string, value uint64, size int, pause func()) *Call {
 		size += -size & (blockBytes - 1) // so that a reader can tell whose end shows after it
 	}
 	if !k.isMount() || offset >= 0 {
-		return k.do(Save, name, func(c *Call) error {
-			c.Value, c.Size = value, size
+		return k.do(Call{Op: Save, Path: name, Value: value, Size: size}, func(*Call) error {
 			return k.write(name, value, size, pause)
 		})
 	}
-	k.calls.RLock()
-	defer k.calls.RUnlock()
-	var f file
-	emptied := k.record(Empty, name, func(*Call) (err error) {
-		f, err = k.open(name, overwriting)
+	defer k.Use()()
+	var f adapter.File
+	emptied := k.record(&Call{Op: Empty, Path: name}, func(*Call) (err error) {
+		f, err = k.Files.Open(name, overwriting)
 		return err
 	})
 	if !emptied.confirmed() {
 		return emptied
 	}
-	return k.record(Save, name, func(c *Call) error {
-		c.Value, c.Size, c.InPlace = value, size, true
+	return k.record(&Call{Op: Save, Path: name, Value: value, Size: size, InPlace: true}, func(*Call) error {
 		return k.writeAndClose(f, name, contents(value, size), 0, pause)
 	})
 }
 
 func (k caller) mark(save *Call) {
-	k.do(Mark, save.Path, func(c *Call) (err error) {
+	k.do(Call{Op: Mark, Path: save.Path}, func(c *Call) (err error) {
 		c.Start = save.Start
-		c.Stale, err = k.flagged(func() (err error) {
-			c.Sites, err = k.sites(c.Path)
+		if k.Files != nil {
+			c.Sites, c.Stale, err = k.Files.Sites(c.Path)
 			return err
-		})
+		}
+		a, err := k.Get(c.Path)
+		c.Sites, c.Stale = a.Sites, a.Stale
 		return err
 	})
 }
@@ -127,12 +165,12 @@ func (k caller) mark(save *Call) {
 // moveIn renames a saved file over another. That is a save of the one name and
 // a removal of the other, and both are recorded.
 func (k caller) moveIn(from *Call, to string) *Call {
-	saved := k.do(Save, to, func(c *Call) error {
-		c.Value = from.Value
-		return k.unlessUnseen(c, func() error { return k.rename(from.Path, to) })
+	moved := Call{Client: k.Name, Site: k.Site, Op: Remove, Path: from.Path}
+	k.recorder.begin(&moved)
+	saved := k.do(Call{Op: Save, Path: to, Value: from.Value}, func(c *Call) error {
+		return k.unlessUnseen(c, func() error { return k.Rename(from.Path, to) })
 	})
-	moved := *saved
-	moved.Op, moved.Path, moved.Value, moved.End = Remove, from.Path, 0, k.recorder.now()
+	moved.Negative, moved.Stale, moved.Errno, moved.Detail, moved.End = saved.Negative, saved.Stale, saved.Errno, saved.Detail, k.recorder.now()
 	k.recorder.add(entry{Call: &moved})
 	return saved
 }
@@ -140,20 +178,16 @@ func (k caller) moveIn(from *Call, to string) *Call {
 // swapIn saves a file in a new directory, and exchanges that for the directory
 // of another name. No mount may go on following the path to the old one.
 func (k caller) swapIn(dir, name string, value uint64, size int) {
-	m := k.door.(*mountDoor)
-	swap := func(flag uint) error {
-		return unix.Renameat2(unix.AT_FDCWD, m.path(dir), unix.AT_FDCWD, m.path(path.Dir(name)), flag)
-	}
-	k.do(Save, name, func(c *Call) error {
-		c.Value = value
+	swap := func(flag uint) error { return k.Syscalls.Rename(dir, path.Dir(name), flag) }
+	k.do(Call{Op: Save, Path: name, Value: value}, func(c *Call) error {
 		return k.unlessUnseen(c, func() error {
-			if err := k.mkdir(dir); err != nil {
+			if err := k.Mkdir(dir); err != nil {
 				return err
 			}
 			if err := k.write(path.Join(dir, path.Base(name)), value, size, atOnce); err != nil {
 				return err
 			}
-			if err := swap(unix.RENAME_NOREPLACE); err != unix.EEXIST {
+			if err := swap(unix.RENAME_NOREPLACE); !errors.Is(err, unix.EEXIST) {
 				return err
 			}
 			return swap(unix.RENAME_EXCHANGE)
@@ -164,7 +198,7 @@ func (k caller) swapIn(dir, name string, value uint64, size int) {
 // unlessUnseen runs a change to something new, of which a stale site may not
 // have heard. The look-up then fails, and the change is never asked for.
 func (k caller) unlessUnseen(c *Call, change func() error) error {
-	stale, err := k.flagged(change)
+	stale, err := k.Files.Flagged(change)
 	if stale && isAbsent(err) {
 		c.Negative, c.Stale = true, true
 		return nil
@@ -174,8 +208,8 @@ func (k caller) unlessUnseen(c *Call, change func() error) error {
 
 // byName records a call that may be declined with the given error.
 func (k caller) byName(op Op, name string, declined error, call func() error) *Call {
-	return k.do(op, name, func(c *Call) error {
-		stale, err := k.flagged(call)
+	return k.do(Call{Op: op, Path: name}, func(c *Call) error {
+		stale, err := k.Files.Flagged(call)
 		if errors.Is(err, declined) {
 			c.Negative, c.Stale = true, stale
 			return nil
@@ -185,7 +219,7 @@ func (k caller) byName(op Op, name string, declined error, call func() error) *C
 }
 
 func (k caller) removeFile(name string) *Call {
-	return k.byName(Remove, name, fs.ErrNotExist, func() error { return k.remove(name, false) })
+	return k.byName(Remove, name, fs.ErrNotExist, func() error { return k.Remove(name) })
 }
 
 func isOwnName(name string) bool { return strings.HasPrefix(name, "new/") }
@@ -195,9 +229,9 @@ func isDirName(name string) bool { return strings.HasSuffix(name, ".d") }
 func (k caller) make(name string) *Call {
 	return k.byName(Make, name, fs.ErrExist, func() error {
 		if isDirName(name) {
-			return k.mkdir(name)
+			return k.Mkdir(name)
 		}
-		f, err := k.open(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+		f, err := k.Files.Open(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 		if err == nil {
 			f.Close() // the name was safe before this
 		}
@@ -206,12 +240,17 @@ func (k caller) make(name string) *Call {
 }
 
 func (k caller) unmake(name string) *Call {
-	return k.byName(Unmake, name, fs.ErrNotExist, func() error { return k.remove(name, isDirName(name)) })
+	return k.byName(Unmake, name, fs.ErrNotExist, func() error {
+		if isDirName(name) {
+			return k.Rmdir(name)
+		}
+		return k.Remove(name)
+	})
 }
 
 func (k caller) probe(name string) {
-	k.do(Probe, name, func(c *Call) (err error) {
-		if c.Stale, err = k.flagged(func() error { return k.stat(name) }); err == nil {
+	k.do(Call{Op: Probe, Path: name}, func(c *Call) (err error) {
+		if c.Stale, err = k.Files.Stat(name); err == nil {
 			c.Value = 1
 		} else if isAbsent(err) {
 			return nil
@@ -226,10 +265,17 @@ const growth = 512 << 10
 // fetch returns a file's bytes, or none if it is absent. On a mount the file may have
 // changed between the fstat and the read, so that asks for all that it could have.
 func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err error) {
-	f, err := k.open(name, os.O_RDONLY)
+	if k.Files == nil {
+		a, err := k.Get(name)
+		if c.Stale, c.Absent = a.Stale, isAbsent(err); c.Absent {
+			return nil, nil
+		}
+		return a.Data, err
+	}
+	f, err := k.Files.Open(name, os.O_RDONLY)
 	if isAbsent(err) {
-		c.Stale, err = k.flagged(func() (err error) {
-			f, err = k.open(name, os.O_RDONLY)
+		c.Stale, err = k.Files.Flagged(func() (err error) {
+			f, err = k.Files.Open(name, os.O_RDONLY)
 			return err
 		})
 		if isAbsent(err) {
@@ -242,7 +288,7 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	}
 	defer f.Close()
 	meanwhile()
-	size, err := f.size()
+	size, err := f.Size()
 	if err != nil {
 		return nil, err
 	}
@@ -254,14 +300,14 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	if err != nil && err != io.EOF {
 		return nil, err
 	}
-	c.Stale, err = f.stale()
+	c.Stale, err = f.Stale()
 	return data[:n], err
 }
 
 func (k caller) read(name string, meanwhile func()) *Call {
 	file, offset := slotOf(name)
 	defer k.own(file)()
-	return k.do(Read, name, func(c *Call) error {
+	return k.do(Call{Op: Read, Path: name}, func(c *Call) error {
 		data, err := k.fetch(c, file, meanwhile)
 		if size := int64(len(data)); offset >= 0 {
 			data = data[min(offset, size):min(offset+slotBytes, size)]
@@ -281,7 +327,7 @@ func (k caller) read(name string, meanwhile func()) *Call {
 
 func (k caller) readLog(name string) {
 	defer k.own(name)()
-	k.do(ReadLog, name, func(c *Call) error {
+	k.do(Call{Op: ReadLog, Path: name}, func(c *Call) error {
 		data, err := k.fetch(c, name, atOnce)
 		c.Records, c.Torn = identifyAll(data)
 		return err
@@ -290,16 +336,15 @@ func (k caller) readLog(name string) {
 
 // appendTo adds a record through *f, which it opens if need be, and gives up
 // after a failure.
-func (k caller) appendTo(f *file, life *int32, name string, value uint64) *Call {
+func (k caller) appendTo(f *adapter.File, life *int, name string, value uint64) *Call {
 	defer k.own(name)()
-	return k.do(Append, name, func(c *Call) error {
-		c.Value = value
-		if *f != nil && *life != k.lives.Load() {
+	return k.do(Call{Op: Append, Path: name, Value: value}, func(*Call) error {
+		if *f != nil && *life != k.Restarts() {
 			(*f).Close() // its mount has died
 			*f = nil
 		}
-		if *life = k.lives.Load(); *f == nil {
-			opened, err := k.open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
+		if *life = k.Restarts(); *f == nil {
+			opened, err := k.Files.Open(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND)
 			if err != nil {
 				return err
 			}
@@ -317,21 +362,17 @@ func (k caller) appendTo(f *file, life *int32, name string, value uint64) *Call 
 	})
 }
 
-func (k caller) isMount() bool {
-	_, ok := k.door.(*mountDoor)
-	return ok
-}
+func (k caller) isMount() bool { return k.Kind == adapter.KindMount }
 
 // count adds one to a number, guarded only by flock.
 func (k caller) count(name string) *Call {
-	return k.do(Count, name, func(c *Call) error {
-		f, err := k.open(name, os.O_RDWR|os.O_CREATE)
+	return k.do(Call{Op: Count, Path: name}, func(c *Call) error {
+		f, err := k.Files.Open(name, os.O_RDWR|os.O_CREATE)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		fd := int(f.(mountFile).Fd())
-		if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err == unix.EWOULDBLOCK {
+		if err := f.Flock(unix.LOCK_EX | unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 			c.Negative = true
 			return nil
 		} else if err != nil {
@@ -345,7 +386,7 @@ func (k caller) count(name string) *Call {
 		if _, err := f.WriteAt(binary.LittleEndian.AppendUint64(nil, c.Value), 0); err != nil {
 			return err
 		}
-		return unix.Flock(fd, unix.LOCK_UN)
+		return f.Flock(unix.LOCK_UN)
 	})
 }
 

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
-	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -35,17 +33,14 @@ type gatekeeper struct {
 }
 
 // newGatekeeper returns nil if no mount of the load can tell an open gate from a shut one.
-func (l *Load) newGatekeeper(front *Front, stream uint64) (*gatekeeper, error) {
-	g := &gatekeeper{caller: caller{Front: front, recorder: l.Recorder}, gate: "gates/" + front.name, random: rand.New(rand.NewPCG(l.Seed, stream))}
+func (l *Load) newGatekeeper(keeper caller, stream uint64) (*gatekeeper, error) {
+	g := &gatekeeper{caller: keeper, gate: "gates/" + keeper.Name, random: rand.New(rand.NewPCG(l.Seed, stream))}
 	for _, dir := range []string{g.gate, g.gate + "/inner"} {
-		if err := errors.Join(front.mkdir(dir), front.chmod(dir, gateModes[gateOpen])); err != nil {
+		if err := errors.Join(keeper.Mkdir(dir), keeper.Files.Chmod(dir, gateModes[gateOpen])); err != nil {
 			return nil, err
 		}
 	}
-	for _, f := range l.Fronts {
-		g.passers = append(g.passers, caller{Front: f, recorder: l.Recorder})
-	}
-	g.passers = slices.DeleteFunc(g.passers, func(k caller) bool { return !k.isMount() || !isAbsent(k.lookBeyond(g.gate)) })
+	g.passers = slices.DeleteFunc(slices.Clone(l.callers), func(k caller) bool { return !k.isMount() || !isAbsent(k.lookBeyond(g.gate)) })
 	if len(g.passers) == 0 {
 		return nil, nil
 	}
@@ -56,9 +51,8 @@ func (g *gatekeeper) run(ctx context.Context) {
 	for state := uint64(gateOpen); wait.Sleep(ctx, time.Duration(g.random.Int64N(int64(400*time.Millisecond)))); {
 		passer := g.passers[g.random.IntN(len(g.passers))]
 		passer.pass(g.gate)
-		changed := g.do(Chmod, g.gate, func(c *Call) error {
-			c.Value = 1 - state
-			return g.chmod(g.gate, gateModes[c.Value])
+		changed := g.do(Call{Op: Chmod, Path: g.gate, Value: 1 - state}, func(c *Call) error {
+			return g.Files.Chmod(g.gate, gateModes[c.Value])
 		})
 		if changed.confirmed() {
 			state = changed.Value
@@ -68,8 +62,8 @@ func (g *gatekeeper) run(ctx context.Context) {
 }
 
 func (k caller) pass(gate string) {
-	k.do(Pass, gate, func(c *Call) (err error) {
-		switch c.Stale, err = k.flagged(func() error { return k.lookBeyond(gate) }); {
+	k.do(Call{Op: Pass, Path: gate}, func(c *Call) (err error) {
+		switch c.Stale, err = k.Files.Flagged(func() error { return k.lookBeyond(gate) }); {
 		case errors.Is(err, unix.EACCES):
 			c.Value = gateShut
 		case !isAbsent(err):
@@ -80,17 +74,4 @@ func (k caller) pass(gate string) {
 }
 
 // lookBeyond acts as someone who is not root, since no gate stops root.
-func (k caller) lookBeyond(gate string) error {
-	dir, err := os.Open(k.door.(*mountDoor).dir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	if os.Geteuid() == 0 {
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		unix.Setfsuid(stranger)
-		defer unix.Setfsuid(0)
-	}
-	return unix.Fstatat(int(dir.Fd()), gate+beyondGate, new(unix.Stat_t), 0)
-}
+func (k caller) lookBeyond(gate string) error { return k.Syscalls.StatAs(stranger, gate+beyondGate) }

@@ -1,10 +1,12 @@
 // Package check tests a grid against its promises, from the outside.
 //
 // It has three parts, which share nothing but a [History]. A [Load] works
-// through mounts and the Go client, and records every call with its result and
-// times. [Run] breaks a lab grid meanwhile, and records what each fault allows.
+// through mounts, Go clients and gateways, and records every call with its result and
+// times. [Run] has package faults break a grid meanwhile, and records what each fault allows.
 // [Judge] reads the history and says which promises were broken. So loads can
 // run on many machines while something else injects the faults.
+//
+// test/oracle is a second checker. The two share no code, and so no blind spot.
 //
 // Every save has a number of its own, from which all its bytes follow. A reader
 // can thus tell, with no other knowledge, which save it got and that it is whole.
@@ -12,16 +14,22 @@ package check
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
 	"os"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
-const historyVersion = 2
+const historyVersion = 3
 
 // Op is a kind of call.
 type Op string
@@ -74,6 +82,8 @@ type Call struct {
 	Errno  string `json:"errno,omitempty"`
 	Detail string `json:"detail,omitempty"`
 	Torn   string `json:"torn,omitempty"` // what was wrong with the bytes read
+
+	observed bool // the judge's stand-in for a save that only a read has confirmed
 }
 
 func (c *Call) answered() bool  { return c.Errno == "" && c.Torn == "" }
@@ -83,7 +93,14 @@ func (c *Call) confirmed() bool { return c.Op.changes() && c.answered() && !c.Ne
 // refused reports whether the caller was told that nothing changed.
 func (c *Call) refused() bool { return c.Errno == "EROFS" || c.Errno == "ENOSPC" || c.Negative }
 
-// orphaned reports whether the call's mount was dead, or died under it.
+// A change that was under way when its recorder died has this errno, and may happen at any
+// later time.
+const (
+	unfinished = "UNFINISHED"
+	never      = math.MaxInt64 / 2
+)
+
+// orphaned reports whether the call's mount or gateway was dead, or died under it.
 func (c *Call) orphaned() bool { return c.Errno == "ENOTCONN" || c.Errno == "ECONNABORTED" }
 
 func (c *Call) String() string {
@@ -111,56 +128,22 @@ func (c *Call) String() string {
 
 func clock(t int64) string { return time.Unix(0, t).Format("15:04:05.000") }
 
-// Allowance is what a fault excuses. The zero value is a fault that programs may
-// notice only as a pause.
-type Allowance struct {
-	SingleSite bool `json:"single_site,omitempty"` // saves may be marked so
-	// Refusals lets changes fail with EROFS or EIO, except at the site called Spared.
-	Refusals bool   `json:"refusals,omitempty"`
-	Spared   string `json:"spared,omitempty"`
-	NoSpace  bool   `json:"no_space,omitempty"`
-	NoReads  bool   `json:"no_reads,omitempty"` // reads may fail with EIO
-	// OldDisks lets flagged answers be older than the start of the fault.
-	OldDisks bool `json:"old_disks,omitempty"`
-	// Killed names a mount whose calls may fail as those to a dead one do.
-	Killed string `json:"killed,omitempty"`
-}
-
-// Episode is a fault, from a healthy grid until it is healthy again.
-type Episode struct {
-	Fault string `json:"fault"`
-	Start int64  `json:"start"`
-	End   int64  `json:"end"`
-	// Synced, if later than Start, is until when both sites had every change.
-	Synced int64 `json:"synced,omitempty"`
-	Allowance
-}
-
-// Window is a time in which a fault was wholly in place, and so forbids something.
-type Window struct {
-	Start int64 `json:"start"`
-	End   int64 `json:"end"`
-
-	Split    bool   `json:"split,omitempty"`     // neither site's clients can reach the other site
-	Down     string `json:"down,omitempty"`      // this site can take no copy
-	ReadOnly bool   `json:"read_only,omitempty"` // no change can be made safe
-}
-
 // History is all that was recorded.
 type History struct {
 	Calls    []*Call
-	Episodes []Episode
-	Windows  []Window
+	Episodes []faults.Episode
+	Windows  []faults.Window
 	Failures []string // what was seen to go wrong, other than by a call
 }
 
 // entry is a line of a record. The first has only the version.
 type entry struct {
-	Version int      `json:"version,omitempty"`
-	Call    *Call    `json:"call,omitempty"`
-	Episode *Episode `json:"episode,omitempty"`
-	Window  *Window  `json:"window,omitempty"`
-	Failure string   `json:"failure,omitempty"`
+	Version int             `json:"version,omitempty"`
+	Call    *Call           `json:"call,omitempty"`
+	Begun   *Call           `json:"begun,omitempty"` // a change, which its recorder may not live to finish
+	Episode *faults.Episode `json:"episode,omitempty"`
+	Window  *faults.Window  `json:"window,omitempty"`
+	Failure string          `json:"failure,omitempty"`
 }
 
 func (h *History) add(e entry) {
@@ -178,16 +161,31 @@ func (h *History) add(e entry) {
 
 // Read adds a record to the history.
 func (h *History) Read(r io.Reader) error {
+	type identity struct {
+		client, path string
+		op           Op
+		start        int64
+	}
+	identify := func(c *Call) identity { return identity{c.Client, c.Path, c.Op, c.Start} }
+	begun := map[identity]*Call{}
 	decoder := json.NewDecoder(r)
 	for line := 1; ; line++ {
 		var e entry
 		switch err := decoder.Decode(&e); {
 		case err == io.EOF && line > 1:
+			for _, c := range slices.SortedFunc(maps.Values(begun), func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) }) {
+				c.Errno, c.End = unfinished, never
+				h.Calls = append(h.Calls, c)
+			}
 			return nil
 		case err != nil:
 			return fmt.Errorf("line %d: %w", line, err)
 		case line == 1 && e.Version != historyVersion:
 			return fmt.Errorf("it is not a record of version %d", historyVersion)
+		case e.Begun != nil:
+			begun[identify(e.Begun)] = e.Begun
+		case e.Call != nil:
+			delete(begun, identify(e.Call))
 		}
 		h.add(e)
 	}
@@ -210,6 +208,10 @@ func ReadFiles(paths ...string) (*History, error) {
 
 // Recorder writes a record, as lines of JSON. It is safe for concurrent use.
 type Recorder struct {
+	// Eager is for a recorder that may be killed. It writes each line out at once, and notes
+	// each change as it begins too. Set it before the first call.
+	Eager bool
+
 	began time.Time
 
 	mu      sync.Mutex
@@ -232,7 +234,18 @@ func (r *Recorder) add(e entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.out.Write(append(line, '\n'))
+	if r.Eager {
+		r.out.Flush() // the writer keeps any error for the last Flush
+	}
 	r.history.add(e)
+}
+
+// begin dates a call.
+func (r *Recorder) begin(c *Call) {
+	c.Start = r.now()
+	if r.Eager && c.Op.changes() {
+		r.add(entry{Begun: c})
+	}
 }
 
 func (r *Recorder) failf(format string, args ...any) {

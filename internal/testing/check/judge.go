@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
 // Promise names what a violation breaks.
@@ -23,7 +25,7 @@ const (
 	OneWriter Promise = "at most one site takes writes"
 	Marked    Promise = "single-site files are marked, and no others"
 	Exclusion Promise = "a lock has one holder"
-	Available Promise = "only the allowed errors are given"
+	Available Promise = "only the allowed errors and flags are given"
 	Recovers  Promise = "the grid does what each fault calls for, and recovers"
 )
 
@@ -84,8 +86,8 @@ func Judge(h *History, skew time.Duration) *Verdict {
 }
 
 // AllowAnyFault is for a history whose faults came from outside, unrecorded.
-func (h *History) AllowAnyFault(a Allowance) {
-	h.Episodes = append(h.Episodes, Episode{Fault: "unrecorded", End: math.MaxInt64, Allowance: a})
+func (h *History) AllowAnyFault(a faults.Allowance) {
+	h.Episodes = append(h.Episodes, faults.Episode{Fault: "unrecorded", End: math.MaxInt64, Allowance: a})
 }
 
 func (j *judge) broke(p Promise, format string, args ...any) {
@@ -108,8 +110,8 @@ func (j *judge) orderedBy(c *Call) int64 {
 }
 
 // allowed reports whether some fault that overlaps a call excuses something.
-func (j *judge) allowed(c *Call, excuses func(Allowance) bool) bool {
-	return slices.ContainsFunc(j.Episodes, func(e Episode) bool {
+func (j *judge) allowed(c *Call, excuses func(faults.Allowance) bool) bool {
+	return slices.ContainsFunc(j.Episodes, func(e faults.Episode) bool {
 		return e.Start-j.skew <= c.End && c.Start-j.skew <= e.End && excuses(e.Allowance)
 	})
 }
@@ -133,6 +135,9 @@ func (j *judge) horizon(c *Call) int64 {
 
 // call checks what can be told from one call alone.
 func (j *judge) call(c *Call) {
+	if c.Errno == unfinished {
+		return
+	}
 	if c.confirmed() {
 		j.Confirmed++
 	}
@@ -142,12 +147,14 @@ func (j *judge) call(c *Call) {
 	switch {
 	case c.Errno != "":
 		j.Errors[c.Errno]++
-		if c.Audit || !j.allowed(c, func(a Allowance) bool { return a.excuses(c) }) {
+		if c.Audit || !j.allowed(c, func(a faults.Allowance) bool { return excusesError(a, c) }) {
 			j.broke(Available, "%v", c)
 		}
 	case c.Torn != "":
 		j.broke(Whole, "%v: %s", c, c.Torn)
-	case c.Op == Mark && len(c.Sites) != 2 && !j.allowed(c, func(a Allowance) bool { return a.SingleSite }):
+	case c.Stale && !j.allowed(c, func(a faults.Allowance) bool { return excusesFlag(a, c) }):
+		j.broke(Available, "with a lease holder in reach, %v", c)
+	case c.Op == Mark && len(c.Sites) != 2 && !j.allowed(c, func(a faults.Allowance) bool { return a.SingleSite }):
 		j.broke(Marked, "with both sites up, %v", c)
 	}
 	if time.Duration(c.End-c.Start) > patience {
@@ -155,21 +162,29 @@ func (j *judge) call(c *Call) {
 	}
 }
 
-func (a Allowance) excuses(c *Call) bool {
+func refusable(a faults.Allowance, site string) bool {
+	return a.Refusals && (a.Spared == "" || a.Spared != site)
+}
+
+func excusesFlag(a faults.Allowance, c *Call) bool {
+	return refusable(a, c.Site) || slices.Contains(a.Killed, c.Client) || slices.Contains(a.Hung, c.Client)
+}
+
+func excusesError(a faults.Allowance, c *Call) bool {
 	switch {
 	case c.orphaned():
-		return a.Killed == c.Client
+		return slices.Contains(a.Killed, c.Client)
 	case c.Errno == "ENOSPC":
 		return a.NoSpace && c.Op.changes() && c.Op != Remove && c.Op != Unmake
 	case c.Op.changes():
-		return a.Refusals && a.Spared != c.Site && (c.Errno == "EROFS" || c.Errno == "EIO")
+		return refusable(a, c.Site) && (c.Errno == "EROFS" || c.Errno == "EIO")
 	case c.Op == Mark && c.Errno == "ENOENT":
 		return c.Stale
 	}
 	return a.NoReads && c.Errno == "EIO"
 }
 
-func (j *judge) window(w Window) {
+func (j *judge) window(w faults.Window) {
 	writers := map[string]*Call{}
 	for _, c := range j.History.Calls {
 		switch {
@@ -180,6 +195,8 @@ func (j *judge) window(w Window) {
 			writers[c.Site] = c
 		case c.Op == Mark && c.answered() && (slices.Contains(c.Sites, w.Down) || w.Split && len(c.Sites) != 1):
 			j.broke(Marked, "with a site out of reach, %v", c)
+		case c.Op == Mark && c.answered() && w.BothSites && len(c.Sites) != 2:
+			j.broke(Marked, "with both sites up, %v", c)
 		}
 	}
 	if w.Split && len(writers) > 1 {
@@ -205,4 +222,30 @@ func (v *Verdict) WriteText(w io.Writer) {
 		fmt.Fprintf(w, ", %d %s", v.Errors[errno], errno)
 	}
 	fmt.Fprintf(w, "; %d faults; %d violations\n", v.Faults, len(v.Violations))
+}
+
+// WritePauses prints, for each fault, the longest calls of the clients that had to go on,
+// and how long the others waited, at most, for their first EROFS.
+func (h *History) WritePauses(w io.Writer) {
+	calls := slices.SortedFunc(slices.Values(h.Calls), func(a, b *Call) int { return cmp.Compare(a.End, b.End) })
+	for _, e := range h.Episodes {
+		var write, read, refusal time.Duration
+		refused := map[string]bool{}
+		for _, c := range calls {
+			switch took := time.Duration(c.End - c.Start); {
+			case c.End < e.Start || e.End < c.Start || c.Audit || c.Errno == unfinished:
+			case refusable(e.Allowance, c.Site):
+				if c.Errno == "EROFS" && c.Start >= e.Start && !refused[c.Client] {
+					refusal, refused[c.Client] = time.Duration(c.End-e.Start), true
+				}
+			case isOwnName(c.Path): // the load holds some of those open on purpose
+			case c.Op == Save || c.Op == Empty:
+				write = max(write, took)
+			case c.Op == Read:
+				read = max(read, took)
+			}
+		}
+		fmt.Fprintf(w, "%s %-32s write %5.2f s, read %5.2f s, EROFS after %5.2f s\n",
+			clock(e.Start), e.Fault, write.Seconds(), read.Seconds(), refusal.Seconds())
+	}
 }

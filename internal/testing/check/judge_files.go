@@ -21,6 +21,7 @@ func (j *judge) file(calls []*Call) {
 			changes = append(changes, c)
 		}
 	}
+	changes = withObserved(changes, calls)
 	found := len(j.Violations)
 	for _, c := range calls {
 		save := saves[c.Value]
@@ -44,6 +45,28 @@ func (j *judge) file(calls []*Call) {
 	if len(j.Violations) == found {
 		j.linearizable(calls, Current)
 	}
+}
+
+// withObserved adds, for each save whose outcome is unknown, the confirmation that the first
+// current read of it amounts to. No later answer may lack it, flagged or not.
+func withObserved(changes, calls []*Call) []*Call {
+	for _, c := range changes {
+		if c.Op != Save || c.confirmed() {
+			continue
+		}
+		seenBy := int64(never)
+		for _, read := range calls {
+			if read.Op == Read && read.current() && read.Value == c.Value {
+				seenBy = min(seenBy, read.End)
+			}
+		}
+		if seenBy != never {
+			seen := *c
+			seen.Errno, seen.Detail, seen.End, seen.observed = "", "", seenBy, true
+			changes = append(changes, &seen)
+		}
+	}
+	return changes
 }
 
 // partial checks a read that found the first part of a save. A mount's writer may have had
@@ -104,7 +127,7 @@ func (j *judge) fresh(read *Call, changes []*Call) {
 	}
 	madeBy := int64(0) // any change that began after this has replaced the state read
 	for _, c := range changes {
-		if c.Value != read.Value || j.before(read, c) || c.Op == Empty && (read.Absent || read.Op == Remove) {
+		if c.Value != read.Value || c.observed || j.before(read, c) || c.Op == Empty && (read.Absent || read.Op == Remove) {
 			continue
 		}
 		madeBy = max(madeBy, j.orderedBy(c))

@@ -2,10 +2,15 @@ package check
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
 // at makes a call by a client at the site "north". Times are in milliseconds.
@@ -31,19 +36,25 @@ func partly(c *Call) { c.Partial = true }
 func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
 func replacing(size int) func(*Call) { return func(c *Call) { c.Size = size } }
 
-func fails(errno string) func(*Call)      { return func(c *Call) { c.Errno = errno } }
-func holds(values ...uint64) func(*Call)  { return func(c *Call) { c.Records = values } }
-func marked(sites ...string) func(*Call)  { return func(c *Call) { c.Sites = sites } }
-func calls(list ...*Call) *History        { return &History{Calls: list} }
-func (h *History) with(w Window) *History { h.Windows = append(h.Windows, w); return h }
+func fails(errno string) func(*Call)             { return func(c *Call) { c.Errno = errno } }
+func holds(values ...uint64) func(*Call)         { return func(c *Call) { c.Records = values } }
+func marked(sites ...string) func(*Call)         { return func(c *Call) { c.Sites = sites } }
+func calls(list ...*Call) *History               { return &History{Calls: list} }
+func (h *History) with(w faults.Window) *History { h.Windows = append(h.Windows, w); return h }
 
 // in puts a fault round the calls that come after 100 ms.
-func (h *History) in(a Allowance) *History {
-	h.Episodes = append(h.Episodes, Episode{Start: ms(100), End: ms(1000), Allowance: a})
+func (h *History) in(a faults.Allowance) *History {
+	h.Episodes = append(h.Episodes, faults.Episode{Start: ms(100), End: ms(1000), Allowance: a})
 	return h
 }
 
 const sound Promise = ""
+
+var (
+	aPause     = faults.Allowance{}
+	singleSite = faults.Allowance{SingleSite: true}
+	refusals   = faults.Allowance{SingleSite: true, Refusals: true}
+)
 
 var eio, erofs, killed = fails("EIO"), fails("EROFS"), fails("ENOTCONN")
 
@@ -60,7 +71,7 @@ var histories = []struct {
 	{"a removal is applied twice", Current, calls(at(1, 2, Save, 7), at(3, 4, Remove, 0, declined))},
 	{"a lost file", Durable, calls(at(1, 2, Save, 7), at(3, 4, Read, 0, audited))},
 	{"mixed bytes", Whole, calls(at(1, 2, Save, 7), at(3, 4, Read, 7, torn))},
-	{"bytes from nowhere", Whole, calls(at(3, 4, Read, 7, stale))},
+	{"bytes from nowhere", Whole, calls(at(103, 104, Read, 7, stale)).in(refusals)},
 
 	{"an overwrite shows an empty file", sound, calls(at(1, 2, Save, 7), at(3, 4, Empty, 0), at(5, 9, Save, 8, inPlace(16)), at(6, 7, Read, 0))},
 	{"a truncation waits for the close", Current, calls(at(1, 2, Save, 7), at(3, 4, Empty, 0), at(5, 9, Save, 8, inPlace(16)), at(6, 7, Read, 7))},
@@ -68,9 +79,9 @@ var histories = []struct {
 	{"two overwrites mix", sound, calls(at(1, 2, Empty, 0), at(3, 4, Save, 7, inPlace(32)), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
 	{"an earlier truncation erases a later save", Current, calls(at(1, 2, Empty, 0), at(3, 4, Save, 7, inPlace(32)), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8))},
 	{"a truncation leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7)))},
-	{"a replacement leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Save, 8, replacing(16)), at(5, 6, Read, 8, holds(7), stale))},
+	{"a replacement leaves an end", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Save, 8, replacing(16)), at(105, 106, Read, 8, holds(7), stale)).in(refusals)},
 	{"an overwrite shows no file", Current, calls(at(1, 2, Save, 7), at(3, 4, Empty, 0), at(5, 9, Save, 8, inPlace(16)), at(6, 7, Read, 0, absent))},
-	{"a truncation leaves an end in a flagged read", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(7, 8, Read, 8, holds(7), stale))},
+	{"a truncation leaves an end in a flagged read", Whole, calls(at(1, 2, Save, 7, replacing(32)), at(3, 4, Empty, 0), at(5, 6, Save, 8, inPlace(16)), at(107, 108, Read, 8, holds(7), stale)).in(refusals)},
 	{"half of a save shows after all of it", Current, calls(at(1, 9, Save, 7, inPlace(32)), at(3, 4, Read, 7), at(5, 6, Read, 7, partly))},
 	{"half of a save comes and goes", Current, calls(at(1, 9, Save, 7, inPlace(32)), at(3, 4, Read, 7, partly), at(5, 6, Read, 0))},
 	{"half of a failed save shows", sound, calls(at(101, 102, Save, 7, inPlace(32), eio), at(103, 104, Read, 7, partly)).in(refusals)},
@@ -79,8 +90,12 @@ var histories = []struct {
 
 	{"a flagged read misses what came in the fault", sound, calls(at(1, 2, Save, 7), at(103, 104, Save, 8), at(105, 106, Read, 7, stale)).in(refusals)},
 	{"a flagged read misses what both sites had", Durable, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(refusals)},
-	{"a flagged audit misses anything", Durable, calls(at(101, 102, Save, 7), at(105, 106, Read, 0, stale, audited)).in(Anything)},
-	{"an old disk may miss anything", sound, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(Anything)},
+	{"a flagged audit misses anything", Durable, calls(at(101, 102, Save, 7), at(105, 106, Read, 0, stale, audited)).in(faults.Anything)},
+	{"a flagged read misses what had been read", Durable, calls(at(1, 2, Save, 7), at(3, never/ms(1), Save, 8, fails(unfinished)), at(5, 6, Read, 8), at(105, 106, Read, 7, stale)).in(refusals)},
+	{"a flag with no fault", Available, calls(at(1, 2, Read, 0, stale))},
+	{"a flag in a pause", Available, calls(at(101, 102, Read, 0, stale)).in(singleSite)},
+	{"a flag at the site that goes on", Available, calls(at(101, 102, Read, 0, stale)).in(faults.Allowance{Refusals: true, Spared: "north"})},
+	{"an old disk may miss anything", sound, calls(at(1, 2, Save, 7), at(105, 106, Read, 0, stale)).in(faults.Anything)},
 
 	{"an unknown save happens late", sound, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 0), at(105, 106, Read, 7)).in(refusals)},
 	{"an unknown save comes and goes", Current, calls(at(101, 102, Save, 7, eio), at(103, 104, Read, 7), at(105, 106, Read, 0)).in(refusals)},
@@ -90,15 +105,15 @@ var histories = []struct {
 	{"an unknown removal takes a later save", Current, calls(at(101, 102, Remove, 0, eio), at(103, 104, Save, 8), at(105, 106, Read, 0)).in(refusals)},
 	{"an unknown mkdir outlives a later rmdir", Once, calls(at(1, 2, Make, 0), at(101, 102, Make, 0, eio), at(103, 104, Unmake, 0), at(105, 106, Probe, 1)).in(refusals)},
 	{"an unknown append follows a later one", Once, calls(at(101, 102, Append, 7, eio), at(103, 104, Append, 8), at(105, 106, ReadLog, 0, holds(8, 7))).in(refusals)},
-	{"a killed mount's save is a moment late", sound, calls(at(101, 102, Save, 7, killed), at(103, 104, Save, 8), at(105, 106, Read, 7)).in(Allowance{Killed: "c"})},
-	{"a killed mount's save is long late", Current, calls(at(101, 102, Save, 7, killed), at(6000, 6001, Save, 8), at(6002, 6003, Read, 7)).in(Allowance{Killed: "c"})},
-	{"a save with no room shows", Refusal, calls(at(101, 102, Save, 7, fails("ENOSPC")), at(103, 104, Read, 7)).in(Anything)},
+	{"a killed mount's save is a moment late", sound, calls(at(101, 102, Save, 7, killed), at(103, 104, Save, 8), at(105, 106, Read, 7)).in(faults.Allowance{Killed: []string{"c"}})},
+	{"a killed mount's save is long late", Current, calls(at(101, 102, Save, 7, killed), at(6000, 6001, Save, 8), at(6002, 6003, Read, 7)).in(faults.Allowance{Killed: []string{"c"}})},
+	{"a save with no room shows", Refusal, calls(at(101, 102, Save, 7, fails("ENOSPC")), at(103, 104, Read, 7)).in(faults.Anything)},
 	{"a refused save shows", Refusal, calls(at(101, 102, Save, 7, erofs), at(103, 104, Read, 7, stale)).in(refusals)},
 
 	{"a gate is shut in time", sound, calls(at(1, 2, Pass, gateOpen), at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateShut))},
 	{"a lease leads through a shut gate", Current, calls(at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateOpen))},
-	{"a killed mount fails", sound, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(Allowance{Killed: "c"})},
-	{"another mount fails with it", Available, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(Allowance{Killed: "d"})},
+	{"a killed mount fails", sound, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(faults.Allowance{Killed: []string{"c"}})},
+	{"another mount fails with it", Available, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(faults.Allowance{Killed: []string{"d"}})},
 
 	{"one of two makers wins", sound, calls(at(1, 5, Make, 0), at(2, 4, Make, 0, declined), at(6, 7, Probe, 1))},
 	{"both makers win", Once, calls(at(1, 5, Make, 0), at(2, 4, Make, 0))},
@@ -118,17 +133,18 @@ var histories = []struct {
 
 	{"an error with no fault", Available, calls(at(1, 2, Save, 7, erofs)).in(refusals)},
 	{"an error in a pause", Available, calls(at(101, 102, Save, 7, eio)).in(singleSite)},
-	{"an error at the site that goes on", Available, calls(at(101, 102, Save, 7, eio)).in(Allowance{Refusals: true, Spared: "north"})},
+	{"an error at the site that goes on", Available, calls(at(101, 102, Save, 7, eio)).in(faults.Allowance{Refusals: true, Spared: "north"})},
 	{"a read fails where only writes may", Available, calls(at(101, 102, Read, 0, eio)).in(refusals)},
-	{"an error that is never allowed", Available, calls(at(101, 102, Save, 7, fails("ESTALE"))).in(Anything)},
-	{"an audit fails", Available, calls(at(101, 102, Read, 0, eio, audited)).in(Anything)},
+	{"an error that is never allowed", Available, calls(at(101, 102, Save, 7, fails("ESTALE"))).in(faults.Anything)},
+	{"an audit fails", Available, calls(at(101, 102, Read, 0, eio, audited)).in(faults.Anything)},
 	{"a call hangs", Available, calls(at(1, 100_000, Save, 7))},
 
-	{"one site writes in a cut", sound, calls(at(1, 2, Save, 7), at(3, 20, Save, 8, south)).with(Window{End: ms(10), Split: true})},
-	{"both sites write in a cut", OneWriter, calls(at(1, 2, Save, 7), at(3, 4, Save, 8, south)).with(Window{End: ms(10), Split: true})},
-	{"a save with too few machines", Durable, calls(at(1, 2, Save, 7)).with(Window{End: ms(10), ReadOnly: true})},
+	{"one site writes in a cut", sound, calls(at(1, 2, Save, 7), at(3, 20, Save, 8, south)).with(faults.Window{End: ms(10), Split: true})},
+	{"both sites write in a cut", OneWriter, calls(at(1, 2, Save, 7), at(3, 4, Save, 8, south)).with(faults.Window{End: ms(10), Split: true})},
+	{"a save with too few machines", Durable, calls(at(1, 2, Save, 7)).with(faults.Window{End: ms(10), ReadOnly: true})},
 	{"a quiet single-site save", Marked, calls(at(101, 102, Mark, 0, marked("north"))).in(aPause)},
-	{"a mark names a dead site", Marked, calls(at(1, 2, Mark, 0, marked("north", "south"))).with(Window{End: ms(10), Down: "south"})},
+	{"a mark names a dead site", Marked, calls(at(1, 2, Mark, 0, marked("north", "south"))).with(faults.Window{End: ms(10), Down: "south"})},
+	{"a save skips a site that is up", Marked, calls(at(101, 102, Mark, 0, marked("north"))).in(singleSite).with(faults.Window{End: ms(200), BothSites: true})},
 	{"no recovery", Recovers, &History{Failures: []string{"waited"}}},
 }
 
@@ -165,6 +181,35 @@ func TestAnyDamageToASaveIsSeen(t *testing.T) {
 	} {
 		if _, torn := identify(data); torn == "" {
 			t.Errorf("%s bytes passed", name)
+		}
+	}
+}
+
+func TestASaveThatOutlivesItsRecorderMayHappen(t *testing.T) {
+	var record bytes.Buffer
+	r := NewRecorder(&record)
+	r.Eager = true
+	done, cutShort := &Call{Op: Save, Path: "f", Value: 7}, &Call{Op: Save, Path: "f", Value: 8}
+	r.begin(done)
+	done.End = r.now()
+	r.add(entry{Call: done})
+	r.begin(cutShort)
+	for value, sound := range map[uint64]bool{7: true, 8: true, 9: false} {
+		var h History
+		if err := h.Read(bytes.NewReader(record.Bytes())); err != nil || len(h.Calls) != 2 {
+			t.Fatal(h.Calls, err)
+		}
+		h.Calls = append(h.Calls, &Call{Op: Read, Path: "f", Value: value, Start: r.now() + 1, End: r.now() + 2})
+		if found := Judge(&h, 0).Violations; sound != (len(found) == 0) {
+			t.Errorf("a read of %d gave %v", value, found)
+		}
+	}
+}
+
+func TestAFlaggedNotFoundIsRecordedAsOne(t *testing.T) {
+	for want, err := range map[string]error{"ENOENT": errors.Join(syscall.ENOENT, client.ErrStale), "EIO": client.ErrStale} {
+		if got := errnoOf(err); got != want {
+			t.Errorf("%v is recorded as %s", err, got)
 		}
 	}
 }

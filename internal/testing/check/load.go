@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/testing/adapter"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
 const (
@@ -28,18 +31,23 @@ const (
 	recentFiles  = 512
 	auditWorkers = 32
 
-	// patience is how long anything may take before it counts as never.
-	patience = 60 * time.Second
+	patience = faults.Patience
 )
 
-var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks", "gates"}
+var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks", "gates", "put"}
 
-// Load is the work of some clients.
+// Load is the work of some clients, which all have the same folder.
 type Load struct {
-	Fronts   []*Front
-	Workers  int // on each front
+	Clients  []*adapter.Client // the first must be a mount or a Go client
+	Workers  int               // on each of those; a third as many replace whole files
 	Seed     uint64
 	Recorder *Recorder
+	// StepGap is the least time from one step of a worker to its next, by default 10 ms.
+	StepGap time.Duration
+	// LargestFile, if set, limits the size of new files.
+	LargestFile int
+
+	callers []caller
 
 	mu     sync.Mutex
 	recent []string // new files, for any worker to read
@@ -49,29 +57,35 @@ type Load struct {
 // Start makes the folders and starts the workers. The function that it returns
 // stops them, once their calls have ended.
 func (l *Load) Start(ctx context.Context) (stop func(), err error) {
-	var workers []*worker
 	for _, dir := range sharedDirs {
-		if err := l.Fronts[0].mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := l.Clients[0].Mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 	}
-	var homes errgroup.Group
-	for _, front := range l.Fronts {
-		for i := range l.Workers {
-			w := &worker{caller: caller{Front: front, recorder: l.Recorder}, load: l, home: fmt.Sprintf("new/%s-%d", front.name, i)}
-			name := fnv.New64a()
-			name.Write([]byte(w.home))
-			w.random = rand.New(rand.NewPCG(l.Seed, name.Sum64()))
-			workers = append(workers, w)
-			homes.Go(func() error { return w.settleIn(2 + name.Sum64()>>12) })
+	var workers []*worker
+	for _, c := range l.Clients {
+		k := newCaller(c, l.Recorder)
+		l.callers = append(l.callers, k)
+		for i := 0; i < l.Workers && c.Files != nil; i++ {
+			workers = append(workers, l.newWorker(k, fmt.Sprint(i), false))
 		}
+		for i := 0; 3*i < l.Workers && !k.isMount(); i++ {
+			workers = append(workers, l.newWorker(k, fmt.Sprint("put", i), true))
+		}
+	}
+	var homes errgroup.Group
+	for _, w := range workers {
+		homes.Go(w.settleIn)
 	}
 	if err := homes.Wait(); err != nil {
 		return nil, fmt.Errorf("%w; each load needs a name or a folder of its own", err)
 	}
 	var keepers []*gatekeeper
-	for i, front := range l.Fronts {
-		if keeper, err := l.newGatekeeper(front, uint64(i)); err != nil {
+	for i, k := range l.callers {
+		if k.Files == nil {
+			continue
+		}
+		if keeper, err := l.newGatekeeper(k, uint64(i)); err != nil {
 			return nil, err
 		} else if keeper != nil {
 			keepers = append(keepers, keeper)
@@ -88,25 +102,42 @@ func (l *Load) Start(ctx context.Context) (stop func(), err error) {
 	return func() { cancel(); running.Wait() }, nil
 }
 
+func (l *Load) newWorker(k caller, name string, puts bool) *worker {
+	w := &worker{caller: k, load: l, home: "new/" + k.Name + "-" + name, puts: puts}
+	w.random = rand.New(rand.NewPCG(l.Seed, w.hash()))
+	return w
+}
+
 type worker struct {
 	caller
 	load   *Load
 	random *rand.Rand
 	home   string
+	puts   bool // it only replaces files whole, as put.go says
 
 	made         int
 	small, large []string
-	log          file // stays open from one append to the next
+	log          adapter.File // stays open from one append to the next
 	logName      string
-	logLife      int32 // of the front, when the log was opened
+	logLife      int // the client's restarts, when the log was opened
+}
+
+func (w *worker) hash() uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(w.home))
+	return hash.Sum64()
 }
 
 // settleIn makes the worker's folder, and in it a file that never changes.
-func (w *worker) settleIn(value uint64) error {
-	if err := w.mkdir(w.home); err != nil {
+func (w *worker) settleIn() error {
+	if err := w.Mkdir(w.home); err != nil {
 		return err
 	}
-	w.save(w.anchor(), value, blockBytes+100, atOnce)
+	if value, size := 2+w.hash()>>12, blockBytes+100; w.puts {
+		w.put(w.anchor(), value, size)
+	} else {
+		w.save(w.anchor(), value, size, atOnce)
+	}
 	return nil
 }
 
@@ -116,15 +147,21 @@ func (w *worker) run(ctx context.Context) {
 	linger := func() { wait.Sleep(ctx, time.Duration(w.random.Int64N(int64(3*time.Second)))) }
 	for ctx.Err() == nil {
 		began := time.Now()
-		w.step(linger)
+		gap := cmp.Or(w.load.StepGap, 10*time.Millisecond)
+		if w.puts {
+			w.putStep()
+			gap *= 2
+		} else {
+			w.step(linger)
+		}
 		// Refusals come at once, and would otherwise flood the record.
-		wait.Sleep(ctx, 10*time.Millisecond-time.Since(began))
+		wait.Sleep(ctx, gap-time.Since(began))
 	}
 	w.closeLog()
 }
 
 func (w *worker) step(linger func()) {
-	if failed := w.load.takeFailed(w.site); failed != nil {
+	if failed := w.load.takeFailed(w); failed != nil {
 		w.supersede(failed)
 		return
 	}
@@ -201,7 +238,9 @@ func (w *worker) supersede(failed *Call) {
 func (w *worker) value() uint64 { return 2 + w.random.Uint64N(1<<52) }
 
 // size is as likely to be under 1 KiB as over 16 KiB.
-func (w *worker) size() int { return blockBytes + w.random.IntN(128<<w.random.IntN(12)) }
+func (w *worker) size() int { return w.limit(blockBytes + w.random.IntN(128<<w.random.IntN(12))) }
+
+func (w *worker) limit(size int) int { return min(size, cmp.Or(w.load.LargestFile, size)) }
 
 func (w *worker) newName() string {
 	w.made++
@@ -227,7 +266,7 @@ func (w *worker) bareName(reading bool) string {
 
 // saveNew saves a new file. Beyond a limit, it reads an old one and removes it.
 func (w *worker) saveNew(kept *[]string, limit, size int, pause func()) {
-	saved := w.save(w.newName(), w.value(), size, pause)
+	saved := w.save(w.newName(), w.value(), w.limit(size), pause)
 	w.load.addRecent(saved.Path, w.random)
 	if !saved.confirmed() {
 		// While saves fail, the other reads soon ask only for files that were never made.
@@ -277,11 +316,11 @@ func (l *Load) noteFailure(c *Call) {
 	}
 }
 
-// takeFailed returns a change that failed at some other site, or nil.
-func (l *Load) takeFailed(site string) *Call {
+// takeFailed returns a change that failed at some other site, of a kind that the worker makes, or nil.
+func (l *Load) takeFailed(w *worker) *Call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	i := slices.IndexFunc(l.failed, func(c *Call) bool { return c.Site != site })
+	i := slices.IndexFunc(l.failed, func(c *Call) bool { return c.Site != w.Site && isPutName(c.Path) == w.puts })
 	if i < 0 {
 		return nil
 	}
@@ -309,16 +348,17 @@ func (l *Load) pickRecent(random *rand.Rand) string {
 	return l.recent[len(l.recent)-1-random.IntN(min(len(l.recent), 1<<random.IntN(10)))]
 }
 
-// Audit reads back, through one front, everything that a history tried to
-// change. It is for when the faults have stopped: each of its calls must succeed.
-func Audit(ctx context.Context, front *Front, h *History, r *Recorder) {
+// Audit reads back everything that a history tried to change. It is for when the faults
+// have stopped: each of its calls must succeed. A gateway reads only what was put whole.
+func Audit(ctx context.Context, client *adapter.Client, h *History, r *Recorder) {
 	changed := map[string]Op{}
 	for _, c := range h.Calls {
-		if c.Op.changes() {
+		if c.Op.changes() && (client.Files != nil || isPutName(c.Path)) {
 			changed[c.Path] = c.Op
 		}
 	}
-	k := caller{Front: front, recorder: r, audit: true}
+	k := newCaller(client, r)
+	k.audit = true
 	var readers errgroup.Group
 	readers.SetLimit(auditWorkers)
 	for _, name := range slices.Sorted(maps.Keys(changed)) {

@@ -2,210 +2,188 @@ package check
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
-	"math"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/admin/fsck"
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/net/transport"
-	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/testing/adapter"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
-// Options say how to check a lab grid.
+// Options say how to check a grid.
 type Options struct {
-	Dir     string // of a running lab
-	Seed    uint64 // decides the faults and the work, though not their timing
-	Workers int    // on each mount and each Go client
+	Seed uint64 // decides the faults and the work, though on real processes not their timing
+	// Workers, StepGap and LargestFile are as in a Load.
+	Workers     int
+	StepGap     time.Duration
+	LargestFile int
 	// Faults are inflicted in order. If there are none, they are drawn for Duration.
-	Faults   []Fault
+	Faults   []faults.Fault
 	Duration time.Duration
 	Out      io.Writer // hears of each fault
 }
 
-// FaultsNamed looks faults up.
-func FaultsNamed(names ...string) (faults []Fault, err error) {
-	for _, name := range names {
-		i := slices.IndexFunc(Faults, func(f Fault) bool { return f.Name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("there is no fault called %q", name)
-		}
-		faults = append(faults, Faults[i])
-	}
-	return faults, nil
+// A Target is a running grid, real or simulated. Its clients all have the same folder,
+// which need not exist yet.
+type Target struct {
+	faults.Grid
+	// Dial returns a new client of that folder, which has cached nothing.
+	Dial func(name, site string) (*adapter.Client, error)
+	// Prepare, if set, is called once the load is running, and Examine at the very end.
+	Prepare, Examine func() error
 }
 
 type run struct {
-	*nemesis
-	folder  string // in the grid
-	clients []*client.Client
-	logs    []*os.File
+	*faults.Injector
+	ctx      context.Context
+	target   Target
+	recorder *Recorder
 }
 
-// Run puts a lab grid under load and breaks it. Last it kills every server in
+// Run puts a grid under load and breaks it. Last it kills every server in
 // mid-save, and reads everything back from each site's disks alone, and again
 // from the whole grid. An error means that the check could not be made.
-func Run(ctx context.Context, o Options, recorder *Recorder) error {
-	grid, err := config.Load(filepath.Join(o.Dir, config.FileName))
+func Run(ctx context.Context, target Target, o Options, recorder *Recorder) error {
+	injector, err := faults.NewInjector(ctx, target.Grid, workload{ctx, recorder, target.Config.Sites}, o.Seed, o.Out)
 	if err != nil {
 		return err
 	}
-	grid.Link = ""
-	dialer, err := transport.NewDialer(grid, grid.Credential(config.Admin), "")
-	if err != nil {
-		return err
-	}
-	r := &run{folder: fmt.Sprint("check-", recorder.now()), nemesis: &nemesis{
-		ctx: ctx, grid: grid, lab: lab.Control(o.Dir), recorder: recorder, out: o.Out, random: rand.New(rand.NewPCG(o.Seed, 0)),
-		router: metaclient.New(metaclient.Options{Dialer: dialer, Log: slog.New(slog.DiscardHandler)}),
-	}}
-	defer r.close()
-	if err := r.connect(); err != nil {
-		return err
-	}
-	if r.awaitHealth(); r.err != nil {
-		return r.err
-	}
-	stop, err := (&Load{Fronts: r.fronts, Workers: o.Workers, Seed: o.Seed, Recorder: recorder}).Start(ctx)
+	r := &run{injector, ctx, target, recorder}
+	load := &Load{Clients: target.Clients, Workers: o.Workers, Seed: o.Seed, Recorder: recorder, StepGap: o.StepGap, LargestFile: o.LargestFile}
+	stop, err := load.Start(ctx)
 	if err != nil {
 		return err
 	}
 	defer stop()
-	r.awaitClients()
-	// The project's count begins while its files are changing.
-	r.step("make the folder a project", func() error {
-		return r.clients[0].LimitProject(ctx, r.folder, client.Limits{Files: new(int64(math.MaxInt32))})
-	})
+	r.AwaitClients()
+	if target.Prepare != nil {
+		r.Step("prepare the folder", target.Prepare)
+	}
 	r.inflictAll(o)
 	r.readEachSiteAlone(stop)
-	for _, front := range r.fronts {
-		r.await(front.name+" to write again", func() error { return front.mkdir(front.name) })
-		r.audit(front)
+	for _, c := range target.Clients {
+		r.Await(c.Name+" to write again", func() error { return c.Mkdir(c.Name) })
+		r.audit(c)
 	}
-	r.step("fsck", func() error { return examine(ctx, dialer) })
-	if r.err != nil && ctx.Err() == nil {
-		recorder.failf("%v", r.err)
+	if target.Examine != nil {
+		r.Step("examine the grid", target.Examine)
+	}
+	if r.Err() != nil && ctx.Err() == nil {
+		recorder.failf("%v", r.Err())
 	}
 	return ctx.Err()
 }
 
-// examine compares the servers, counts every quota's usage afresh, and looks for each copy.
-func examine(ctx context.Context, dialer *transport.Dialer) error {
-	report, err := fsck.Run(ctx, dialer, fsck.Options{Limit: shownPerPromise})
-	if err != nil || !report.Damaged && report.Complete {
-		return err
-	}
-	var text strings.Builder
-	report.WriteText(&text)
-	return errors.New(text.String())
-}
-
 func (r *run) inflictAll(o Options) {
 	deck := o.Faults
-	for began := time.Now(); r.err == nil; deck = deck[1:] {
+	for began := time.Now(); r.Err() == nil; deck = deck[1:] {
 		if len(o.Faults) == 0 && len(deck) == 0 {
-			deck = slices.Clone(Faults)
-			r.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+			deck = r.Shuffled()
 		}
 		if len(deck) == 0 || len(o.Faults) == 0 && time.Since(began) >= o.Duration {
 			return
 		}
-		r.inflict(deck[0])
-		r.awaitClients()
+		r.Inflict(faults.Strike{Fault: deck[0]})
+		r.AwaitClients()
 	}
 }
 
-// connect finds the lab's mounts, and adds a Go client at each site.
-func (r *run) connect() error {
-	state, err := r.lab.State(r.ctx)
-	if err != nil {
-		return err
-	}
-	r.link = state.Link
-	for _, site := range r.grid.Sites {
-		if slices.ContainsFunc(state.Processes, func(p lab.ProcessState) bool { return p.Name == site+"-mount" && p.State == "running" }) {
-			r.fronts = append(r.fronts, Mount(site+"-mount", site, filepath.Join(r.grid.Dir, "mnt", site, r.folder)))
-		}
-		front, err := r.dial(site+"-client", site)
-		if err != nil {
-			return err
-		}
-		r.fronts = append(r.fronts, front)
-	}
-	return nil
-}
-
-func (r *run) dial(name, site string) (*Front, error) {
-	log, err := os.Create(lab.LogPath(r.grid.Dir, "check-"+name))
-	if err != nil {
-		return nil, err
-	}
-	r.logs = append(r.logs, log)
-	c, err := client.Dial(r.ctx, r.grid.Path(), client.Options{Site: site, MetadataCacheBytes: 1 << 20, Log: slog.New(slog.NewTextHandler(log, nil))})
-	if err != nil {
-		return nil, err
-	}
-	r.clients = append(r.clients, c)
-	return Client(r.ctx, name, site, c, "/"+r.folder), nil
-}
-
-func (r *run) close() {
-	for _, c := range r.clients {
-		c.Close()
-	}
-	for _, log := range r.logs {
-		log.Close()
-	}
-	r.router.Close()
-}
-
-func (r *run) audit(front *Front) {
-	r.step("read everything through "+front.name, func() error {
+func (r *run) audit(c *adapter.Client) {
+	r.Step("read everything through "+c.Name, func() error {
 		h, err := r.recorder.Flush()
-		Audit(r.ctx, front, h, r.recorder)
+		Audit(r.ctx, c, h, r.recorder)
 		return err
 	})
 }
 
 // readEachSiteAlone uses new clients, which have cached nothing.
 func (r *run) readEachSiteAlone(stopLoad func()) {
-	if r.err != nil {
+	if r.Err() != nil {
 		return
 	}
-	episode := Episode{Fault: "each-site-alone", Allowance: anOutage, Start: r.recorder.now()}
-	r.do(lab.Kill, r.home, r.away, witness)
+	sites := r.target.Config.Sites
+	episode := faults.Episode{Fault: "each-site-alone", Allowance: faults.Outage, Start: r.recorder.now()}
+	r.Do(lab.Kill, sites[0], sites[1], config.WitnessSite)
 	episode.Synced = r.recorder.now()
 	stopped := make(chan struct{})
 	go func() { stopLoad(); close(stopped) }()
-	for _, site := range r.grid.Sites {
-		r.do(lab.Start, site)
-		front, err := r.dial(site+"-alone", site)
-		if err != nil {
-			r.err = errors.Join(r.err, err)
-			break
-		}
-		r.await(site+" to answer alone", func() error {
-			_, err := front.flagged(func() error { return front.stat(".") })
+	for _, site := range sites {
+		var alone *adapter.Client
+		r.Do(lab.Start, site)
+		r.Step("dial "+site, func() (err error) {
+			alone, err = r.target.Dial(site+"-alone", site)
 			return err
 		})
-		r.audit(front)
-		r.do(lab.Kill, site)
+		if r.Err() != nil {
+			break
+		}
+		r.Await(site+" to answer alone", func() error { _, err := alone.Files.Stat("."); return err })
+		r.audit(alone)
+		r.Do(lab.Kill, site)
 	}
-	r.mend()
+	r.Mend()
 	<-stopped
-	// Under load there are always some that have not.
-	r.awaitDebts("every small save to settle", func(d *wire.Debts) bool { return d.GetFiles() == 0 })
+	r.AwaitDestaged()
 	episode.End = r.recorder.now()
 	r.recorder.add(entry{Episode: &episode})
+}
+
+// workload shows the injector a load's calls, and records what the injector does.
+type workload struct {
+	ctx      context.Context
+	recorder *Recorder
+	sites    [2]string
+}
+
+func (w workload) Now() int64               { return w.recorder.now() }
+func (w workload) Failed(what string)       { w.recorder.failf("%s", what) }
+func (w workload) Hold(faults.Window) error { return nil }
+
+func (w workload) Episode(e faults.Episode) {
+	if e.End != 0 {
+		w.recorder.add(entry{Episode: &e})
+	}
+}
+
+func (w workload) Window(window faults.Window) {
+	if window.End != 0 {
+		w.recorder.add(entry{Window: &window})
+	}
+}
+
+func (w workload) Count(since int64, site string, o faults.Outcome) int {
+	return w.recorder.count(since, func(c *Call) bool { return c.Site == site && c.ended(o) })
+}
+
+func (c *Call) ended(o faults.Outcome) bool {
+	switch o {
+	case faults.Saved:
+		return c.Op == Save && c.confirmed()
+	case faults.Removed:
+		return c.Op == Unmake && c.confirmed()
+	case faults.FlaggedRead:
+		return c.Op == Read && c.answered() && c.Stale && c.Value != 0
+	}
+	return c.Errno == string(o)
+}
+
+// Recovered wants some saves at each site, and no error or flag until a moment after them.
+func (w workload) Recovered() error {
+	const enough = 5
+	since := w.Now()
+	for _, site := range w.sites {
+		for w.Count(since, site, faults.Saved) < enough {
+			if !wait.Sleep(w.ctx, 50*time.Millisecond) || time.Duration(w.Now()-since) > patience {
+				return fmt.Errorf("%s has not saved", site)
+			}
+		}
+	}
+	wait.Sleep(w.ctx, 200*time.Millisecond)
+	if failed := w.recorder.count(since, func(c *Call) bool { return c.Errno != "" || c.Stale }); failed > 0 {
+		return fmt.Errorf("%d calls failed or were flagged", failed)
+	}
+	return nil
 }

@@ -8,8 +8,8 @@ package pauses
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -19,7 +19,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/testing/lab"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
 const (
@@ -36,13 +36,11 @@ type Bench struct {
 	Router status.Router
 	// Mounts has one mount of each site.
 	Mounts [2]string
-
-	lab *lab.Remote
 }
 
 // Measure runs the trials of one fault.
 func (b *Bench) Measure(ctx context.Context, fault Fault, trials int) (result Result, err error) {
-	b.lab, result.Fault = lab.Control(b.Grid.Dir), fault.Name
+	result.Fault = fault.Name
 	folder := fmt.Sprintf("pauses-%08x", rand.Uint32())
 	if err := os.Mkdir(filepath.Join(b.Mounts[0], folder), 0o755); err != nil {
 		return result, err
@@ -64,6 +62,17 @@ func (b *Bench) trial(ctx context.Context, fault Fault, folder string, result *R
 	if err != nil {
 		return err
 	}
+	rows, err := faults.Named(fault.row)
+	if err != nil {
+		return err
+	}
+	strike := fault.aim(b.Grid, before)
+	strike.Fault = rows[0]
+	w := &workload{ctx: ctx, fault: fault, probes: probes, sites: b.Grid.Sites}
+	injector, err := faults.NewInjector(ctx, faults.Grid{Config: b.Grid, Cluster: faults.Lab(b.Grid), Router: b.Router}, w, rand.Uint64(), io.Discard)
+	if err != nil {
+		return err
+	}
 	running, stop := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	for _, p := range probes {
@@ -72,35 +81,45 @@ func (b *Bench) trial(ctx context.Context, fault Fault, folder string, result *R
 	// A fault's cost depends on where in the heartbeat it falls.
 	time.Sleep(300*time.Millisecond + rand.N(300*time.Millisecond))
 
-	struck := time.Now()
-	err = fault.strike(ctx, b, before)
-	if err == nil {
-		err = await(ctx, "the probes to get answers", func() bool {
-			return !slices.ContainsFunc(probes, func(p *probe) bool { return !p.settled(struck.Add(hold), fault.strands(p.site)) })
-		})
-	}
-	mended := time.Now()
-	if err = errors.Join(err, b.mend(context.WithoutCancel(ctx))); err == nil {
-		_, err = b.healthy(ctx)
-	}
+	w.struck = time.Now()
+	err = injector.Inflict(strike)
 	stop()
 	group.Wait()
-	result.add(fault, probes, struck, mended)
+	result.add(fault, probes, w.struck, w.mended)
 	return err
 }
 
-func (b *Bench) mend(ctx context.Context) error {
-	nodes := []string{b.Grid.Sites[0], b.Grid.Sites[1], b.Grid.Witness().Name}
-	state, err := b.lab.State(ctx)
-	if err != nil {
-		return err
-	}
-	for _, p := range state.Processes {
-		if p.State == "paused" {
-			err = errors.Join(err, b.lab.Do(ctx, lab.Resume, p.Name))
+// workload shows the injector the probes of one trial. It only measures, and so has no use
+// for what a fault allows.
+type workload struct {
+	ctx            context.Context
+	fault          Fault
+	probes         []*probe
+	sites          [2]string
+	struck, mended time.Time
+}
+
+func (w *workload) Now() int64             { return time.Now().UnixNano() }
+func (w *workload) Episode(faults.Episode) {}
+func (w *workload) Window(faults.Window)   {}
+func (w *workload) Failed(string)          {}
+func (w *workload) Recovered() error       { return nil }
+
+func (w *workload) Count(since int64, site string, o faults.Outcome) (n int) {
+	for _, p := range w.probes {
+		if w.sites[p.site] == site {
+			n += p.count(time.Unix(0, since), o)
 		}
 	}
-	return errors.Join(err, b.lab.Heal(ctx), b.lab.Do(ctx, lab.Start, nodes...))
+	return n
+}
+
+// Hold is the last that these faults do before they are mended.
+func (w *workload) Hold(faults.Window) error {
+	defer func() { w.mended = time.Now() }()
+	return await(w.ctx, "the probes to get answers", func() bool {
+		return !slices.ContainsFunc(w.probes, func(p *probe) bool { return !p.settled(w.struck.Add(hold), w.fault.strands(p.site)) })
+	})
 }
 
 func (b *Bench) healthy(ctx context.Context) (report *status.Report, err error) {

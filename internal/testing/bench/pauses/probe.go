@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
 const (
@@ -110,4 +112,19 @@ func (p *probe) settled(after time.Time, stranded bool) bool {
 	}
 	last := p.calls[len(p.calls)-1]
 	return last.began.After(after) && last.warned() == stranded && (stranded || last.err == nil)
+}
+
+// count returns how many calls that began after a time have had an outcome.
+func (p *probe) count(since time.Time, o faults.Outcome) (n int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.calls {
+		had := o == faults.Saved && p.writes && c.err == nil ||
+			o == faults.ReadOnly && errors.Is(c.err, syscall.EROFS) ||
+			o == faults.FlaggedRead && c.stale && c.err == nil
+		if had && !c.began.Before(since) {
+			n++
+		}
+	}
+	return n
 }

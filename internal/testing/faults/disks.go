@@ -1,4 +1,4 @@
-package check
+package faults
 
 import (
 	"errors"
@@ -10,27 +10,28 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
-func (n *nemesis) anyVoter() string { return n.pick(n.anyMeta(), n.anyMeta(), n.anyMeta(), witness) }
+func (n *Injector) anyVoter() string { return n.pick(n.anyMeta(), n.anyMeta(), n.anyMeta(), witness) }
 
-func (n *nemesis) anyDiskFault() faultfs.Fault {
+func (n *Injector) anyDiskFault() faultfs.Fault {
 	faults := []faultfs.Fault{faultfs.Fail, faultfs.Fail, faultfs.ReadOnly, faultfs.ReadOnly, faultfs.Hang}
 	return faults[n.random.IntN(len(faults))]
 }
 
-func (n *nemesis) breakDisk(fault faultfs.Fault, targets ...string) {
-	n.step(fmt.Sprint("disk ", fault, " ", strings.Join(targets, " ")), func() error { return n.lab.BreakDisk(n.ctx, fault, targets...) })
+func (n *Injector) breakDisk(fault faultfs.Fault, targets ...string) {
+	n.Step(fmt.Sprint("disk ", fault, " ", strings.Join(targets, " ")), func() error { return n.cluster.BreakDisk(n.ctx, fault, targets...) })
 }
 
-func (n *nemesis) fillDisk(leave int64, targets ...string) {
-	n.step(fmt.Sprint("disk fill ", strings.Join(targets, " "), " --leave ", leave), func() error { return n.lab.FillDisk(n.ctx, leave, targets...) })
+func (n *Injector) fillDisk(leave int64, targets ...string) {
+	n.Step(fmt.Sprint("disk fill ", strings.Join(targets, " "), " --leave ", leave), func() error { return n.cluster.FillDisk(n.ctx, leave, targets...) })
 }
 
 // goesOnWithout expects two-site saves, and a status that blames a node's disk.
-func (n *nemesis) goesOnWithout(node string) {
+func (n *Injector) goesOnWithout(node string) {
 	n.goesOn(status.TwoSite)
 	n.awaitStatus("word of "+node+"'s disk", func(r *status.Report) bool {
 		return slices.ContainsFunc(r.Nodes, func(each status.Node) bool { return each.Name == node && each.Disk != nil })
@@ -38,14 +39,14 @@ func (n *nemesis) goesOnWithout(node string) {
 	n.goesOn(status.TwoSite)
 }
 
-func storeDiskBreaks(n *nemesis) {
+func storeDiskBreaks(n *Injector) {
 	store := n.anyStore()
 	n.breakDisk(n.anyDiskFault(), store)
 	n.goesOnWithout(store)
 }
 
 // voterDiskFills leaves either nothing, or a little that the server has to do without.
-func voterDiskFills(n *nemesis) {
+func voterDiskFills(n *Injector) {
 	voter, leave := n.anyVoter(), int64(0)
 	if n.chance(0.5) && voter != witness {
 		leave = 100 << 20
@@ -55,15 +56,15 @@ func voterDiskFills(n *nemesis) {
 }
 
 // voterDiskRots flips bits under a running voter, which then meets them as it restarts.
-func voterDiskRots(n *nemesis) {
-	voter, _ := n.grid.Node(n.anyVoter())
+func voterDiskRots(n *Injector) {
+	voter := n.anyVoter()
 	// The files differ from run to run, so their draws must not come from the seed's stream.
 	random := rand.New(rand.NewPCG(n.random.Uint64(), 0))
-	n.step("disk rot "+voter.Name, func() error {
+	n.Step("disk rot "+voter, func() error {
 		for range 4 {
-			file, offset, err := lab.Rot(voter.Data, "", lab.Anywhere, random)
+			file, offset, err := n.cluster.RotBit(n.ctx, voter, random)
 			if err == nil { // else the voter has just deleted the file
-				fmt.Fprintf(n.out, "%s       %s at %d\n", clock(n.recorder.now()), file, offset)
+				fmt.Fprintf(n.out, "%s       %s at %d\n", clock(n.workload.Now()), file, offset)
 			}
 			if strings.HasPrefix(file, config.StampFile) {
 				break // with both of its stamps gone, a disk waits for an operator
@@ -72,48 +73,48 @@ func voterDiskRots(n *nemesis) {
 		return nil
 	})
 	n.goesOn(status.TwoSite)
-	n.restart(voter.Name)
+	n.restart(voter)
 	n.goesOn(status.TwoSite)
 }
 
 // swapAndBack has a node run for a while on its spare disk, which is empty or old, and
 // then gives it back its own.
-func (n *nemesis) swapAndBack(node string) {
+func (n *Injector) swapAndBack(node string) {
 	for range 2 {
-		n.step("disk swap "+node, func() error { return n.lab.SwapDisk(n.ctx, node) })
-		n.do(lab.Start, node)
+		n.Step("disk swap "+node, func() error { return n.cluster.SwapDisk(n.ctx, node) })
+		n.Do(lab.Start, node)
 		n.goesOn(status.TwoSite)
 	}
 }
 
 // metadataFills leaves a site, or both, with no metadata server that has room.
-func metadataFills(n *nemesis) {
+func metadataFills(n *Injector) {
 	servers := n.nodes(config.RoleMeta, n.anySite())
 	if n.chance(0.5) {
 		servers = slices.Concat(n.nodes(config.RoleMeta, n.home), n.nodes(config.RoleMeta, n.away))
 	}
 	// The workers can make nothing meanwhile, so they soon have nothing left to delete.
-	name := fmt.Sprint("to-delete-", n.recorder.now(), "-")
-	eachFront := func(do func(*Front, string) error) func() error {
+	name := fmt.Sprint("to-delete-", n.workload.Now(), "-")
+	eachFolder := func(do func(*adapter.Client, string) error) func() error {
 		return func() (err error) {
-			for _, front := range n.fronts {
+			for _, c := range n.clients {
 				for i := range 5 {
-					err = errors.Join(err, do(front, fmt.Sprint(name, front.name, i)))
+					err = errors.Join(err, do(c, fmt.Sprint(name, c.Name, i)))
 				}
 			}
 			return err
 		}
 	}
-	n.step("make folders", eachFront(func(f *Front, name string) error { return f.mkdir(name) }))
+	n.Step("make folders", eachFolder((*adapter.Client).Mkdir))
 	n.fillDisk(100<<20, servers...)
-	n.awaitCalls("ENOSPC", func(c *Call) bool { return c.Errno == "ENOSPC" }, n.home, n.away)
+	n.awaitCalls(NoSpace, n.home, n.away)
 	n.awaitStatus("word that saves fail", func(r *status.Report) bool {
 		return r.Mode == status.TwoSite && strings.HasPrefix(r.Summary, "Saves fail")
 	})
-	n.step("delete them", eachFront(func(f *Front, name string) error { return f.remove(name, true) }))
+	n.Step("delete them", eachFolder((*adapter.Client).Rmdir))
 }
 
-func siteDisksFail(n *nemesis) {
+func siteDisksFail(n *Injector) {
 	site := n.anySite()
 	n.breakDisk(faultfs.Fail, site)
 	n.awaitMode(status.SingleSite)
@@ -122,7 +123,7 @@ func siteDisksFail(n *nemesis) {
 
 // diskStorm piles disks' faults on one another, and on restarts. It destroys no data, so
 // nothing may be lost.
-func diskStorm(n *nemesis) {
+func diskStorm(n *Injector) {
 	for range 8 + n.random.IntN(8) {
 		target := n.pick(n.anyMeta(), n.anyMeta(), n.anyStore(), n.anySite(), witness)
 		switch dice := n.random.IntN(10); {
@@ -138,4 +139,34 @@ func diskStorm(n *nemesis) {
 		}
 		n.wait(0, 2500*time.Millisecond)
 	}
+}
+
+// nodesAreWiped takes one node of each kind in turn.
+func nodesAreWiped(n *Injector) {
+	site := n.anySite()
+	for _, node := range []string{n.nodes(config.RoleMeta, site)[0], n.nodes(config.RoleStore, site)[0], witness} {
+		n.during(Window{BothSites: true}, func() {
+			n.Do(lab.Wipe, node)
+			n.goesOn(status.TwoSite)
+		})
+		n.Do(lab.Start, node)
+	}
+}
+
+func siteIsWiped(n *Injector) {
+	site := n.anySite()
+	n.Do(lab.Wipe, site)
+	n.during(Window{Down: site, Complete: n.other(site)}, func() { n.goesOn(status.SingleSite) })
+}
+
+// siteRollsBack puts back, and starts at once, disks from before an outage that the site
+// has since made up for.
+func siteRollsBack(n *Injector) {
+	site := n.anySite()
+	n.Do(lab.Kill, site)
+	n.saveDisk(site)
+	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
+	n.Mend()
+	n.during(Window{BothSites: true}, func() { n.goesOn(status.TwoSite) })
+	n.rollBack(site)
 }

@@ -4,7 +4,7 @@ By commit 4c10953 the checks had judged about 50 million calls through 3,800 fau
 [a real loss](changes-that-arrive-late.md) by luck. More of the same testing would not have found its kin, so we did two other things.
 
 **We read the judges for what they allow, and the loads for what they never do.** An unknown outcome could take effect at any later time. No load used a
-name again after an error, and few cuts were short enough to heal under a waiting call. With those mended, and [a check](../test/relay) that does
+name again after an error, and few cuts were short enough to heal under a waiting call. With those mended, and [a check](../test/oracle/after_errors_test.go) that does
 all three, the faults found:
 
 - [changes made to the file that a stale look-up had found](changes-after-stale-look-ups.md);

@@ -106,6 +106,15 @@ func TestImportsRunDownwards(t *testing.T) {
 	}
 }
 
+func TestTheTwoCheckersShareNoCode(t *testing.T) {
+	for name, text := range files(t, ".go") {
+		shared := strings.HasPrefix(name, "internal/testing/faults/") || strings.HasPrefix(name, "internal/testing/adapter/")
+		if (shared || strings.HasPrefix(name, "test/oracle/")) && strings.Contains(text, module+"internal/testing/check") {
+			t.Errorf("%s imports the other checker", name)
+		}
+	}
+}
+
 func TestEveryPackageOpensWithItsJob(t *testing.T) {
 	described := map[string]bool{}
 	for name, file := range heads(t) {

@@ -1,4 +1,4 @@
-package outside
+package oracle
 
 import (
 	"encoding/binary"
@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -124,49 +125,49 @@ func describeRights(dir string) string {
 // on a local disk. The two must refuse the same acts, and stay alike.
 func TestRightsAreAsOnALocalDisk(t *testing.T) {
 	if gridtest.Long(t); os.Geteuid() != 0 {
-		t.Skip("only root can act as several users")
+		gridtest.Skip(t, "only root can act as several users")
 	}
 	shareTheMachine(t)
 	local := t.TempDir()
 	if err := unix.Setxattr(local, accessACL, anyACL(), 0); err != nil {
 		gridtest.Skip(t, "it needs ACLs in TMPDIR: %v", err)
 	}
-	e := newExam(t)
-	e.must(errors.Join(unix.Removexattr(local, accessACL), os.Chmod(local, 0o755), os.Chmod(filepath.Dir(local), 0o755)))
+	c := newChecker(t)
+	c.must(errors.Join(unix.Removexattr(local, accessACL), os.Chmod(local, 0o755), os.Chmod(filepath.Dir(local), 0o755)))
 	for range 32 {
-		e.load.Go(func() {
+		c.load.Go(func() {
 			runtime.LockOSThread() // and the thread ends with the goroutine
-			for !e.stopping.Load() && e.mirrorRights(local, fmt.Sprint("/", versions.Add(1))) {
+			for !c.stopping.Load() && c.mirrorRights(local, fmt.Sprint("/", versions.Add(1))) {
 			}
 		})
 	}
-	e.pausesOnly()
+	c.pausesOnly()
 }
 
-func (e *exam) mirrorRights(local, dir string) bool {
-	for _, top := range []string{local, e.Mount(north)} {
+func (c *checker) mirrorRights(local, dir string) bool {
+	for _, top := range []string{local, c.Mount(north)} {
 		if err := errors.Join(os.Mkdir(top+dir, 0), os.Chmod(top+dir, 0o777)); err != nil {
-			e.violation("%v", err)
+			c.violation("%v", err)
 		}
 	}
-	for i := 0; i < 300 && !e.stopping.Load(); i++ {
-		a, who, through, from := anyUseOfRights(), person{anyID(), anyID()}, pick(e.mounts()), pick(e.mounts())
+	for i := 0; i < 300 && !c.stopping.Load(); i++ {
+		a, who, through, from := anyUseOfRights(), person{anyID(), anyID()}, pick(c.mounts()), pick(c.mounts())
 		if rand.N(5) == 0 {
 			who = person{}
 		}
-		before := describeRights(local + dir)
+		before, began := describeRights(local+dir), time.Now()
 		who.become()
-		got, want := a.do(through+dir), a.do(local+dir)
+		got, want := a.do(through.Path(dir)), a.do(local+dir)
 		person{}.become()
-		e.count("acts")
-		e.changes.Add(1)
+		c.count("acts")
+		c.confirmed(through, began)
 		// Of two reasons to refuse, either may be given.
 		if (got == nil) != (want == nil) {
-			e.violation("%s, as %v in %s, gave %v, not %v. There was\n%s", a.name, who, through+dir, got, want, before)
+			c.violation("%s, as %v in %s, gave %v, not %v. There was\n%s", a.name, who, through.Path(dir), got, want, before)
 			return true
 		}
-		if got, want := describeRights(from+dir), describeRights(local+dir); got != want {
-			e.violation("after %s, as %v in %s, %s has\n%snot\n%sThere was\n%s", a.name, who, through+dir, from, got, want, before)
+		if got, want := describeRights(from.Path(dir)), describeRights(local+dir); got != want {
+			c.violation("after %s, as %v in %s, %s has\n%snot\n%sThere was\n%s", a.name, who, through.Path(dir), from.Name, got, want, before)
 			return true
 		}
 	}

@@ -1,4 +1,4 @@
-package outside
+package oracle
 
 import (
 	"crypto/sha256"
@@ -15,8 +15,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/testing/adapter"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 	"github.com/twinfs/twinfs/test/gridtest"
-	"github.com/twinfs/twinfs/test/outside/way"
 )
 
 // An act is a few system calls in a directory. It does the same each time that it is run.
@@ -27,11 +28,11 @@ type act struct {
 
 var fewNames = []string{"/a", "/b", "/c", "/d/a", "/d/b"}
 
-func (e *exam) anyAct() act {
+func (c *checker) anyAct() act {
 	one, two, n := pick(fewNames), pick(fewNames), rand.Int64N(200<<10)>>rand.N(12)
 	mode, when := uint32(0o600|rand.N(0o200)), unix.NsecToTimespec(rand.Int64N(1e18))
 	flags := pick([]uint{0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE})
-	opened := anyOpen(one, e.further != nil)
+	opened := anyOpen(one, c.extra != nil)
 	return pick([]act{opened, opened, opened, opened, opened, opened,
 		{"chmod " + one, func(d string) error { return unix.Chmod(d+one, mode) }},
 		{"chown " + one, func(d string) error { return unix.Lchown(d+one, int(n%3), int(n%5)) }},
@@ -125,27 +126,15 @@ func describe(dir string) string {
 	return text.String()
 }
 
-func (e *exam) mounts() (roots []string) {
-	for _, d := range e.doors {
-		if mount, ok := d.Way.(*way.Mount); ok {
-			roots = append(roots, mount.Root)
-		}
-	}
-	return roots
-}
-
 // pausesOnly inflicts faults that programs may notice only as a pause.
-func (e *exam) pausesOnly() {
+func (c *checker) pausesOnly() {
 	for _, site := range everywhere {
-		for _, target := range []func() string{func() string { return e.status().Primary }, func() string { return site + "-store1" }, func() string { return site }} {
-			e.work()
-			struck := target()
-			e.strike(struck + " is killed")
-			e.Kill(struck)
-			e.work()
-			e.Start(struck)
-			e.WaitHealthy()
-		}
+		c.work()
+		c.inflict("meta-dies", faults.Strike{Node: c.status().Primary})
+		c.work()
+		c.inflict("store-dies", faults.Strike{Node: site + "-store1"})
+		c.work()
+		c.inflict("site-dies", faults.Strike{Site: site})
 	}
 }
 
@@ -160,48 +149,49 @@ func TestMappingsAndThePageCacheAreAsOnALocalDisk(t *testing.T) {
 
 func compareWithALocalDisk(t *testing.T, wide bool) {
 	if gridtest.Long(t); os.Geteuid() != 0 {
-		t.Skip("only root can change owners")
+		gridtest.Skip(t, "only root can change owners")
 	}
-	e, local := newExam(t), t.TempDir()
+	c, local := newChecker(t), t.TempDir()
 	if wide {
-		e.widen()
+		c.widen()
 	}
 	var dirs []string
 	for i := range 32 {
 		dir := fmt.Sprint("/", i)
-		if err := errors.Join(os.MkdirAll(local+dir+"/d", 0o755), os.MkdirAll(e.Mount(north)+dir+"/d", 0o755)); err != nil {
+		if err := errors.Join(os.MkdirAll(local+dir+"/d", 0o755), os.MkdirAll(c.Mount(north)+dir+"/d", 0o755)); err != nil {
 			t.Fatal(err)
 		}
 		dirs = append(dirs, dir)
-		e.load.Go(func() { e.mirror(local, dir) })
+		c.load.Go(func() { c.mirror(local, dir) })
 	}
-	e.pausesOnly()
-	e.stop()
+	c.pausesOnly()
+	c.stop()
 	for _, site := range everywhere {
-		e.awaitSafety()
-		e.Kill(peer(site), witness)
+		c.awaitSafety()
+		c.Kill(peer(site), witness)
 		for _, dir := range dirs {
-			if got, want := describe(e.Mount(site)+dir), describe(local+dir); got != want && !t.Failed() {
-				e.violation("%s alone has in %s\n%snot\n%s", site, dir, got, want)
+			if got, want := describe(c.Mount(site)+dir), describe(local+dir); got != want && !t.Failed() {
+				c.violation("%s alone has in %s\n%snot\n%s", site, dir, got, want)
 			}
 		}
-		e.Start(peer(site), witness)
+		c.Start(peer(site), witness)
 	}
 }
 
-func (e *exam) mirror(local, dir string) {
-	for !e.stopping.Load() {
-		a, through, from := e.anyAct(), pick(e.mounts()), pick(e.mounts())
-		e.count("acts")
-		if got, want := a.do(through+dir), a.do(local+dir); fmt.Sprint(got) != fmt.Sprint(want) {
-			e.violation("%s in %s gave %v, not %v", a.name, through+dir, got, want)
+func (c *checker) mirror(local, dir string) {
+	for !c.stopping.Load() {
+		a, through, from := c.anyAct(), pick(c.mounts()), pick(c.mounts())
+		began := time.Now()
+		c.count("acts")
+		if got, want := a.do(through.Path(dir)), a.do(local+dir); fmt.Sprint(got) != fmt.Sprint(want) {
+			c.violation("%s in %s gave %v, not %v", a.name, through.Path(dir), got, want)
 			return
 		}
-		if got, want := describe(from+dir), describe(local+dir); got != want {
-			e.violation("after %s in %s, %s has\n%snot\n%s", a.name, through+dir, from, got, want)
+		if got, want := describe(from.Path(dir)), describe(local+dir); got != want {
+			c.violation("after %s in %s, %s has\n%snot\n%s", a.name, through.Path(dir), from.Name, got, want)
 			return
 		}
-		e.changes.Add(1)
+		c.confirmed(through, began)
 	}
 }
 
@@ -210,48 +200,48 @@ func (e *exam) mirror(local, dir string) {
 func TestRacingCallsGiveOnlyOrdinaryErrors(t *testing.T) {
 	gridtest.Long(t)
 	const dirs = 12
-	e := newExam(t)
+	c := newChecker(t)
 	if *wide {
-		e.widen()
+		c.widen()
 	}
 	for i := range dirs {
 		dir := fmt.Sprint("/", i)
-		if err := os.MkdirAll(e.Mount(north)+dir+"/d", 0o755); err != nil {
+		if err := os.MkdirAll(c.Mount(north)+dir+"/d", 0o755); err != nil {
 			t.Fatal(err)
 		}
-		for _, mount := range slices.Repeat(e.mounts()[i%4:], 3) {
-			e.load.Go(func() { e.jostle(mount+dir, i < dirs/2) })
+		for _, mount := range slices.Repeat(c.mounts()[i%4:], 3) {
+			c.load.Go(func() { c.jostle(mount, mount.Path(dir), i < dirs/2) })
 		}
 	}
-	e.pausesOnly()
-	e.stop()
+	c.pausesOnly()
+	c.stop()
 	for i := range dirs {
-		for _, mount := range e.mounts() {
-			if got, want := describe(fmt.Sprint(mount, "/", i)), describe(fmt.Sprint(e.Mount(north), "/", i)); got != want {
-				e.violation("%s has in %d\n%sand the first mount\n%s", mount, i, got, want)
+		for _, mount := range c.mounts() {
+			if got, want := describe(mount.Path(fmt.Sprint(i))), describe(fmt.Sprint(c.Mount(north), "/", i)); got != want {
+				c.violation("%s has in %d\n%sand the first mount\n%s", mount.Name, i, got, want)
 			}
 		}
 	}
-	e.Run("fsck", "--verify")
+	c.Run("fsck", "--verify")
 }
 
-func (e *exam) jostle(dir string, symlinks bool) {
+func (c *checker) jostle(mount *adapter.Client, dir string, symlinks bool) {
 	ordinary := []syscall.Errno{unix.ENOENT, unix.EEXIST, unix.ELOOP, unix.ENODATA, unix.EPERM}
 	if *wide {
 		ordinary = append(ordinary, unix.EFAULT, unix.EACCES) // a mapping of what has shrunk, or is open only for writing
 	}
-	for ; !e.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
-		a := e.anyAct()
+	for ; !c.stopping.Load(); time.Sleep(rand.N(5 * time.Millisecond)) {
+		a, began := c.anyAct(), time.Now()
 		if rand.N(4) == 0 || !symlinks && strings.HasPrefix(a.name, "symlink") {
 			a = act{"read", func(d string) error { _, err := os.ReadFile(d + pick(fewNames)); return err }}
 		}
 		for _, err := range each(a.do(dir)) {
 			if !slices.ContainsFunc(ordinary, func(errno syscall.Errno) bool { return errors.Is(err, errno) }) {
-				e.violation("%s in %s gave %v", a.name, dir, err)
+				c.violation("%s in %s gave %v", a.name, dir, err)
 			}
 		}
-		e.count("acts")
-		e.changes.Add(1)
+		c.count("acts")
+		c.confirmed(mount, began)
 	}
 }
 

@@ -1,4 +1,4 @@
-package relay
+package oracle
 
 import (
 	"errors"
@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/test/outside/way"
+	"github.com/twinfs/twinfs/internal/testing/adapter"
 )
 
 const (
@@ -19,12 +19,12 @@ const (
 	mostWorlds = 200
 )
 
-// A runner makes one call at a time on two files of its own, each through any door.
+// A runner makes one call at a time on two files of its own, each through any client.
 type runner struct {
-	*relay
+	checker  *checker
 	dirs     [2]string
-	belief   *belief
-	leftOpen []handle
+	model    *model
+	leftOpen []adapter.File
 	trail    []string // its last calls
 	broken   bool
 }
@@ -35,9 +35,9 @@ func (r *runner) rest()             { time.Sleep(rand.N(300 * time.Millisecond))
 // run does as a person would after an error: it makes another change until one succeeds.
 // Then it only watches until the fault is over, so that nothing covers up a straggler.
 func (r *runner) run() {
-	for !r.stopping.Load() && !r.broken {
+	for !r.checker.stopping.Load() && !r.broken {
 		if r.change() {
-			for !r.stopping.Load() && !r.broken && !r.retry() {
+			for !r.checker.stopping.Load() && !r.broken && !r.retry() {
 				r.rest()
 			}
 			for r.faulty() && !r.broken {
@@ -45,7 +45,7 @@ func (r *runner) run() {
 				r.rest()
 			}
 			r.closeAll()
-			r.lookAtAll(r.anyDoor)
+			r.lookAtAll(r.anyClient)
 		}
 		for rand.N(3) == 0 {
 			r.look()
@@ -65,12 +65,12 @@ func (r *runner) closeAll() {
 func (r *runner) retry() (confirmed bool) {
 	err := r.attempt()
 	if err == nil {
-		r.count("changes after an error")
+		r.checker.count("changes after an error")
 	}
 	return err == nil
 }
 
-// change makes a move, and reports whether it failed for a fault.
+// change makes an operation, and reports whether it failed for a fault.
 func (r *runner) change() (failed bool) {
 	err := r.attempt()
 	return err != nil && !declined(err)
@@ -79,32 +79,32 @@ func (r *runner) change() (failed bool) {
 func declined(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) }
 
 func (r *runner) attempt() error {
-	for len(r.belief.worlds) > mostWorlds && r.faulty() {
+	for len(r.model.worlds) > mostWorlds && r.faulty() {
 		r.rest()
 	}
-	d := r.anyDoor()
+	d := r.anyClient()
 	m := r.choose(d)
 	calm, err := r.call(d, m.what, m.do)
 	switch {
 	case err == nil:
-		r.count("confirmed")
-		r.require(r.belief.confirm(m.done), "that change could not have succeeded")
-	case m.emptied != nil && errors.Is(err, way.ErrAfterOpen):
+		r.checker.count("confirmed")
+		r.require(r.model.confirm(m.done), "that change could not have succeeded")
+	case m.emptied != nil && errors.Is(err, adapter.ErrAfterOpen):
 		r.failedAfterOpen(m, err)
 	case declined(err) && calm:
-		r.require(r.belief.observe(func(s state) bool { return m.done(s) == nil }), "that change should have succeeded")
+		r.require(r.model.observe(func(s state) bool { return m.done(s) == nil }), "that change should have succeeded")
 	case refused(err):
 		if m.begun != nil && m.emptied == nil {
-			r.belief.doubt(m.begun)
+			r.model.doubt(m.begun)
 		}
 	case m.emptied != nil:
-		r.count("unknown")
-		r.belief.doubt(m.emptied)
+		r.checker.count("unknown")
+		r.model.doubt(m.emptied)
 	default:
-		r.count("unknown")
-		r.belief.doubt(either(m.done, m.begun))
+		r.checker.count("unknown")
+		r.model.doubt(either(m.done, m.begun))
 	}
-	if err != nil && !refused(err) && d.dead.Load() {
+	if err != nil && !refused(err) && d.Dead() {
 		time.Sleep(lastWords)
 	}
 	return err
@@ -112,36 +112,40 @@ func (r *runner) attempt() error {
 
 func refused(err error) bool { return declined(err) || errors.Is(err, syscall.EROFS) }
 
-// failedAfterOpen judges a move whose open emptied the file, and whose bytes then failed.
+// failedAfterOpen judges an operation whose open emptied the file, and whose bytes then failed.
 // The old contents must be gone. A file that was only created need not exist yet.
-func (r *runner) failedAfterOpen(m move, err error) {
+func (r *runner) failedAfterOpen(m operation, err error) {
 	r.require(!declined(err), "an open file cannot be absent, or in the way")
-	r.belief.doubt(m.emptied)
-	r.require(r.belief.observe(func(s state) bool { return s[m.file].data == "" }), "that open could not have succeeded")
+	r.model.doubt(m.emptied)
+	r.require(r.model.observe(func(s state) bool { return s[m.file].data == "" }), "that open could not have succeeded")
 	if !refused(err) {
-		r.count("unknown")
-		r.belief.doubt(m.written)
+		r.checker.count("unknown")
+		r.model.doubt(m.written)
 	}
 }
 
-// call makes a call, and reports whether no fault overlapped it. Then it may not fail.
-func (r *runner) call(d *door, what string, do func() error) (calm bool, err error) {
-	d.inUse.RLock()
-	defer d.inUse.RUnlock()
-	began, phase := time.Now(), r.phase.Load()
-	err = do()
-	calm = phase%2 == 0 && phase == r.phase.Load()
+// call makes a call, and reports whether no fault excused its client. Then it may not fail.
+func (r *runner) call(d *adapter.Client, what string, do func() error) (calm bool, err error) {
+	began := time.Now()
+	periods := r.checker.call(d, func() { err = do() })
 	r.note(began, d, what, err)
-	r.count("calls")
-	excused := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS) ||
-		d.dead.Load() && (errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED))
-	r.require(err == nil || declined(err) || excused && !calm, "no fault excuses that error")
-	return calm, err
+	r.require(err == nil || declined(err) || explained(d, periods, err), "no fault excuses that error")
+	return !excused(d, periods), err
+}
+
+func (r *runner) faulty() bool { return r.checker.faulty.Load() && !r.checker.stopping.Load() }
+
+func (r *runner) anyClient() *adapter.Client {
+	for {
+		if d := pick(r.checker.clients); !d.Dead() {
+			return d
+		}
+	}
 }
 
 func (r *runner) look() {
-	switch d, i, dice := r.anyDoor(), rand.N(2), rand.N(6); {
-	case d.files == nil || dice < 3:
+	switch d, i, dice := r.anyClient(), rand.N(2), rand.N(6); {
+	case d.Files == nil || dice < 3:
 		r.read(d, i)
 	case dice < 5:
 		r.describe(d, i, dice == 4)
@@ -150,79 +154,84 @@ func (r *runner) look() {
 	}
 }
 
-func (r *runner) lookAtAll(through func() *door) {
+func (r *runner) lookAtAll(through func() *adapter.Client) {
 	for i := range r.dirs {
 		r.read(through(), i)
-		if d := through(); d.files != nil {
+		if d := through(); d.Files != nil {
 			r.describe(d, i, false)
 			r.describe(d, i, true)
 		}
 	}
 }
 
-func (r *runner) read(d *door, i int) {
+func (r *runner) read(d *adapter.Client, i int) {
 	var seen file
 	var stale bool
 	calm, err := r.call(d, fmt.Sprint("read #", i), func() error {
-		a, err := d.Read(r.path(i))
+		a, err := d.Get(r.path(i))
 		seen, stale = file{exists: err == nil, data: string(a.Data)}, a.Stale
 		return err
 	})
 	r.trail[len(r.trail)-1] += fmt.Sprint(": ", seen, " flagged ", stale)
 	// A mount cannot flag an errno.
-	if !stale && (err == nil || declined(err) && (calm || d.mount == nil)) {
-		r.require(r.belief.observe(func(s state) bool {
+	if !stale && (err == nil || declined(err) && (calm || d.Kind != adapter.KindMount)) {
+		r.require(r.model.observe(func(s state) bool {
 			return s[i].exists == seen.exists && (err != nil || s[i].data == seen.data)
 		}), "that answer is wrong")
 	}
 }
 
-func (r *runner) describe(d *door, i int, label bool) {
+func (r *runner) describe(d *adapter.Client, i int, label bool) {
 	var seen file
 	var stale bool
 	_, err := r.call(d, fmt.Sprint("describe #", i), func() (err error) {
-		seen, stale, err = d.files.describe(r.path(i), label)
+		if label {
+			seen.label, stale, err = d.Files.Xattr(r.path(i), labelName)
+		} else {
+			seen.mode, stale, err = d.Files.Mode(r.path(i))
+		}
 		return err
 	})
 	r.trail[len(r.trail)-1] += fmt.Sprintf(": mode %o label %q flagged %v", seen.mode, seen.label, stale)
 	if err == nil && !stale {
-		r.require(r.belief.observe(func(s state) bool {
+		r.require(r.model.observe(func(s state) bool {
 			return s[i].exists && (label && s[i].label == seen.label || !label && s[i].mode == seen.mode)
 		}), "that answer is wrong")
 	}
 }
 
-func (r *runner) list(d *door, i int) {
+func (r *runner) list(d *adapter.Client, i int) {
 	var names int
 	var stale bool
 	_, err := r.call(d, fmt.Sprint("list #", i), func() (err error) {
-		names, stale, err = d.files.list(r.dirs[i])
+		var found []string
+		found, stale, err = d.Files.List(r.dirs[i])
+		names = len(found)
 		return err
 	})
 	r.trail[len(r.trail)-1] += fmt.Sprint(": ", names, " names flagged ", stale)
 	if err == nil && !stale {
-		r.require(r.belief.observe(func(s state) bool { return s[i].exists == (names == 1) && names < 2 }), "that answer is wrong")
+		r.require(r.model.observe(func(s state) bool { return s[i].exists == (names == 1) && names < 2 }), "that answer is wrong")
 	}
 }
 
 // note keeps a call for the report, but only the last of a row of looks.
-func (r *runner) note(began time.Time, d *door, what string, err error) {
+func (r *runner) note(began time.Time, d *adapter.Client, what string, err error) {
 	name := ""
 	if d != nil {
-		name = d.name
+		name = d.Name
 	}
 	isLook := func(line string) bool { return strings.Contains(line, " flagged ") }
 	if n := len(r.trail); n > 3 && isLook(r.trail[n-1]) && isLook(r.trail[n-2]) && isLook(r.trail[n-3]) {
 		r.trail = append(r.trail[:n-3], r.trail[n-2:]...)
 	}
 	r.trail = append(r.trail[max(0, len(r.trail)-24):],
-		fmt.Sprintf("%s %6.3fs %-17s %s: %v", began.Format(clock), time.Since(began).Seconds(), name, what, err))
+		fmt.Sprintf("%s %6.3fs %-17s %s: %v", began.Format("15:04:05.000"), time.Since(began).Seconds(), name, what, err))
 }
 
 func (r *runner) require(ok bool, complaint string) {
 	if !ok && !r.broken {
 		r.broken = true
-		r.count("violations")
-		r.t.Errorf("%s: %s\n%s\nIt could hold %v", r.dirs[0], complaint, strings.Join(r.trail, "\n"), r.belief)
+		r.checker.violation("%s: %s\n%s\nIt could hold %v", r.dirs[0], complaint, strings.Join(r.trail, "\n"), r.model)
 	}
 }

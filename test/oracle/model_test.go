@@ -1,4 +1,4 @@
-package relay
+package oracle
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A file is all that the relay can see of one. The zero value is no file.
+// A file is all that a runner can see of one. The zero value is no file.
 type file struct {
 	exists bool
 	data   string
@@ -33,10 +33,10 @@ type state [2]file
 // An effect gives the states that a change can lead to: none, if it cannot succeed.
 type effect func(state) []state
 
-// belief is every state that the promises allow, after some calls made one at a time.
+// model is every state that the promises allow, after some calls made one at a time.
 // A change whose outcome is unknown happens once or never, in its turn. It may not have
 // happened yet when a read is answered, but has lost its chance once a later change has.
-type belief struct {
+type model struct {
 	worlds  map[world]bool
 	pending []effect
 }
@@ -46,22 +46,22 @@ type world struct {
 	next int // the first of the pending changes that may yet happen
 }
 
-func believe(s state) *belief { return &belief{worlds: map[world]bool{{s, 0}: true}} }
+func newModel(s state) *model { return &model{worlds: map[world]bool{{s, 0}: true}} }
 
 // doubt adds a change whose outcome is unknown.
-func (b *belief) doubt(e effect) {
-	b.pending = append(b.pending, e)
-	for w := range maps.Clone(b.worlds) {
+func (m *model) doubt(e effect) {
+	m.pending = append(m.pending, e)
+	for w := range maps.Clone(m.worlds) {
 		for _, s := range e(w.state) {
-			b.worlds[world{s, len(b.pending)}] = true
+			m.worlds[world{s, len(m.pending)}] = true
 		}
 	}
 }
 
 // confirm adds a change that succeeded, and reports whether it could have.
-func (b *belief) confirm(e effect) bool {
+func (m *model) confirm(e effect) bool {
 	after := map[world]bool{}
-	for w := range b.worlds {
+	for w := range m.worlds {
 		for _, s := range e(w.state) {
 			after[world{s, 0}] = true
 		}
@@ -69,19 +69,19 @@ func (b *belief) confirm(e effect) bool {
 	if len(after) == 0 {
 		return false
 	}
-	b.worlds, b.pending = after, nil
+	m.worlds, m.pending = after, nil
 	return true
 }
 
 // observe keeps the states that fit an answer, and reports whether any does.
-func (b *belief) observe(fits func(state) bool) bool {
-	kept := maps.Clone(b.worlds)
+func (m *model) observe(fits func(state) bool) bool {
+	kept := maps.Clone(m.worlds)
 	maps.DeleteFunc(kept, func(w world, _ bool) bool { return !fits(w.state) })
 	if len(kept) == 0 {
 		return false
 	}
-	b.worlds = kept
-	for i, e := range b.pending {
+	m.worlds = kept
+	for i, e := range m.pending {
 		for w := range maps.Clone(kept) {
 			if w.next <= i {
 				for _, s := range e(w.state) {
@@ -93,9 +93,9 @@ func (b *belief) observe(fits func(state) bool) bool {
 	return true
 }
 
-func (b *belief) String() string {
+func (m *model) String() string {
 	var states []string
-	for w := range b.worlds {
+	for w := range m.worlds {
 		states = append(states, fmt.Sprint(w.state))
 	}
 	slices.Sort(states)
@@ -105,17 +105,17 @@ func (b *belief) String() string {
 func TestAnUnknownChangeMayBeLateButNotOvertaken(t *testing.T) {
 	put := func(data string) effect { return func(state) []state { return []state{{{data: data}}} } }
 	holds := func(data string) func(state) bool { return func(s state) bool { return s[0].data == data } }
-	b := believe(state{})
-	b.doubt(put("first"))
-	b.doubt(put("second"))
-	if !b.observe(holds("")) || !b.observe(holds("second")) {
+	m := newModel(state{})
+	m.doubt(put("first"))
+	m.doubt(put("second"))
+	if !m.observe(holds("")) || !m.observe(holds("second")) {
 		t.Error("a late change was not allowed")
 	}
-	if b.observe(holds("first")) || b.observe(holds("")) {
+	if m.observe(holds("first")) || m.observe(holds("")) {
 		t.Error("a change was undone")
 	}
-	b.doubt(put("third"))
-	if !b.confirm(put("fourth")) || b.observe(holds("third")) || !b.observe(holds("fourth")) {
+	m.doubt(put("third"))
+	if !m.confirm(put("fourth")) || m.observe(holds("third")) || !m.observe(holds("fourth")) {
 		t.Error("a change was allowed to undo a later one")
 	}
 }

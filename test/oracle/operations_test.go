@@ -1,4 +1,4 @@
-package relay
+package oracle
 
 import (
 	"cmp"
@@ -11,10 +11,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/twinfs/twinfs/test/outside/way"
+	"github.com/twinfs/twinfs/internal/testing/adapter"
 )
 
-const stampBytes = 8
+const (
+	stampBytes = 8
+	labelName  = "user.label"
+)
 
 var stamps atomic.Int64
 
@@ -24,14 +27,14 @@ func newData() string {
 	return strings.Repeat(fmt.Sprintf("%07x ", stamps.Add(1)), 1+rand.N(limit))
 }
 
-// A move is a change to a runner's files.
-type move struct {
+// An operation is a change to a runner's files.
+type operation struct {
 	what string
 	do   func() error
 	done effect
-	// begun is what a move of several calls may have done, though its last call failed.
+	// begun is what an operation of several calls may have done, though its last call failed.
 	begun effect
-	// emptied is set if the move opens a file on a mount with O_TRUNC or O_EXCL. That is a
+	// emptied is set if the operation opens a file on a mount with O_TRUNC or O_EXCL. That is a
 	// change of its own, and written can follow it only if the open succeeds.
 	emptied, written effect
 	file             int
@@ -74,44 +77,44 @@ func ifFree(i int, e effect) effect {
 	}
 }
 
-// choose draws one of the moves that a door can make.
-func (r *runner) choose(d *door) move {
-	moves := []func(*door, int) move{r.save, r.save, r.save, r.remove, r.rename}
-	if d.files != nil {
-		moves = append(moves, r.write, r.write, r.write, r.truncate, r.chmod, r.label)
+// choose draws one of the operations that a client can make.
+func (r *runner) choose(d *adapter.Client) operation {
+	operations := []func(*adapter.Client, int) operation{r.save, r.save, r.save, r.remove, r.rename}
+	if d.Files != nil {
+		operations = append(operations, r.write, r.write, r.write, r.truncate, r.chmod, r.label)
 	}
-	if d.mount != nil {
-		moves = append(moves, r.exchange, r.renew, r.appendTwice)
+	if d.Kind == adapter.KindMount {
+		operations = append(operations, r.exchange, r.renew, r.appendTwice)
 	}
 	i := rand.N(2)
-	m := pick(moves)(d, i)
+	m := pick(operations)(d, i)
 	m.what, m.file = fmt.Sprint(m.what, " #", i), i
 	return m
 }
 
-func (r *runner) save(d *door, i int) move {
+func (r *runner) save(d *adapter.Client, i int) operation {
 	data, exclusive := pick([]string{"", newData(), newData(), newData()}), rand.N(6) == 0
-	m := move{
+	m := operation{
 		what: "save " + sketch(data),
-		do:   func() error { return d.Save(r.path(i), []byte(data), exclusive) },
+		do:   func() error { return d.Put(r.path(i), []byte(data), exclusive) },
 		done: edit(i, true, func(f *file) { f.data = data }),
 	}
 	emptied := emptying(i, true)
 	if exclusive {
 		m.what, m.done, emptied = "exclusive "+m.what, ifFree(i, m.done), ifFree(i, emptied)
 	}
-	if d.mount != nil {
+	if d.Kind == adapter.KindMount {
 		m.emptied, m.written = emptied, edit(i, true, func(f *file) { f.data = data })
 	}
 	return m
 }
 
-func (r *runner) remove(d *door, i int) move {
-	return move{what: "remove", do: func() error { return d.Remove(r.path(i)) }, done: edit(i, false, func(f *file) { *f = file{} })}
+func (r *runner) remove(d *adapter.Client, i int) operation {
+	return operation{what: "remove", do: func() error { return d.Remove(r.path(i)) }, done: edit(i, false, func(f *file) { *f = file{} })}
 }
 
-func (r *runner) rename(d *door, i int) move {
-	return move{what: "rename", do: func() error { return d.Rename(r.path(i), r.path(1-i)) }, done: func(s state) []state {
+func (r *runner) rename(d *adapter.Client, i int) operation {
+	return operation{what: "rename", do: func() error { return d.Rename(r.path(i), r.path(1-i)) }, done: func(s state) []state {
 		if !s[i].exists {
 			return nil
 		}
@@ -121,51 +124,51 @@ func (r *runner) rename(d *door, i int) move {
 }
 
 // exchange swaps the files' directories.
-func (r *runner) exchange(d *door, i int) move {
-	return move{what: "exchange", done: func(s state) []state { return []state{{s[1], s[0]}} }, do: func() error {
-		return unix.Renameat2(unix.AT_FDCWD, d.mount.Path(r.dirs[i]), unix.AT_FDCWD, d.mount.Path(r.dirs[1-i]), unix.RENAME_EXCHANGE)
+func (r *runner) exchange(d *adapter.Client, i int) operation {
+	return operation{what: "exchange", done: func(s state) []state { return []state{{s[1], s[0]}} }, do: func() error {
+		return d.Syscalls.Rename(r.dirs[i], r.dirs[1-i], unix.RENAME_EXCHANGE)
 	}}
 }
 
-// renew puts an empty directory in place of a file's. The mount that made it may believe
+// renew puts an empty directory in place of a file's. The mount that made it may newModel
 // that it knows every name there.
-func (r *runner) renew(d *door, i int) move {
+func (r *runner) renew(d *adapter.Client, i int) operation {
 	spare := fmt.Sprint(r.dirs[i], "-", stamps.Add(1))
-	return move{what: "renew", done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
+	return operation{what: "renew", done: func(s state) []state { s[i] = file{}; return []state{s} }, do: func() error {
 		if err := d.Mkdir(spare); err != nil {
 			return err
 		}
-		return unix.Renameat2(unix.AT_FDCWD, d.mount.Path(spare), unix.AT_FDCWD, d.mount.Path(r.dirs[i]), unix.RENAME_EXCHANGE)
+		return d.Syscalls.Rename(spare, r.dirs[i], unix.RENAME_EXCHANGE)
 	}}
 }
 
 // write opens a file, writes and syncs. If that fails it leaves the file open until the
 // fault is over, as a program that logs the error would. Closing it then must save nothing.
-func (r *runner) write(d *door, i int) move {
+func (r *runner) write(d *adapter.Client, i int) operation {
 	data, how, create := newData(), pick([]string{"overwrite", "append", "replace"}), rand.N(2) == 0
 	flag := pick([]int{os.O_WRONLY, os.O_RDWR}) | map[string]int{"append": os.O_APPEND, "replace": os.O_TRUNC}[how]
-	m := move{done: edit(i, create, func(f *file) {
+	m := operation{done: edit(i, create, func(f *file) {
 		f.data = map[string]string{"overwrite": data + f.data[min(len(data), len(f.data)):], "append": f.data + data, "replace": data}[how]
 	})}
 	if create {
 		flag, m.begun = flag|os.O_CREATE, creation(i)
 	}
-	if how == "replace" && d.mount != nil {
+	if how == "replace" && d.Kind == adapter.KindMount {
 		m.emptied, m.written = emptying(i, create), m.done
 	}
 	m.what = fmt.Sprintf("%s (flags %#o) %s", how, flag, sketch(data))
 	m.do = func() error {
-		f, err := d.files.open(r.path(i), flag)
+		f, err := d.Files.Open(r.path(i), flag)
 		if err != nil {
 			return fmt.Errorf("open: %w", err)
 		}
 		if _, err := f.Write([]byte(data)); err != nil {
 			f.Close()
-			return fmt.Errorf("%w: write: %w", way.ErrAfterOpen, err)
+			return fmt.Errorf("%w: write: %w", adapter.ErrAfterOpen, err)
 		}
 		if err := f.Sync(); err != nil {
 			r.leftOpen = append(r.leftOpen, f)
-			return fmt.Errorf("%w: sync: %w", way.ErrAfterOpen, err)
+			return fmt.Errorf("%w: sync: %w", adapter.ErrAfterOpen, err)
 		}
 		f.Close() // it has nothing to save
 		return nil
@@ -176,11 +179,11 @@ func (r *runner) write(d *door, i int) move {
 // appendTwice writes through two descriptors of one mount, as two programs might. If
 // the first's sync fails, the second's waits until the fault is over. It must not then
 // succeed without its record.
-func (r *runner) appendTwice(d *door, i int) move {
+func (r *runner) appendTwice(d *adapter.Client, i int) operation {
 	first, second := newData(), newData()
 	adds := func(data string) effect { return edit(i, false, func(f *file) { f.data += data }) }
 	firstFailed := false
-	m := move{what: "append " + sketch(first) + " and " + sketch(second)}
+	m := operation{what: "append " + sketch(first) + " and " + sketch(second)}
 	m.done = func(s state) []state {
 		if firstFailed {
 			return either(adds(first+second), adds(second))(s)
@@ -189,9 +192,9 @@ func (r *runner) appendTwice(d *door, i int) move {
 	}
 	m.begun = either(adds(first), adds(second), adds(first+second))
 	m.do = func() error {
-		var handles [2]handle
+		var handles [2]adapter.File
 		for n, data := range []string{first, second} {
-			f, err := d.files.open(r.path(i), os.O_WRONLY|os.O_APPEND)
+			f, err := d.Files.Open(r.path(i), os.O_WRONLY|os.O_APPEND)
 			if err != nil {
 				return fmt.Errorf("open: %w", err)
 			}
@@ -202,7 +205,7 @@ func (r *runner) appendTwice(d *door, i int) move {
 			handles[n] = f
 		}
 		err := handles[0].Sync()
-		for firstFailed = err != nil; firstFailed && !d.dead.Load() && r.faulty(); {
+		for firstFailed = err != nil; firstFailed && !d.Dead() && r.faulty(); {
 			r.rest()
 		}
 		if failure := handles[1].Sync(); failure != nil {
@@ -215,22 +218,20 @@ func (r *runner) appendTwice(d *door, i int) move {
 
 // The last three draw on few values, so that many changes seem to change nothing.
 
-func (r *runner) truncate(d *door, i int) move {
+func (r *runner) truncate(d *adapter.Client, i int) operation {
 	size := pick([]int{0, stampBytes})
-	return move{what: fmt.Sprint("truncate ", size), do: func() error { return d.files.truncate(r.path(i), int64(size)) },
+	return operation{what: fmt.Sprint("truncate ", size), do: func() error { return d.Files.Truncate(r.path(i), int64(size)) },
 		done: edit(i, false, func(f *file) { f.data = (f.data + strings.Repeat("\x00", size))[:size] })}
 }
 
-func (r *runner) chmod(d *door, i int) move {
+func (r *runner) chmod(d *adapter.Client, i int) operation {
 	mode := pick([]fs.FileMode{0o644, 0o600})
-	return move{what: fmt.Sprint("chmod ", mode), do: func() error { return d.files.chmod(r.path(i), mode) },
+	return operation{what: fmt.Sprint("chmod ", mode), do: func() error { return d.Files.Chmod(r.path(i), mode) },
 		done: edit(i, false, func(f *file) { f.mode = mode })}
 }
 
-func (r *runner) label(d *door, i int) move {
+func (r *runner) label(d *adapter.Client, i int) operation {
 	value := pick([]string{"red", "blue"})
-	return move{what: "label " + value, do: func() error { return d.files.label(r.path(i), value) },
+	return operation{what: "label " + value, do: func() error { return d.Files.SetXattr(r.path(i), labelName, value) },
 		done: edit(i, false, func(f *file) { f.label = value })}
 }
-
-func pick[T any](from []T) T { return from[rand.N(len(from))] }

@@ -1,4 +1,4 @@
-package outside
+package oracle
 
 import (
 	"fmt"
@@ -12,34 +12,34 @@ func TestMarksAndCountsAreRightStraightAfterAClose(t *testing.T) {
 	gridtest.Long(t)
 	for _, site := range everywhere {
 		t.Run(site+" is lost", func(t *testing.T) {
-			e := newExam(t)
+			c := newChecker(t)
 			saved := map[string]version{}
 			wantMark := func(path, mark string) {
-				d := pick(e.doors)
-				if a, _ := e.expect(d, path, "as saved", saved[path]); a.Sites != mark {
-					e.violation("%s says that %s is at %q, not %q", d.name, path, a.Sites, mark)
+				d := pick(c.clients)
+				if a, _ := c.expect(d, path, "as saved", saved[path]); a.mark() != mark {
+					c.violation("%s says that %s is at %q, not %q", d.Name, path, a.Sites, mark)
 				}
 			}
 			saveAll := func(prefix, mark string, countEach int) {
 				count := 0
-				for _, d := range e.doors {
+				for _, d := range c.clients {
 					for _, size := range []int{16, 4096, 200 << 10} {
-						path, v := fmt.Sprint(prefix, d.name, size), versionOfSize(size)
-						e.change(d, "saving "+path, nil, func() error { return d.Save(path, v.bytes(), false) })
+						path, v := fmt.Sprint(prefix, d.Name, size), versionOfSize(size)
+						c.change(d, "saving "+path, nil, func() error { return d.Put(path, v.bytes(), false) })
 						saved[path], count = v, count+countEach
 						wantMark(path, mark)
-						if s := e.status(); s.SingleSiteFiles != count {
-							e.violation("after %s, the status counts %d single-site files, not %d", path, s.SingleSiteFiles, count)
+						if s := c.status(); s.SingleSiteFiles != count {
+							c.violation("after %s, the status counts %d single-site files, not %d", path, s.SingleSiteFiles, count)
 						}
 					}
 				}
 			}
 			saveAll("before-", bothSites, 0)
-			e.strike(site + " is killed")
-			e.Kill(site)
+			c.strike(site + " is killed")
+			c.Kill(site)
 			saveAll("during-", peer(site), 1)
-			e.Start(site)
-			e.awaitSafety()
+			c.Start(site)
+			c.awaitSafety()
 			for path := range saved {
 				wantMark(path, bothSites)
 			}
@@ -53,33 +53,33 @@ func TestTheStatusDoesNotCallAWipedSiteSafe(t *testing.T) {
 	gridtest.Long(t)
 	for _, site := range everywhere {
 		t.Run(site, func(t *testing.T) {
-			e := newExam(t)
-			e.start()
-			e.work()
-			e.stop()
-			e.awaitSafety()
-			e.strike(site + " is wiped, and started at once")
-			e.Wipe(site)
-			e.Start(site)
-			e.awaitSafety()
-			e.Kill(peer(site), witness)
-			e.readBack(site)
+			c := newChecker(t)
+			c.start()
+			c.work()
+			c.stop()
+			c.awaitSafety()
+			c.strike(site + " is wiped, and started at once")
+			c.Wipe(site)
+			c.Start(site)
+			c.awaitSafety()
+			c.Kill(peer(site), witness)
+			c.readBack(site)
 		})
 	}
 }
 
 func TestTheStatusDoesNotCallAWipedStoreSound(t *testing.T) {
 	gridtest.Long(t)
-	e := newExam(t)
-	e.start()
-	e.work()
-	e.stop()
+	c := newChecker(t)
+	c.start()
+	c.work()
+	c.stop()
 	for _, store := range []string{"-store1", "-store2", "-store3"} {
-		e.strike(south + store + " is wiped, and started at once")
-		e.Wipe(south + store)
-		e.Start(south + store)
-		e.WaitHealthy()
+		c.strike(south + store + " is wiped, and started at once")
+		c.Wipe(south + store)
+		c.Start(south + store)
+		c.WaitHealthy()
 	}
-	e.Kill(north, witness)
-	e.readBack(south)
+	c.Kill(north, witness)
+	c.readBack(south)
 }

@@ -54,6 +54,8 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	if flags.Truncate {
 		n.size.Store(0)
+	} else if size := handle.Attr().Size; size > n.size.Load() { // it has grown since the look-up
+		c.growTo(n, size)
 	}
 	fs.fillOpen(out, n, handle, in.Flags)
 	return fuse.OK

@@ -15,6 +15,7 @@ type Kernel interface {
 	Ended() <-chan struct{}
 	StepAside(unique uint64)
 	DropPages(node uint64)
+	Grow(node, size uint64)
 	Prune(nodes []uint64)
 	Drain(ctx context.Context, node uint64) bool
 }

@@ -43,9 +43,18 @@ func (c *call) savePages(n *node) error {
 // dropOldPages drops the pages if the view has moved since they were read.
 func (c *call) dropOldPages(f *openFile) {
 	if moves := f.Moves(); f.node.pagesAsOf.Load() != moves {
+		c.growTo(f.node, f.Attr().Size)
 		c.dropPages(f.node)
 		f.node.pagesAsOf.Store(moves)
 	}
+}
+
+// growTo tells the kernel of a size that it has not asked for. Without a question to the
+// mount, it gives SIGBUS beyond the end that it knows, and puts an appender's offset there.
+func (c *call) growTo(n *node, size uint64) {
+	c.stepAside()
+	c.fs.kernel.Grow(n.id, size)
+	n.grewTo(size)
 }
 
 // followStat brings a node's mappings up to the generation that stat is about to show.

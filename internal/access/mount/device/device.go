@@ -225,6 +225,29 @@ func (d *Device) DropPages(node uint64) {
 	d.send(message[:])
 }
 
+// Grow raises the size that the kernel has for a node, if that is smaller. It may wait for
+// the last page.
+//
+// FUSE has no message for this. But the one that stores bytes in the page cache raises the
+// size before it copies them. A real byte could overwrite what a program has just stored
+// through a mapping, so this one is at an address that cannot be read.
+func (d *Device) Grow(node, size uint64) {
+	if size == 0 {
+		return
+	}
+	const store, headers = 4, 40
+	var message [headers]byte
+	native.PutUint32(message[0:], headers+1)
+	native.PutUint32(message[4:], store)
+	native.PutUint64(message[16:], node)
+	native.PutUint64(message[24:], size-1)
+	native.PutUint32(message[32:], 1)
+	parts := [...]unix.Iovec{{Base: &message[0], Len: headers}, {Len: 1}}
+	d.conn.Control(func(fd uintptr) { // the answer is EFAULT
+		unix.Syscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&parts)), uintptr(len(parts)))
+	})
+}
+
 // Prune asks the kernel to forget those of the nodes that nothing uses. It needs Linux 6.18.
 func (d *Device) Prune(nodes []uint64) {
 	const prune, headers = 9, 32

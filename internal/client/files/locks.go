@@ -130,15 +130,19 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 		}
 		// The primary may take a moment over releasing the locks of an earlier epoch.
 		early := errors.Is(err, wire.LocksExpired) && held == nil
-		if !early && (!errors.Is(err, wire.Locked) || !r.Wait) {
+		if !early && !errors.Is(err, wire.Locked) {
 			return err
 		}
 		if l.Flock && held != nil {
-			// As in Linux: two holders that both wait to upgrade must not deadlock.
+			// As in Linux, a refused upgrade gives up the shared lock. Else two holders that
+			// both wait for one, or keep asking, would never get it.
 			held = nil
 			if err := h.Unlock(ctx, l.Owner, true); err != nil {
 				return err
 			}
+		}
+		if !early && !r.Wait {
+			return err
 		}
 		if !wait.Sleep(ctx, pause/2+rand.N(pause)) {
 			return interrupted(ctx)

@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "the seed of the first case")
 	caseCount   = flag.Uint64("cases", 0, "how many cases to run (default 24, or 600 if TWINFS_TEST_LONG=1)")
 	maxFailures = flag.Int64("failures", 1, "start no more cases after this many have failed")
+	givenMounts = flag.String("mounts", "", "mounts of a running grid to use, such as another build's, with commas between them")
 )
 
 const (
@@ -57,6 +59,10 @@ type bench struct {
 // A grid's mounts are of one kind here, since each kind has bugs of its own.
 func eachBench(t *testing.T, test func(*testing.T, bench)) {
 	t.Parallel()
+	if *givenMounts != "" {
+		test(t, bench{scratch: t.TempDir(), mounts: strings.Split(*givenMounts, ",")})
+		return
+	}
 	// On a quicker link, what a mount does behind a call's back is over before the next call.
 	g := gridtest.Start(t, "--rtt=9ms", "--mounts=2", "--stores=2")
 	t.Run("direct", func(t *testing.T) {

@@ -12,3 +12,5 @@ an open file and a loop of overwrites are enough to fill the stores. All below i
   is spread over every store's queue, and any reader could then use up a writer's quota. Not built.
 
 One way in was closed: a hold now needs the file's ticket, so nobody can keep a file that they could not look up.
+
+**Later.** Both are now retained only on behalf of a user who has the file open, and up to a limit for that user (`internal/meta/sessions/retained.go`).

@@ -4,7 +4,7 @@ import "encoding/binary"
 
 // The first byte of each kind of key. Numbers in keys are big-endian and eight
 // bytes long. Package accounts owns 'a', package locks 'k' and 'l', and
-// package quota 'q' and 'e'.
+// package quota 'q'.
 const (
 	inodeTable    = 'i' // ino: an inode
 	entryTable    = 'd' // directory, name: the inode's number and type

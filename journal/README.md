@@ -76,6 +76,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [direct-io](direct-io.md): reads and writes bypass the page cache.
 - [which-flush-is-the-close](which-flush-is-the-close.md): a shell's `>` must not publish an empty file.
 - [permissions-in-the-mount](permissions-in-the-mount.md): servers check permissions, and the kernel does not.
+- [checks-that-the-kernel-skips](checks-that-the-kernel-skips.md): watches on closed directories, and what is planted in sticky ones.
 - [what-a-mount-may-reuse](what-a-mount-may-reuse.md): three shortcuts that gave wrong answers.
 - [a-mount-that-aged](a-mount-that-aged.md): saves slowed as the kernel kept every inode, so the mount asks it to forget.
 

@@ -31,6 +31,7 @@ type mountFlags struct {
 	spool   string
 	metrics string
 	detach  bool
+	protect bool
 	place   string
 }
 
@@ -54,6 +55,8 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.StringVar(&f.options.Root, "subdir", "/", "the `directory` of the grid to mount")
 	flags.BoolVar(&f.options.ReadOnly, "ro", false, "refuse every change")
 	flags.BoolVar(&f.options.NoExec, "noexec", false, "refuse to run programs from the mount")
+	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false, "have the kernel check permissions too, by this machine's groups")
+	flags.BoolVar(&f.protect, "protect-sticky", false, "refuse others' files and links in sticky directories, whatever fs.protected_* say")
 	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
 	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
@@ -76,6 +79,9 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	procs.WidenDescriptors()
 	defer procs.Fit(1)()
 	o := f.options
+	if o.Protected = mount.ProtectedHere(); f.protect {
+		o.Protected = mount.ProtectAll
+	}
 	if f.detach {
 		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already
 	}

@@ -32,6 +32,9 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	c := fs.begin(cancel, &in.InHeader, patience)
 	defer c.end()
+	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
+		return fs.status(wire.AccessDenied)
+	}
 	var status fuse.Status
 	if flags.Write {
 		status = c.retraceToChange(n)
@@ -68,7 +71,7 @@ func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	if status := c.retraceToCreate(dir, name); !status.Ok() {
 		return status
 	}
-	file := files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}
+	file := files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask, Protected: fs.protected.Regular}
 	var handle *files.Handle
 	create := func(caller *wire.Caller) (err error) {
 		handle, err = fs.engine.Create(c, caller, file, flags)

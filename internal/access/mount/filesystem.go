@@ -28,6 +28,8 @@ type fileSystem struct {
 	agent   string
 	log     *slog.Logger
 
+	protected Protected
+
 	// Set before the first request.
 	kernel     Kernel
 	direct     bool // reads and writes bypass the page cache
@@ -56,6 +58,7 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		sites:         o.Sites,
 		agent:         o.Agent,
 		log:           o.Log,
+		protected:     o.Protected,
 		direct:        !o.PageCache,
 		nodes:         nodeTable{grown: wait.NewBell()},
 	}

@@ -77,6 +77,10 @@ type Options struct {
 	// AllowOther admits users other than the one who mounts.
 	AllowOther       bool
 	ReadOnly, NoExec bool
+	// Protected says how users are protected from one another in sticky directories.
+	Protected Protected
+	// DefaultPermissions has the kernel check permissions too, by this machine's groups.
+	DefaultPermissions bool
 	// PageCache sends reads through the kernel's page cache, as they must go on
 	// kernels before 6.6.
 	PageCache bool
@@ -147,7 +151,7 @@ func (fs *fileSystem) drain(served <-chan struct{}) bool {
 }
 
 func kernelOptions(o Options) *fuse.MountOptions {
-	return &fuse.MountOptions{
+	options := &fuse.MountOptions{
 		Name:          subtype,
 		FsName:        o.Name,
 		AllowOther:    o.AllowOther,
@@ -156,10 +160,9 @@ func kernelOptions(o Options) *fuse.MountOptions {
 		MaxBackground: maxBackground,
 		EnableLocks:   true,
 		// With time-outs of zero the kernel would look each entry up again anyway.
-		DisableReadDirPlus:   true,
-		EnableSymlinkCaching: true, // a link's target never changes
-		// POSIX_ACL is left out on purpose: it would make the kernel check
-		// permissions itself, and cache ACLs. Without it they pass as attributes.
+		DisableReadDirPlus: true,
+		// Links are not cached, so that the mount can refuse to have one followed.
+		EnableSymlinkCaching: false,
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DONT_MASK | fuse.CAP_HANDLE_KILLPRIV |
 			fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 		// AUTO_INVAL_DATA would ask a server for the attributes before each cached read.
@@ -172,6 +175,11 @@ func kernelOptions(o Options) *fuse.MountOptions {
 			return fuse.EIO
 		},
 	}
+	// This makes the kernel check permissions itself. Without it ACLs pass as attributes.
+	if o.DefaultPermissions {
+		options.ExtraCapabilities |= fuse.CAP_POSIX_ACL
+	}
+	return options
 }
 
 // mountPoint returns dir's real path, having cleared away any twinfs mount there

@@ -16,13 +16,16 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	dir := fs.nodes.get(in.NodeId)
 	toLink := c.linkBehind(dir, name)
 	attr, stale, err := c.lookup(dir, name)
-	if err == nil {
-		err = c.guardSpecialFile(attr)
-	}
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	fs.fillEntry(out, dir, name, attr, stale).trails.set(c, c.step(dir, name, attr, stale, toLink))
+	planted, err := c.screen(dir, attr)
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	n := fs.fillEntry(out, dir, name, attr, stale)
+	n.plantedFor.set(in.Uid, planted)
+	n.trails.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
 }
 
@@ -34,21 +37,6 @@ func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err
 		}
 	}
 	return reply.GetAttr(), reply.GetStale(), err
-}
-
-// guardSpecialFile checks the permission to open a FIFO or a socket. The kernel
-// opens those by itself and checks nothing, so the look-up is the only chance.
-func (c *call) guardSpecialFile(a *wire.Attr) error {
-	kind := a.Mode & unix.S_IFMT
-	if kind != unix.S_IFIFO && kind != unix.S_IFSOCK {
-		return nil
-	}
-	mask := c.systemCall().needs()
-	if mask == 0 {
-		return nil
-	}
-	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: a.Ref(), Mask: mask}}})
-	return err
 }
 
 // fillEntry hands the kernel one reference to an inode.
@@ -170,6 +158,9 @@ func (fs *fileSystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byt
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if n.plantedFor.has(in.Uid) && !c.systemCall().readsLink() {
+		return nil, fs.status(wire.AccessDenied)
+	}
 	c.follow(n)
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ReadLink{ReadLink: &wire.ReadLink{File: n.ref()}}})
 	return reply.GetData(), fs.status(err)

@@ -18,6 +18,8 @@ type node struct {
 	attr   atomic.Pointer[wire.Attr]
 	parent atomic.Pointer[node] // the directory in which it was last found; nil for the root
 	trails trails
+	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
+	plantedFor userSet
 
 	lookups uint64 // the kernel's references; guarded by the shard's lock
 	foundAt uint64 // the table's count of nodes made, when it was last found; guarded likewise

@@ -19,6 +19,7 @@ type systemCall struct {
 
 var unknownCall = systemCall{number: -1}
 
+// parseSystemCall reads the call's number, its arguments, the stack pointer and the program counter.
 func parseSystemCall(text []byte) systemCall {
 	call, i := unknownCall, 0
 	for word := range bytes.FieldsSeq(text) {
@@ -29,10 +30,11 @@ func parseSystemCall(text []byte) systemCall {
 				return unknownCall
 			}
 			call.number = number
-		case i > len(call.args):
-			return call
-		default:
+		case i <= len(call.args):
 			call.args[i-1], _ = strconv.ParseUint(string(word), 0, 64)
+		case i > len(call.args)+1 && string(word) != "0x0":
+			// An io_uring worker has no program counter, and shows the call that its maker was in.
+			return call.modern()
 		}
 		i++
 	}
@@ -57,16 +59,42 @@ func (c systemCall) locksOpenFile() bool {
 	return c.number == unix.SYS_FCNTL && (c.args[1] == unix.F_OFD_SETLK || c.args[1] == unix.F_OFD_SETLKW)
 }
 
+// openFlags returns the flags of an open. Those of openat2 are not in its arguments.
+func (c systemCall) openFlags() (flags uint64, opens bool) {
+	if c.number != unix.SYS_OPENAT {
+		return 0, false
+	}
+	return c.args[2], true
+}
+
+// readsLink reports whether the call is readlink.
+func (c systemCall) readsLink() bool { return c.number == unix.SYS_READLINKAT }
+
+// letsGo reports whether the call is sure to keep no hold on what its path leads to, unless a
+// later request allows that. No 32-bit call that keeps one has any of these numbers.
+func (c systemCall) letsGo() bool {
+	switch c.number {
+	case unix.SYS_OPENAT:
+		return c.args[2]&unix.O_PATH == 0
+	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_STATFS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
+		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_GETXATTRAT, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_LISTXATTRAT,
+		unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,
+		unix.SYS_FCHMODAT, unix.SYS_FCHMODAT2, unix.SYS_FCHOWNAT, unix.SYS_UTIMENSAT, unix.SYS_TRUNCATE:
+		return true
+	}
+	return false
+}
+
 // needs returns the permissions that the call needs on a special file.
 func (c systemCall) needs() uint32 {
-	switch {
+	switch flags, opens := c.openFlags(); {
 	case c.number == unix.SYS_CONNECT:
 		return unix.W_OK
-	case c.number != unix.SYS_OPENAT, c.args[2]&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) != 0:
+	case !opens, flags&(unix.O_PATH|unix.O_DIRECTORY|unix.O_EXCL) != 0:
 		return 0
-	case c.args[2]&unix.O_ACCMODE == unix.O_RDONLY:
+	case flags&unix.O_ACCMODE == unix.O_RDONLY:
 		return unix.R_OK
-	case c.args[2]&unix.O_ACCMODE == unix.O_WRONLY:
+	case flags&unix.O_ACCMODE == unix.O_WRONLY:
 		return unix.W_OK
 	}
 	return unix.R_OK | unix.W_OK

@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file makes the checks that the kernel skips when it leaves permissions to the servers.
+// It sends no request for them, so the look-up of the inode is the only chance, and /proc
+// says what the look-up is for. See journal/checks-that-the-kernel-skips.md.
+
+// Protected holds the values of Linux's fs.protected_* settings, which keep a program from
+// using what another user has planted under its name in a sticky directory.
+type Protected struct{ Symlinks, Regular, FIFOs uint32 }
+
+// ProtectAll is the strictest setting.
+var ProtectAll = Protected{Symlinks: 1, Regular: 2, FIFOs: 2}
+
+// ProtectedHere returns this machine's settings. One that only root may read is taken to be on.
+func ProtectedHere() Protected {
+	level := func(name string) uint32 {
+		text, _ := os.ReadFile("/proc/sys/fs/protected_" + name)
+		value, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 32)
+		if err != nil {
+			return 1
+		}
+		return uint32(value)
+	}
+	return Protected{Symlinks: level("symlinks"), Regular: level("regular"), FIFOs: level("fifos")}
+}
+
+// screen comes after a look-up. It refuses what it can refuse now, and reports whether the
+// inode was planted, so that the caller must not go on to follow it or write to it.
+func (c *call) screen(dir *node, a *wire.Attr) (planted bool, err error) {
+	protected := c.fs.protected
+	switch a.Mode & unix.S_IFMT {
+	case unix.S_IFDIR:
+		return false, c.screenDirectory(a)
+	case unix.S_IFLNK:
+		return c.isPlanted(dir, a, min(protected.Symlinks, 1))
+	case unix.S_IFREG:
+		return c.screenCreation(dir, a, protected.Regular)
+	case unix.S_IFIFO:
+		if _, err := c.screenCreation(dir, a, protected.FIFOs); err != nil {
+			return false, err
+		}
+	}
+	// The kernel opens a FIFO or a socket by itself.
+	return false, c.access(a, c.systemCall().needs())
+}
+
+// screenDirectory keeps a directory from a user who may neither list nor search it, unless the
+// call is sure to let go of it. Whoever has hold of a directory can watch it with inotify, by
+// way of /proc/self/fd if need be, and so read the names that others use in it.
+func (c *call) screenDirectory(a *wire.Attr) error {
+	everyone := a.Mode & (a.Mode >> 3) & (unix.R_OK | unix.X_OK)
+	if c.from.Uid == 0 || c.owns(a) || everyone != 0 && !a.HasXattrs || c.systemCall().letsGo() {
+		return nil
+	}
+	err := c.access(a, unix.X_OK)
+	if errors.Is(err, wire.AccessDenied) {
+		return c.access(a, unix.R_OK)
+	}
+	return err
+}
+
+// screenCreation refuses a planted file to a call that would have created it. If it cannot tell
+// what the call is, it reports whether the file was planted.
+func (c *call) screenCreation(dir *node, a *wire.Attr, level uint32) (planted bool, err error) {
+	if level == 0 || c.owns(a) {
+		return false, nil
+	}
+	in := c.systemCall()
+	flags, opens := in.openFlags()
+	creates := flags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) == unix.O_CREAT
+	if !creates && (opens || in.letsGo()) {
+		return false, nil
+	}
+	if planted, err = c.isPlanted(dir, a, level); planted && creates {
+		return true, wire.AccessDenied
+	}
+	return planted, err
+}
+
+// isPlanted reports whether the inode is a third party's, in a directory that the level covers.
+func (c *call) isPlanted(dir *node, a *wire.Attr, level uint32) (bool, error) {
+	if level == 0 || c.owns(a) {
+		return false, nil
+	}
+	reply, err := c.getAttr(dir, false)
+	if err != nil {
+		return false, err
+	}
+	return reply.Attr.Uid != a.Uid && wire.ProtectsAgainstPlanting(reply.Attr.Mode, level), nil
+}
+
+func (c *call) owns(a *wire.Attr) bool {
+	uid, err := c.fs.ids.GridUID(c.from.Uid)
+	return err == nil && uid == a.Uid
+}
+
+func (c *call) access(a *wire.Attr, mask uint32) error {
+	if mask == 0 {
+		return nil
+	}
+	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: a.Ref(), Mask: mask}}})
+	return err
+}
+
+// userSet is a set of local users that takes no room while it has never had a member.
+type userSet struct{ uids atomic.Pointer[sync.Map] }
+
+func (s *userSet) set(uid uint32, member bool) {
+	if member {
+		s.uids.CompareAndSwap(nil, new(sync.Map))
+		s.uids.Load().Store(uid, nil)
+	} else if uids := s.uids.Load(); uids != nil {
+		uids.Delete(uid)
+	}
+}
+
+func (s *userSet) has(uid uint32) bool {
+	uids := s.uids.Load()
+	if uids == nil {
+		return false
+	}
+	_, member := uids.Load(uid)
+	return member
+}

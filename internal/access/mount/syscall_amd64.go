@@ -1,0 +1,31 @@
+package mount
+
+import "golang.org/x/sys/unix"
+
+// modern turns one of the calls that only older architectures have into the call that replaced
+// it, with the arguments that the mount looks at.
+func (c systemCall) modern() systemCall {
+	switch c.number {
+	case unix.SYS_OPEN:
+		return systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: c.args[1]}}
+	case unix.SYS_CREAT:
+		return systemCall{number: unix.SYS_OPENAT, args: [6]uint64{2: unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}}
+	case unix.SYS_ACCESS:
+		// A 32-bit mount(2) has the same number, and an address in place of the mask.
+		if c.args[1] > unix.R_OK|unix.W_OK|unix.X_OK {
+			return unknownCall
+		}
+	}
+	if number, ok := replacedBy[c.number]; ok {
+		return systemCall{number: number}
+	}
+	return c
+}
+
+var replacedBy = map[int]int{
+	unix.SYS_STAT: unix.SYS_NEWFSTATAT, unix.SYS_LSTAT: unix.SYS_NEWFSTATAT, unix.SYS_ACCESS: unix.SYS_FACCESSAT,
+	unix.SYS_READLINK: unix.SYS_READLINKAT, unix.SYS_MKDIR: unix.SYS_MKDIRAT, unix.SYS_MKNOD: unix.SYS_MKNODAT,
+	unix.SYS_RMDIR: unix.SYS_UNLINKAT, unix.SYS_UNLINK: unix.SYS_UNLINKAT, unix.SYS_RENAME: unix.SYS_RENAMEAT,
+	unix.SYS_LINK: unix.SYS_LINKAT, unix.SYS_SYMLINK: unix.SYS_SYMLINKAT, unix.SYS_CHMOD: unix.SYS_FCHMODAT,
+	unix.SYS_CHOWN: unix.SYS_FCHOWNAT, unix.SYS_LCHOWN: unix.SYS_FCHOWNAT,
+}

@@ -1,0 +1,155 @@
+package posix
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/test/gridtest"
+)
+
+// runGuardTests checks what Linux does for a local disk, and skips for a mount whose
+// servers decide permissions.
+func runGuardTests(t *testing.T, g *gridtest.Grid) {
+	if os.Geteuid() != 0 {
+		gridtest.Skip(t, "acting as several users needs root")
+	}
+	there := g.Mount(gridtest.North)
+	runEach(t, twins{mountAgain(t, g, "--protect-sticky").dir, there}, []twinTest{
+		{"a closed directory cannot be watched", closedDirectoryCannotBeWatched},
+		{"a planted link is not followed", plantedLinkIsNotFollowed},
+		{"a planted file is not taken for a new one", plantedFileIsNotTaken},
+	})
+	t.Run("with --default-permissions", func(t *testing.T) {
+		checked := twins{mountAgain(t, g, "--default-permissions").dir, there}
+		runPermissionTests(t, checked)
+		runEach(t, checked, []twinTest{{"a directory that cannot be listed cannot be watched", unlistedDirectoryCannotBeWatched}})
+	})
+}
+
+// as checks the outcome of some system calls by a user. Their thread ends with them.
+func as(t *testing.T, uid uint32, want error, what string, calls func() error) {
+	t.Helper()
+	outcome := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		unix.RawSyscall(unix.SYS_SETFSGID, uintptr(uid), 0, 0)
+		unix.RawSyscall(unix.SYS_SETFSUID, uintptr(uid), 0, 0)
+		outcome <- calls()
+	}()
+	if err := <-outcome; err != want {
+		t.Errorf("user %d, %s: %v, and not %v", uid, what, err, want)
+	}
+}
+
+// within names a file by a descriptor, as the test's own directories are closed to other users.
+func within(dir *os.File, name string) string {
+	return fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), name)
+}
+
+func watch(path string) error {
+	watcher, err := unix.InotifyInit1(unix.IN_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(watcher)
+	_, err = unix.InotifyAddWatch(watcher, path, unix.IN_CREATE)
+	return err
+}
+
+// watchOpened watches the outcome of an open.
+func watchOpened(fd int, err error) error {
+	if err != nil {
+		return err
+	}
+	defer unix.Close(fd)
+	return watch(fmt.Sprint("/proc/self/fd/", fd))
+}
+
+func closeOpened(fd int, err error) error {
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
+var waysToWatch = map[string]func(path string) error{
+	"inotify":    watch,
+	"with a dot": func(path string) error { return watch(path + "/.") },
+	"O_PATH":     func(path string) error { return watchOpened(unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)) },
+	"openat2": func(path string) error {
+		return watchOpened(unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC}))
+	},
+	"open_tree": func(path string) error {
+		return watchOpened(unix.OpenTree(unix.AT_FDCWD, path, unix.OPEN_TREE_CLOEXEC))
+	},
+	"a working directory": func(path string) error {
+		if err := unix.Unshare(unix.CLONE_FS); err != nil {
+			return err
+		}
+		if err := unix.Chdir(path); err != nil {
+			return err
+		}
+		return watch(".")
+	},
+}
+
+func checkWatches(t *testing.T, dir twins, mode uint32) (path string) {
+	start := openToAll(t, dir)
+	shell(t, fmt.Sprintf(`cd "$1"; mkdir -m %o home; chown 1001 home; mkdir -m 755 open`, mode), dir.there)
+	for way, try := range waysToWatch {
+		as(t, member.Uid, nil, way, func() error { return try(within(start, "home")) })
+		as(t, stranger.Uid, nil, way, func() error { return try(within(start, "open")) })
+		as(t, stranger.Uid, unix.EACCES, way, func() error { return try(within(start, "home")) })
+	}
+	may(t, true, stranger, start, "ls -l && stat home && test -e home && stat -f home")
+	return within(start, "home")
+}
+
+func closedDirectoryCannotBeWatched(t *testing.T, dir twins) {
+	gridtest.Need(t, "setfacl")
+	home := checkWatches(t, dir, 0o700)
+	shell(t, `setfacl -m u:1002:rx "$1/home"`, dir.there)
+	as(t, stranger.Uid, nil, "with an ACL", func() error { return watch(home) })
+}
+
+func unlistedDirectoryCannotBeWatched(t *testing.T, dir twins) { checkWatches(t, dir, 0o711) }
+
+func plantedLinkIsNotFollowed(t *testing.T, dir twins) {
+	start := openToAll(t, dir)
+	shell(t, `cd "$1"; echo >target; chmod 666 target; ln -s target roots; ln -s target planted; chown -h 1002 planted`, dir.there)
+	may(t, true, member, start, "cat planted")
+	must(t, unix.Chmod(dir.there, 0o1777))
+	may(t, true, stranger, start, "cat planted")
+	may(t, false, member, start, "cat planted")
+	may(t, false, member, start, "echo >planted")
+	may(t, true, member, start, "cat roots; ls -l planted; readlink planted")
+	as(t, 0, unix.EACCES, "chmod", func() error { return unix.Chmod(within(start, "planted"), 0o600) })
+	must(t, unix.Chmod(dir.there, 0o777))
+	may(t, true, member, start, "cat planted")
+}
+
+func plantedFileIsNotTaken(t *testing.T, dir twins) {
+	start := openToAll(t, dir)
+	shell(t, `cd "$1"; chmod 1777 .; umask 0; echo >roots; echo bait >file; mkfifo fifo; chown 1002 file fifo`, dir.there)
+	opening := func(name string, flags int) func() error {
+		return func() error {
+			return closeOpened(unix.Open(within(start, name), flags|unix.O_RDWR|unix.O_CLOEXEC, 0o600))
+		}
+	}
+	for _, name := range []string{"file", "fifo"} {
+		as(t, member.Uid, unix.EACCES, "creating "+name, opening(name, unix.O_CREAT|unix.O_TRUNC))
+		as(t, 0, unix.EACCES, "creating "+name, opening(name, unix.O_CREAT))
+		as(t, member.Uid, unix.EEXIST, "creating "+name+" alone", opening(name, unix.O_CREAT|unix.O_EXCL))
+		as(t, member.Uid, nil, "opening "+name, opening(name, 0))
+		as(t, stranger.Uid, nil, "creating their own "+name, opening(name, unix.O_CREAT))
+	}
+	as(t, member.Uid, unix.EACCES, "openat2", func() error {
+		return closeOpened(unix.Openat2(unix.AT_FDCWD, within(start, "file"), &unix.OpenHow{Flags: unix.O_CREAT | unix.O_WRONLY | unix.O_TRUNC}))
+	})
+	as(t, member.Uid, nil, "creating the directory's owner's", opening("roots", unix.O_CREAT))
+	may(t, true, member, start, "grep bait file")
+}

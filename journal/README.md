@@ -100,7 +100,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
 - [commands-through-the-mount](commands-through-the-mount.md): a deployment starts closed, and a centre's users need no credential.
 - [rations-by-account](rations-by-account.md): one account cannot exhaust a server.
-- [space-outside-quotas](space-outside-quotas.md): unsaved uploads, and old generations of open files, are not counted.
+- [space-outside-quotas](space-outside-quotas.md): unsaved uploads, old generations of open files and a mount's spool count against a user.
 - [webdav-only-for-xml](webdav-only-for-xml.md): the WebDAV library's handler would have broken promises.
 
 ## Operating

@@ -106,7 +106,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	defer commands.Close()
 	o.Agent = commands.Socket()
-	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), Log: a.log})
+	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool), Log: a.log})
 	defer o.Engine.Close()
 
 	var refresher sync.WaitGroup
@@ -117,4 +117,14 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	// Otherwise the first create would wait for this commit, holding its directory's lock.
 	refresher.Go(func() { _, _ = o.Router.Session(ctx) })
 	return mount.Run(ctx, dir, o)
+}
+
+// userSpool returns how much of the spool one user may fill: on a small disk, a quarter of what is free.
+func userSpool(dir string) int64 {
+	const least = 64 << 20
+	var disk syscall.Statfs_t
+	if syscall.Statfs(cmp.Or(dir, os.TempDir()), &disk) != nil {
+		return files.DefaultUserSpool // a write will say what is wrong
+	}
+	return min(max(int64(disk.Bavail)*int64(disk.Bsize)/4, least), files.DefaultUserSpool)
 }

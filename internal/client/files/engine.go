@@ -49,6 +49,7 @@ type Options struct {
 	Dialer      *transport.Dialer
 	Spool       func() (spool.File, error) // for unsaved data that outgrows memory; the default is files in os.TempDir
 	MemoryBytes int64                      // of unsaved data, over all files; the default is 128 MiB
+	UserSpool   int64                      // bytes of the spool that one user may fill; the default is DefaultUserSpool
 	Log         *slog.Logger
 }
 
@@ -104,7 +105,7 @@ func New(o Options) *Engine {
 		shared: map[uint64]*view{},
 		views:  map[*view]int{},
 	}
-	e.scratch = o.Spool
+	e.scratch, e.space.shares.limit = o.Spool, cmp.Or(o.UserSpool, DefaultUserSpool)
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.blobs = storeclient.New(storeclient.Options{Dialer: o.Dialer, Stores: e.Stores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
 	o.Router.SetHolds(e.holds)

@@ -27,6 +27,7 @@ type space struct {
 	spooled     atomic.Int64
 	closing     sync.WaitGroup
 	spools      atomic.Int64
+	shares      shares
 }
 
 func (s *space) reserve(n int64) bool {
@@ -53,7 +54,10 @@ var errFreed = wire.Errorf(wire.Unreachable, "the written data is no longer kept
 // log holds written bytes in the order that they came, and becomes one blob.
 // One goroutine at a time appends; any may read.
 type log struct {
-	space *space
+	space  *space
+	writer *Handle // that began it
+	user   uint32  // the writer's
+	charge charge
 
 	mu      sync.Mutex
 	memory  []byte
@@ -130,6 +134,7 @@ func (l *log) spill(p []byte) error {
 			return spoolError(err)
 		}
 		l.space.spooled.Add(l.size)
+		l.space.shares.add(l, l.size)
 		l.space.spools.Add(1)
 		l.space.memory.Add(-int64(cap(l.memory)))
 		l.spool, l.memory = b, nil
@@ -145,6 +150,7 @@ func (l *log) spill(p []byte) error {
 		return spoolError(err)
 	}
 	l.space.spooled.Add(int64(len(p)))
+	l.space.shares.add(l, int64(len(p)))
 	return nil
 }
 
@@ -202,6 +208,7 @@ func (l *log) free() {
 	l.space.memory.Add(-int64(cap(l.memory)))
 	if l.spool != nil {
 		l.space.discard(l.spool, l.size)
+		l.space.shares.remove(l)
 		l.space.spools.Add(-1)
 	}
 	l.memory, l.spool, l.freed = nil, nil, true

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/client/storeclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A wide job pauses in more large files than there is room to stream, and then goes on with some.
@@ -31,5 +32,39 @@ func TestAWideJobWaitsAndNeverFails(t *testing.T) {
 	for _, h := range open[len(open)-10 : len(open)-1] {
 		check(t, h.Flush(t.Context()))
 		wantSaved(t, there, h, start)
+	}
+}
+
+// Alice leaves ever more files open, while Bob has one.
+func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) {
+	const limit, size = 1 << 20, 100_000
+	g := startGrid(t)
+	here, there := g.engine(t), g.engine(t)
+	here.space.memoryLimit, here.space.shares.limit = 1, limit
+	write := func(who *wire.Caller) *Handle {
+		h, err := here.Create(t.Context(), who, g.newName(), readWrite)
+		check(t, err)
+		check(t, h.Append(t.Context(), noise(1, size)))
+		return h
+	}
+	bobs := write(&wire.Caller{Uid: alice.Uid + 1})
+	var open []*Handle
+	for range 60 {
+		open = append(open, write(alice))
+		if spooled := here.space.spooled.Load(); spooled > limit+2*size {
+			t.Fatalf("the spool holds %d bytes", spooled)
+		}
+	}
+	if _, sealed := bobs.last.logs[0].state(); sealed {
+		t.Error("Bob's file was made to give way")
+	}
+	check(t, bobs.Flush(t.Context()))
+	for _, h := range open {
+		check(t, h.Append(t.Context(), []byte("end")))
+		check(t, h.Flush(t.Context()))
+		wantSaved(t, there, h, append(noise(1, size), "end"...))
+	}
+	if left := len(here.space.shares.users); left != 0 {
+		t.Errorf("%d users are still charged", left)
 	}
 }

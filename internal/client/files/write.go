@@ -102,6 +102,9 @@ func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []pi
 	if err := h.checkQuota(ctx, len(data)); err != nil {
 		return err
 	}
+	if err := h.awaitShare(ctx); err != nil {
+		return err
+	}
 	for emptied := false; ; {
 		if err := h.awaitRoom(ctx); err != nil {
 			return err
@@ -138,7 +141,7 @@ func (h *Handle) tryEdit(data []byte, record func(*draft, []piece)) error {
 	pieces := make([]piece, 0, 1)
 	for len(data) > 0 {
 		n := min(int64(len(data)), v.engine.limits.blob)
-		l, t := v.logFor(d, n), v.target(h)
+		l, t := v.logFor(h, d, n), v.target(h)
 		v.mu.Unlock()
 		p, err := l.append(data[:n])
 		v.engine.uploadEarly(l, t)
@@ -171,7 +174,7 @@ func (v *view) target(h *Handle) target {
 }
 
 // logFor returns a log of the draft's with room for n more bytes.
-func (v *view) logFor(d *draft, n int64) *log {
+func (v *view) logFor(h *Handle, d *draft, n int64) *log {
 	e := v.engine
 	if len(d.logs) > 0 {
 		l := d.logs[len(d.logs)-1]
@@ -182,7 +185,7 @@ func (v *view) logFor(d *draft, n int64) *log {
 		}
 		l.seal(true)
 	}
-	l := &log{space: e.space}
+	l := &log{space: e.space, writer: h, user: h.user()}
 	d.logs = append(d.logs, l)
 	return l
 }

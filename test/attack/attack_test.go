@@ -40,7 +40,7 @@ func newTarget(t *testing.T, flags ...string) *target {
 	local := filepath.Join(t.TempDir(), "secret")
 	succeed(t, os.WriteFile(local, secret, 0o600))
 	for _, line := range []string{
-		"user add ada --uid 2001", "user add mallory", "centre add harwell", "centre map harwell mallory 501",
+		"user add ada --uid 2001", "user add mallory --uid 2002", "centre add harwell", "centre map harwell mallory 501",
 		"credential issue user/ada", "credential issue user/mallory", "credential issue centre/harwell",
 		"--credential=ada cp " + local + " twinfs:/secret",
 	} {
@@ -102,7 +102,11 @@ type speaker struct {
 }
 
 func (g *target) connect(t *testing.T, credential string) *speaker {
-	return speakOn(t, g.dial(t, credential, g.node(t, primary)))
+	s := speakOn(t, g.dial(t, credential, g.node(t, primary)))
+	if credential == "harwell" { // with no user it could write nothing, and most attacks would end at once
+		s.caller = &wire.Caller{Uid: 2002}
+	}
+	return s
 }
 
 func speakOn(t *testing.T, channel *grpc.ClientConn) *speaker {

@@ -122,7 +122,7 @@ func (b *babbler) toMeta(s *speaker, channel *grpc.ClientConn, next *uint64) {
 	for range 1 + rand.N(64) {
 		op := invent(b, &wire.Request{})
 		req := s.request(&wire.GetStatus{})
-		if req.AllowStale, req.Caller = op.AllowStale, oneOf(nil, op.Caller); op.GetCloseSession() == nil {
+		if req.AllowStale, req.Caller = op.AllowStale, oneOf(s.caller, op.Caller); op.GetCloseSession() == nil {
 			req.Op = op.Op
 		}
 		if *next++; req.GetCreate() != nil {

@@ -89,13 +89,14 @@ func (g *target) tryTheFile(t *testing.T, credential string) {
 		"committing her blob":      adopt(blob.Id),
 		"a receipt that is forged": adopt(&wire.BlobID{Session: m.session, Number: 1}),
 	}
-	for _, m.caller = range []*wire.Caller{nil, {Uid: 0}, {Uid: 2001}} {
+	herself := m.caller
+	for _, m.caller = range []*wire.Caller{herself, nil, {Uid: 0}, {Uid: 2001}} {
 		for act, op := range acts {
 			_, err := m.do(op)
 			refused(t, fmt.Sprintf("%s, as %v,", act, m.caller), err)
 		}
 	}
-	m.caller = nil
+	m.caller = herself
 	if r := m.must(&wire.Lookup{Dir: root, Names: [][]byte{[]byte("secret")}, Open: true}); r.Grant != nil || r.Layout != nil {
 		t.Errorf("a look-up opened the file: %v", r)
 	}

@@ -66,7 +66,7 @@ func (b *bin) rummage(t *testing.T) {
 	for _, credential := range []string{"mallory", "harwell"} {
 		m := b.connect(t, credential)
 		top := m.lookup(b.path).Ref()
-		for _, m.caller = range []*wire.Caller{nil, {Uid: 0}, {Uid: 2001}} {
+		for _, m.caller = range []*wire.Caller{m.caller, nil, {Uid: 0}, {Uid: 2001}} {
 			for _, dir := range []*wire.Ref{root, top, {Ino: b.dir}} {
 				reply, _ := m.do(&wire.TrashQuery{Dir: dir})
 				for _, file := range reply.GetTrash().GetFiles() {

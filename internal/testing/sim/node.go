@@ -196,6 +196,7 @@ func (p *process) Restore(from roster.Seat) {
 	p.after(w.between(10*time.Millisecond, time.Second), func() {
 		if source.process != nil && !w.cut[from][p.seat] && !w.cut[p.seat][from] && state.end() >= p.disk.end() {
 			state.roster, state.whole, state.first, state.retained = p.disk.roster, p.disk.whole, state.end()+1, p.disk.retained
+			state.full, state.suspect = p.disk.full, p.disk.suspect
 			*p.disk = *state
 			w.referee.noteSynced(p.seat, p.disk)
 		}

@@ -57,6 +57,10 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
+	if expected := fs.engine.Deferred(n.ino); expected != nil {
+		fs.fillAttr(&out.Attr, n, expected)
+		return fuse.OK
+	}
 	reply, err := c.getAttr(n, false)
 	if err == nil {
 		err = c.followStat(n, reply.Attr)

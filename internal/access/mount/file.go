@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"errors"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -27,11 +25,15 @@ func openFlags(flags uint32) files.Flags {
 
 func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	n, flags, patience := fs.nodes.get(in.NodeId), openFlags(in.Flags), untilCtrlC
-	if flags.Truncate {
+	made := n.takeMade(in.Pid)
+	if flags.Truncate || made != nil {
 		patience = untilKilled
 	}
 	c := fs.begin(cancel, &in.InHeader, patience)
 	defer c.end()
+	if made != nil {
+		return c.openMade(n, made, in, out)
+	}
 	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
 		return fs.status(wire.AccessDenied)
 	}
@@ -61,38 +63,6 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		c.growTo(n, size)
 	}
 	fs.fillOpen(out, n, handle, in.Flags)
-	return fuse.OK
-}
-
-func (fs *fileSystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	c := fs.begin(cancel, &in.InHeader, untilKilled)
-	defer c.end()
-	dir, flags := fs.nodes.get(in.NodeId), openFlags(in.Flags)
-	if status := c.retraceToCreate(dir, name); !status.Ok() {
-		return status
-	}
-	file := files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask, Protected: fs.protected.Regular}
-	var handle *files.Handle
-	create := func(caller *wire.Caller) (err error) {
-		handle, err = fs.engine.Create(c, caller, file, flags)
-		return err
-	}
-	var err error
-	if in.Mode&unix.S_ISGID != 0 {
-		err = create(c.caller())
-	} else {
-		err = c.asCaller(dir, create)
-	}
-	if errors.Is(err, wire.Exists) && !flags.Exclusive {
-		// A symbolic link or special file took the name after the look-up. This
-		// makes the kernel follow the path again.
-		fs.rematches.begin(in.Pid)
-		return fuse.Status(unix.ESTALE)
-	}
-	if err != nil {
-		return fs.dirStatus(err)
-	}
-	fs.fillOpen(&out.OpenOut, fs.fillEntry(&out.EntryOut, dir, name, handle.Attr(), false), handle, in.Flags)
 	return fuse.OK
 }
 

@@ -41,7 +41,7 @@ type fileSystem struct {
 	streams   handleTable[dirStream]
 	writable  fileSet
 	locked    fileSet // through which a lock has been asked for
-	rematches rematches
+	retries   retries
 	following trails // to the name after a symbolic link
 
 	calls    atomic.Int64 // in progress

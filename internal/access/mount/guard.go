@@ -99,7 +99,13 @@ func (c *call) isPlanted(dir *node, a *wire.Attr, level uint32) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return reply.Attr.Uid != a.Uid && wire.ProtectsAgainstPlanting(reply.Attr.Mode, level), nil
+	return reply.Attr.Uid != a.Uid && protectsAgainstPlanting(reply.Attr.Mode, level), nil
+}
+
+// protectsAgainstPlanting reports whether one of Linux's fs.protected_* settings, at a level of
+// 0, 1 or 2, covers a directory with the given mode.
+func protectsAgainstPlanting(mode, level uint32) bool {
+	return mode&unix.S_ISVTX != 0 && (level >= 1 && mode&0o002 != 0 || level >= 2 && mode&0o020 != 0)
 }
 
 func (c *call) owns(a *wire.Attr) bool {

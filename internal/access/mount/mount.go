@@ -12,7 +12,8 @@
 //     an inode that the kernel must be shown as a new one: see placeTable.
 //   - No change is made, and no file is opened unflagged, on the strength of a
 //     possibly stale look-up: see trail.
-//   - Only written bytes wait for a close. Everything else is committed before it returns.
+//   - Only written bytes wait for a close. So may, in a directory that the mount holds,
+//     the creation of the file that they are for. Everything else is committed before it returns.
 //   - A change is given up only when its caller is dying, so no program sees
 //     EINTR for something that may have happened.
 //

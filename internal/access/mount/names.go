@@ -24,6 +24,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fs.dirStatus(err)
 	}
 	n := fs.fillEntry(out, dir, name, attr, stale)
+	if made := n.takeMade(in.Pid); made != nil {
+		made.Abandon()
+	}
 	n.plantedFor.set(in.Uid, planted)
 	n.trails.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
@@ -31,8 +34,8 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
 	reply, err := c.ask(dir, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}})
-	if errors.Is(err, wire.NotFound) && c.fs.rematches.has(c.from.Pid) {
-		if taken := c.reserve(dir, name); taken != nil {
+	if (err == nil || errors.Is(err, wire.NotFound)) && c.fs.retries.seeks(c.from.Pid, name) {
+		if taken := c.lookUpAgain(dir, name, reply.GetAttr()); taken != nil && err != nil {
 			return taken, false, nil
 		}
 	}
@@ -52,6 +55,9 @@ func (fs *fileSystem) Mkdir(cancel <-chan struct{}, in *fuse.MkdirIn, name strin
 }
 
 func (fs *fileSystem) Mknod(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Mode&unix.S_IFMT == unix.S_IFREG {
+		return fs.makeRegular(cancel, in, name, out)
+	}
 	return fs.make(cancel, &in.InHeader, name, &wire.Create{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
 }
 

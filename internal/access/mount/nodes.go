@@ -18,6 +18,7 @@ type node struct {
 	attr   atomic.Pointer[wire.Attr]
 	parent atomic.Pointer[node] // the directory in which it was last found; nil for the root
 	trails trails
+	made   atomic.Pointer[newFile] // between the two halves of the open that created it
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
 
@@ -37,7 +38,15 @@ type node struct {
 	pages   atomic.Pointer[files.Pages] // nil if there are none
 }
 
-func (n *node) ref() *wire.Ref { return n.attr.Load().Ref() }
+func (n *node) ref() *wire.Ref {
+	a := n.attr.Load()
+	if a.Ticket == 0 { // it was opened before it was committed, and its handle may know better by now
+		for _, f := range n.open.list() {
+			return f.Attr().Ref()
+		}
+	}
+	return a.Ref()
+}
 
 // nodeTable holds a node from its first look-up until the kernel forgets it.
 type nodeTable struct {

@@ -107,7 +107,13 @@ func (fs *fileSystem) spareID() uint64 {
 // Forget takes references back.
 func (fs *fileSystem) Forget(id, lookups uint64) {
 	n := fs.nodes.forget(id, lookups)
-	if n == nil || !isSpare(id) && n.attr.Load().Mode&unix.S_IFMT != unix.S_IFDIR {
+	if n == nil {
+		return
+	}
+	if made := n.made.Swap(nil); made != nil {
+		made.Abandon()
+	}
+	if !isSpare(id) && n.attr.Load().Mode&unix.S_IFMT != unix.S_IFDIR {
 		return
 	}
 	t := &fs.places

@@ -78,7 +78,7 @@ func (it *item) opened(now time.Time, e *wire.Entry) *wire.Reply {
 
 // search answers a look-up from the page of a listing that would have the name.
 func (c *Cache) search(dir directory, name []byte) *wire.Reply {
-	if !plain(name) {
+	if !wire.PlainName(name) {
 		return nil
 	}
 	for _, page := range c.pages[dir] {
@@ -93,11 +93,6 @@ func (c *Cache) search(dir directory, name []byte) *wire.Reply {
 		}
 	}
 	return nil
-}
-
-// plain reports whether a name is one that a listing would have, if it existed.
-func plain(name []byte) bool {
-	return len(name) > 0 && len(name) <= wire.MaxName && string(name) != "." && string(name) != ".." && !bytes.ContainsAny(name, "/\x00")
 }
 
 // infer answers a question about an inode from its description.
@@ -125,5 +120,5 @@ func (m mention) infer(now time.Time, k key) *wire.Reply {
 // every file for these.
 func needsNoRight(name string) bool {
 	label, isSecurity := strings.CutPrefix(name, "security.")
-	return name == acl.AccessXattr || name == acl.DefaultXattr || isSecurity && label != "" && plain([]byte(name))
+	return name == acl.AccessXattr || name == acl.DefaultXattr || isSecurity && label != "" && wire.PlainName([]byte(name))
 }

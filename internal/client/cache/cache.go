@@ -15,7 +15,7 @@
 //   - The client's own changes need no care: the primary recalls its callbacks like anyone's.
 //     Releasing them first, as Changing does, only saves time.
 //
-// There is one lock, under which only the functions in Options are called.
+// There is one lock, under which only Options.Send and claims' functions are called.
 package cache
 
 import (
@@ -31,8 +31,6 @@ type Options struct {
 	Bytes int64 // of answers
 	// Send is called when there is something in the Outbox.
 	Send func()
-	// ClaimLost is called when a Claim may have been lost.
-	ClaimLost func()
 }
 
 // A Cache is safe for concurrent use.
@@ -68,10 +66,10 @@ func New(o Options) *Cache {
 
 func (c *Cache) clear() {
 	for _, cb := range c.bySubject {
-		cb.state = gone
+		cb.end()
 	}
 	c.lease = lease{last: c.lease.last}
-	c.callbacks = callbacks{lastAsked: c.lastAsked, bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
+	c.callbacks = callbacks{lastAsked: c.lastAsked, claims: c.claims, bySubject: map[wire.Subject]*callback{}, asked: map[uint64][]*callback{}, unsettled: map[wire.Subject]backoff{}}
 	c.items, c.inodes, c.pages = map[key]*item{}, map[uint64][]mention{}, map[directory][]*item{}
 	c.order.Init()
 	c.outbox, c.stats.Bytes = nil, 0
@@ -87,7 +85,6 @@ func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	}
 	c.clear()
 	c.epoch = epoch
-	c.o.ClaimLost()
 	return surrender
 }
 
@@ -128,7 +125,6 @@ func (c *Cache) Receive(now time.Time, reply *wire.LeaseReply) {
 	if reply.Revoked {
 		c.clear()
 		c.say().Surrender = true
-		c.o.ClaimLost()
 	}
 }
 
@@ -171,6 +167,13 @@ func (l *lease) answered(reply *wire.LeaseReply) {
 		l.end, l.nextAsk = l.asked.Add(term-term/16), l.asked.Add(term*2/5)
 	}
 	l.asked = time.Time{}
+}
+
+// Use counts as a use of the cache, and so asks for the lease if that is due.
+func (c *Cache) Use(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.use(now)
 }
 
 // Renew counts as a use of the cache, for a client that has work under a Claim to finish.

@@ -27,8 +27,8 @@ type callback struct {
 	subject wire.Subject
 	asOf    uint64 // the record since which the subject has not changed, once it is granted
 	state   callbackState
-	users   int  // items and claims; it is released with the last
-	claimed bool // a Claim has rested on it
+	users   int // items and claims; it is released with the last
+	claims  map[*Claim]bool
 
 	misses int // of a directory's entries: look-ups that a listing would have spared
 }
@@ -131,10 +131,14 @@ func (c *Cache) settle(now time.Time, verdict *wire.CallbackReply) {
 
 // drop ends a callback here. The items that rest on it are cleared away when they are next met.
 func (c *Cache) drop(cb *callback) {
-	cb.state = gone
+	cb.end()
 	delete(c.bySubject, cb.subject)
-	if cb.claimed {
-		c.o.ClaimLost()
+}
+
+func (cb *callback) end() {
+	cb.state = gone
+	for claim := range cb.claims {
+		claim.lost()
 	}
 }
 
@@ -155,11 +159,13 @@ func (c *Cache) stopUsing(cb *callback) {
 // A Claim is a right that rests on callbacks, such as a hold on a directory.
 type Claim struct {
 	cache *Cache
+	lost  func()
 	on    []*callback // guarded by the cache's lock; nil once it has been released
 }
 
 // Claim asks for the callbacks that a right rests on. The result may be lost from the start.
-func (c *Cache) Claim(now time.Time, d *wire.Dependencies) *Claim {
+// If it is lost later, lost is called, and must only wake a goroutine.
+func (c *Cache) Claim(now time.Time, d *wire.Dependencies, lost func()) *Claim {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.use(now)
@@ -167,13 +173,17 @@ func (c *Cache) Claim(now time.Time, d *wire.Dependencies) *Claim {
 	for _, cb := range rest {
 		c.stopUsing(cb)
 	}
+	claim := &Claim{cache: c, lost: lost, on: on}
 	for _, cb := range on {
-		cb.claimed = true
+		if cb.claims == nil {
+			cb.claims = map[*Claim]bool{}
+		}
+		cb.claims[claim] = true
 	}
 	if on != nil {
 		c.claims++
 	}
-	return &Claim{cache: c, on: on}
+	return claim
 }
 
 // Holds reports whether the right may be used just now.
@@ -196,10 +206,11 @@ func (cl *Claim) Release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, cb := range cl.on {
+		delete(cb.claims, cl)
 		c.stopUsing(cb)
 	}
 	if cl.on != nil {
-		c.claims = max(c.claims-1, 0)
+		c.claims--
 	}
 	cl.on = nil
 }

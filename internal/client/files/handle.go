@@ -32,7 +32,6 @@ type NewFile struct {
 	Dir         *wire.Ref
 	Name        []byte
 	Mode, Umask uint32 // permission bits
-	Protected   uint32 // see wire.Create
 }
 
 // Handle is one opening of a regular file. It is safe for concurrent use.
@@ -86,7 +85,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {
 	create := &wire.Create{
 		Dir: n.Dir, Name: n.Name, Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask,
-		Exclusive: f.Exclusive, Read: f.Read, Write: f.writes(), Protected: n.Protected,
+		Exclusive: f.Exclusive, Read: f.Read, Write: f.writes(),
 	}
 	asked := time.Now()
 	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: create}})

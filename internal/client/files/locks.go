@@ -193,6 +193,9 @@ func (v *view) toUnlock(l *wire.Lock) *heldLock {
 }
 
 func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
+	if err := h.view.commitCreation(ctx); err != nil {
+		return err
+	}
 	v, owner := h.view, ownerOf(l)
 	session, err := v.engine.router.Session(ctx)
 	if err != nil {

@@ -23,6 +23,9 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 		return nil
 	}
 	v := h.view
+	if err := v.commitCreation(ctx); err != nil {
+		return err
+	}
 	v.mu.Lock()
 	d, query := v.open, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: h.access.ref()}
 	if v.creation != nil {

@@ -36,6 +36,9 @@ func (h *Handle) Flush(ctx context.Context) error {
 	if err == nil {
 		err = d.outcome(ctx)
 	}
+	if made := v.commitCreation(ctx); err == nil {
+		err = made
+	}
 	if err == nil && dated {
 		err = h.reconfirm(ctx, d)
 	}
@@ -124,7 +127,10 @@ func (v *view) sync(ctx context.Context) error {
 		v.want(d)
 	}
 	v.mu.Unlock()
-	return d.outcome(ctx)
+	if err := d.outcome(ctx); err != nil {
+		return err
+	}
+	return v.commitCreation(ctx)
 }
 
 func (d *draft) outcome(ctx context.Context) error {
@@ -168,6 +174,8 @@ type save struct {
 	author *Handle
 	edits  []*wire.Edit
 	logs   []*log // that the edits use
+	// deferred is the file's creation, if that was undecided when the save began.
+	deferred *Creation
 
 	inline  bool // the logs' bytes rode in the last request
 	refused bool // the primary had no room for them
@@ -189,7 +197,7 @@ func (v *view) freeze() *save {
 	for _, l := range d.logs {
 		l.seal(false)
 	}
-	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1]}
+	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1], deferred: v.deferred}
 	s.edits, s.logs = d.layers.edits()
 	if d.guarded {
 		v.base.guard(s.edits)
@@ -265,13 +273,40 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	reply, err := e.router.Do(ctx, req)
+	reply, err := s.send(ctx, req)
 	if err != nil {
 		v.mu.Lock()
 		s.draft.sent = false
 		v.mu.Unlock()
 	}
 	return reply, uploads, err
+}
+
+// send commits the save, and with it the file's creation if that has waited for this.
+func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	router := s.view.engine.router
+	if s.deferred == nil {
+		return router.Do(ctx, req)
+	}
+	if both := s.deferred.joinSave(req.GetSave()); both != nil {
+		req.Op = &wire.Request_Create{Create: both}
+		reply, err := router.Do(ctx, req)
+		if err == nil {
+			s.deferred.decide(reply, nil)
+		} else {
+			s.deferred.leaveSave()
+		}
+		if errors.Is(err, wire.Exists) || errors.Is(err, wire.AccessDenied) || errors.Is(err, wire.NotFound) {
+			_, made := s.deferred.Wait(ctx) // which says it better
+			err = cmp.Or(made, err)
+		}
+		return reply, err
+	}
+	if _, err := s.deferred.Wait(ctx); err != nil {
+		return nil, err
+	}
+	req.GetSave().File, req.GetSave().Grant = s.author.access.ref(), s.author.access.held()
+	return router.Do(ctx, req)
 }
 
 // bring makes the logs ready to be committed under the given session. Unless they

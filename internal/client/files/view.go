@@ -21,6 +21,7 @@ type view struct {
 	mu        sync.Mutex
 	ino       uint64    // changes only while creation is set
 	creation  *creation // of a Put, until its save has made the file
+	deferred  *Creation // of a file that was made under a hold, until that is decided
 	base      base
 	newest    uint64 // a later generation than the base's that has been seen to exist
 	moves     uint64

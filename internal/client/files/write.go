@@ -167,7 +167,7 @@ func (h *Handle) refusal() error {
 }
 
 func (v *view) target(h *Handle) target {
-	if v.creation != nil {
+	if v.creation != nil || v.deferred != nil {
 		return target{ino: v.ino, user: h.access.caller.GetUid()}
 	}
 	return target{ino: v.ino, access: h.access}

@@ -43,6 +43,7 @@ func (r *Router) startChange(ctx context.Context, c *Call) {
 	defer r.mu.Unlock()
 	if r.caches {
 		r.cache.Changing(leaseclock.Now(), c.req)
+		r.dirHolds.changing(c.req)
 	}
 	r.enqueue(c)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
-	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -28,8 +27,7 @@ type grantor struct {
 }
 
 func (r *Router) newCache(bytes int64) {
-	r.claimLost = wait.NewBell()
-	r.cache = cache.New(cache.Options{Bytes: bytes, ClaimLost: r.claimLost.Ring, Send: func() {
+	r.cache = cache.New(cache.Options{Bytes: bytes, Send: func() {
 		if g := r.grantor.Load(); g != nil {
 			g.out.ready.Ring()
 		}
@@ -91,6 +89,21 @@ func (r *Router) receiveLease(out *outbox, reply *wire.LeaseReply) {
 
 // read answers from the cache if it can, and otherwise fills that.
 func (r *Router) read(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
+	free, missed := r.dirHolds.search(req)
+	if free {
+		return &wire.Reply{Failure: wire.FailureOf(wire.NotFound)}, wire.NotFound
+	}
+	if err := r.dirHolds.commitNoticed(ctx, req); err != nil {
+		return nil, err
+	}
+	reply, err := r.readThroughCache(ctx, req, current)
+	if missed != nil && errors.Is(err, wire.NotFound) && !reply.GetStale() {
+		missed()
+	}
+	return reply, err
+}
+
+func (r *Router) readThroughCache(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
 	if !r.caches {
 		return r.query(ctx, req, current)
 	}
@@ -148,6 +161,9 @@ func (r *Router) query(ctx context.Context, req *wire.Request, current bool) (*w
 
 // endHold has the holder of the directory in a refusal commit its files.
 func (r *Router) endHold(ctx context.Context, caller *wire.Caller, refusal *wire.Reply) error {
+	if r.endOwnHolds(ctx, refusal.GetAttr().GetIno()) {
+		return nil // if ctx has ended, the next attempt says so
+	}
 	end := &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: refusal.GetAttr().Ref()}}
 	_, err := r.Do(ctx, &wire.Request{Caller: caller, Op: end})
 	switch {
@@ -161,20 +177,19 @@ func (r *Router) endHold(ctx context.Context, caller *wire.Caller, refusal *wire
 	return err
 }
 
-// Claim asks for the callbacks that a right rests on.
-func (r *Router) Claim(d *wire.Dependencies) *cache.Claim { return r.cache.Claim(leaseclock.Now(), d) }
-
-// ClaimLost rings when a claim may have been lost. It is for one receiver.
-func (r *Router) ClaimLost() <-chan struct{} { return r.claimLost }
-
-// Caches reports whether the client has a cache, and so can have claims.
-func (r *Router) Caches() bool { return r.caches }
+// Claim asks for the callbacks that a right rests on. See cache.Cache.Claim.
+func (r *Router) Claim(d *wire.Dependencies, lost func()) *cache.Claim {
+	return r.cache.Claim(leaseclock.Now(), d, lost)
+}
 
 // CacheStats returns the cache's figures.
 func (r *Router) CacheStats() cache.Stats { return r.cache.Stats() }
 
 // stopCaching gives the lease back, so that nobody has to wait for it to run out.
 func (r *Router) stopCaching() {
+	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
+	defer cancel()
+	r.endOwnHolds(ctx, 0)
 	r.mu.Lock()
 	g := r.grantor.Load()
 	r.leaving = true

@@ -109,8 +109,9 @@ type Router struct {
 	cache       *cache.Cache
 	caches      bool
 	grantor     atomic.Pointer[grantor] // changed under mu; nil if there is none
-	claimLost   wait.Bell
-	questioned  wait.Bell // rings for a new question
+	dirHolds    holds
+	ctx         context.Context // of its own work; stop ends it
+	questioned  wait.Bell       // rings for a new question
 
 	mu       sync.Mutex
 	closed   bool
@@ -163,7 +164,9 @@ func start(o Options, lines []*line) *Router {
 		runningLow:  wait.NewBell(),
 		secrets:     map[uint64]uint64{},
 		questioned:  wait.NewBell(),
+		ctx:         ctx,
 		stop:        stop,
+		dirHolds:    newHolds(),
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
 		newest:      outage{limit: staleAfter, since: now},
@@ -181,6 +184,7 @@ func start(o Options, lines []*line) *Router {
 	}
 	r.workers.Go(func() { r.watch(ctx) })
 	r.workers.Go(func() { r.refill(ctx) })
+	r.workers.Go(func() { r.watchHolds(ctx) })
 	r.workers.Go(func() { r.answerLockQuestions(ctx) })
 	r.workers.Go(func() { r.keepAlive(ctx, o.idleRenewal) })
 	return r
@@ -215,6 +219,9 @@ var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
 func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	if req.Class() == wire.Read {
 		return r.read(ctx, req, false)
+	}
+	if err := r.dirHolds.commitNoticed(ctx, req); err != nil {
+		return nil, err
 	}
 	reply, err := r.Start(ctx, req).Wait(ctx)
 	if req.Session == 0 && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)) {
@@ -258,6 +265,9 @@ func (r *Router) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.
 
 // DoAfresh is Do for a read that a server must answer, as it is about where copies are.
 func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
+	if err := r.dirHolds.commitNoticed(ctx, read); err != nil {
+		return nil, err
+	}
 	return r.query(ctx, read, false)
 }
 

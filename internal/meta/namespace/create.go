@@ -23,8 +23,6 @@ func (c *call) create(op *wire.Create) (result, error) {
 		err = c.mayReplace(p, kind, op.Replace)
 	case op.Exclusive || kind != typeFile:
 		err = wire.Exists
-	case c.isPlanted(p.file, p.dir, op.Protected):
-		err = wire.AccessDenied
 	default:
 		return c.createExisting(p.file, op)
 	}

@@ -177,7 +177,7 @@ func (c *call) detach(p place) error {
 func (c *call) count(p place, delta int) error {
 	a, err := loadActivity(c.r.Get, p.dir.ino)
 	if err == nil && delta > 0 {
-		err = c.takeReserved(&a, p.name, p.file)
+		err = c.takeReserved(&a, p.name)
 	}
 	if err != nil {
 		return err

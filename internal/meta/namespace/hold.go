@@ -19,6 +19,10 @@ func (c *call) checkNotHeld(dir *inode) error {
 	if dir.heldBy == 0 || dir.heldBy == c.session || c.ignoreHolds {
 		return nil
 	}
+	return c.refuseAsHeld(dir)
+}
+
+func (c *call) refuseAsHeld(dir *inode) error {
 	c.reply.Attr = &wire.Attr{Ino: dir.ino, Ticket: c.env.Seal.Ticket(c.holder, dir.ino)}
 	return wire.Held
 }

@@ -225,7 +225,7 @@ func TestHotPathsDoNotScanOrDependOnSiblings(t *testing.T) {
 	equal(t, "the scans for a create, a save and an rmdir", writes.scans, 0)
 }
 
-func TestAReservedNameIsKeptForARegularFile(t *testing.T) {
+func TestAReservedNameIsKeptFromOtherSessions(t *testing.T) {
 	g := newGrid(t)
 	c, rival := g.root, g.connect(auth.RoleAdmin, "rival")
 	dir := c.create("d", typeDir|0o755).Attr
@@ -239,6 +239,7 @@ func TestAReservedNameIsKeptForARegularFile(t *testing.T) {
 	equal(t, "what has a free name", c.ok(reserve("f")).Attr, nil)
 	equal(t, "the directory's time", c.stat("d").Mtime, dir.Mtime)
 	rival.refused(wire.Reserved, rival.createOf("d/f", typeFIFO))
+	rival.refused(wire.Reserved, rival.createOf("d/f", 0o644))
 	rival.refused(wire.Reserved, moveTo("f"))
 	rival.create("d/other", typeFIFO)
 	file := c.create("d/f", 0o644).Attr

@@ -82,11 +82,6 @@ func (c *call) mayLink(n *inode) bool {
 	return c.owns(n) || n.kind() == typeFile && !privileged && c.permits(n, mayRead|mayWrite)
 }
 
-// isPlanted is Linux's fs.protected_regular at some level, which holds for root too.
-func (c *call) isPlanted(n, dir *inode, level uint32) bool {
-	return n.kind() == typeFile && n.uid != c.who.UID && n.uid != dir.uid && wire.ProtectsAgainstPlanting(dir.mode, level)
-}
-
 // keepsSetgid reports whether the caller may make or keep a file setgid to gid.
 func (c *call) keepsSetgid(gid uint32) bool { return c.who.Root() || c.inGroup(gid) }
 

@@ -24,27 +24,6 @@ func TestStickyAndSetgidDirectories(t *testing.T) {
 	ada.ok(ada.removeOf("d/program", false))
 }
 
-func TestACreateRefusesAPlantedFile(t *testing.T) {
-	root := newGrid(t).root
-	ada, bob := root.as(1, 1), root.as(2, 2)
-	root.create("d", typeDir|0o1777)
-	root.create("d/root", 0o666)
-	ada.create("d/ada", 0o666)
-	protected := func(name string, level uint32) *wire.Create {
-		create := root.createOf(name, 0o666)
-		create.Exclusive, create.Protected = false, level
-		return create
-	}
-	bob.refused(wire.AccessDenied, protected("d/ada", 1))
-	root.refused(wire.AccessDenied, protected("d/ada", 1))
-	bob.ok(protected("d/ada", 0))
-	bob.ok(protected("d/root", 1))
-	ada.ok(protected("d/ada", 1))
-	root.ok(root.chmodOf("d", 0o1775))
-	bob.ok(protected("d/ada", 1))
-	bob.refused(wire.AccessDenied, protected("d/ada", 2))
-}
-
 func TestWritingAndChownClearPrivileges(t *testing.T) {
 	root := newGrid(t).root
 	bob := root.as(2, 2)

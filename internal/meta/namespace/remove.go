@@ -53,6 +53,9 @@ func (c *call) unlink(p place) error {
 		if a.entries > 0 {
 			return wire.NotEmpty
 		}
+		if p.file.heldBy != 0 { // even its holder cannot tell that this name is that directory's
+			return c.refuseAsHeld(p.file)
+		}
 	}
 	err := c.detach(p)
 	switch {

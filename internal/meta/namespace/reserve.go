@@ -14,8 +14,8 @@ const (
 	maxReservations = 16 // in one directory; one more displaces the oldest
 )
 
-// A reservation keeps a free name for a regular file, for a session that is about to
-// create one and could not cope with finding anything else there. It is kept in its
+// A reservation keeps a free name for a session that is about to create a file,
+// and could not cope with finding the name taken. It is kept in its
 // directory's activity, which every giving of a name reads anyway.
 type reservation struct {
 	name    []byte
@@ -52,10 +52,10 @@ func (c *call) reserve(op *wire.Reserve) (result, error) {
 	return result{}, nil
 }
 
-// takeReserved lets n have a name, unless that is kept for another session's regular file.
-func (c *call) takeReserved(a *activity, name []byte, n *inode) error {
+// takeReserved lets the caller use a name, unless that is kept for another session.
+func (c *call) takeReserved(a *activity, name []byte) error {
 	c.dropReservations(a, name)
-	if n.kind() != typeFile && slices.ContainsFunc(a.reserved, func(r reservation) bool { return bytes.Equal(r.name, name) }) {
+	if slices.ContainsFunc(a.reserved, func(r reservation) bool { return bytes.Equal(r.name, name) }) {
 		return wire.Reserved
 	}
 	return nil

@@ -50,7 +50,7 @@ const (
 	OldEpoch       // the sender is no longer the primary
 	Changed        // the file is not the one that the change expects
 	CrossProject   // a rename or link between projects that only a copy can stand in for
-	Reserved       // the name is kept for a regular file, for a moment; try again
+	Reserved       // the name is kept for another client, for a moment; try again
 	LocksExpired   // the session has lost its locks since the change's lock epoch; nothing was changed
 	Held           // another client holds the directory, and nothing was changed; send EndHold
 	Recalling      // never leaves the primary: the change has been put aside until callbacks are released

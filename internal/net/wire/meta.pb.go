@@ -2502,10 +2502,7 @@ type Create struct {
 	Xattrs []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // only their name, value and remove are used
 	// It asks for a hold on the directory. If that is given, the reply has dependencies, and
 	// the directory's names unless it says more.
-	Hold bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
-	// Linux's fs.protected_regular. In the sticky directories that it covers, a file that
-	// has the name is refused unless it is the caller's or the directory's owner's.
-	Protected     uint32 `protobuf:"varint,70,opt,name=protected,proto3" json:"protected,omitempty"`
+	Hold          bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2645,13 +2642,6 @@ func (x *Create) GetHold() bool {
 	return false
 }
 
-func (x *Create) GetProtected() uint32 {
-	if x != nil {
-		return x.Protected
-	}
-	return 0
-}
-
 // EndHold ends the hold on a directory. While a session has one, it may answer plain creates
 // there before they are committed. Whatever could notice that is refused with Held, and the
 // directory in attr. From any other session, this waits for the holder to commit them.
@@ -2699,8 +2689,8 @@ func (x *EndHold) GetDir() *Ref {
 	return nil
 }
 
-// Reserve keeps a free name for a regular file, for a few seconds or until this
-// session creates one there. Reply: attr if the name is taken, or else nothing.
+// Reserve keeps a free name from other sessions, for a few seconds or until this
+// session uses it. Reply: attr if the name is taken, or else nothing.
 type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -4113,7 +4103,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
-	"\x03uid\x18\x04 \x01(\rR\x03uid\"\x8d\x04\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xf5\x03\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -4130,13 +4120,12 @@ const file_meta_proto_rawDesc = "" +
 	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12\x12\n" +
-	"\x04hold\x18d \x01(\bR\x04hold\x12\x1c\n" +
-	"\tprotected\x18F \x01(\rR\tprotected\"/\n" +
+	"\x04hold\x18d \x01(\bR\x04hold\"/\n" +
 	"\aReplace\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
 	"\n" +
-	"\x06UNLINK\x10\x02J\x04\b\x14\x10\x15\"+\n" +
+	"\x06UNLINK\x10\x02J\x04\bF\x10GJ\x04\b\x14\x10\x15\"+\n" +
 	"\aEndHold\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\"?\n" +
 	"\aReserve\x12 \n" +

@@ -895,7 +895,6 @@ func (m *Create) CloneVT() *Create {
 	r.Replace = m.Replace
 	r.Change = m.Change.CloneVT()
 	r.Hold = m.Hold
-	r.Protected = m.Protected
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3106,9 +3105,6 @@ func (this *Create) EqualVT(that *Create) bool {
 				return false
 			}
 		}
-	}
-	if this.Protected != that.Protected {
-		return false
 	}
 	if this.Hold != that.Hold {
 		return false
@@ -6296,13 +6292,6 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Protected != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Protected))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
-	}
 	if len(m.Xattrs) > 0 {
 		for iNdEx := len(m.Xattrs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Xattrs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8747,9 +8736,6 @@ func (m *Create) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.Protected != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Protected))
 	}
 	if m.Hold {
 		n += 3
@@ -14860,25 +14846,6 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Protected", wireType)
-			}
-			m.Protected = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Protected |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 100:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Hold", wireType)

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 	"hash/crc32"
 	"math/bits"
@@ -81,6 +82,11 @@ func (s Sites) Count() int { return bits.OnesCount32(uint32(s)) }
 // Compare orders positions by epoch, then by sequence. Nil is the beginning.
 func (p *Position) Compare(q *Position) int {
 	return cmp.Or(cmp.Compare(p.GetEpoch(), q.GetEpoch()), cmp.Compare(p.GetSeq(), q.GetSeq()))
+}
+
+// PlainName reports whether a directory's entry could have the name.
+func PlainName(name []byte) bool {
+	return len(name) > 0 && len(name) <= MaxName && string(name) != "." && string(name) != ".." && !bytes.ContainsAny(name, "/\x00")
 }
 
 // Ref returns the name by which requests refer to the inode.

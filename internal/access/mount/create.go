@@ -1,0 +1,161 @@
+package mount
+
+import (
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The kernel holds a directory's lock while it waits for a CREATE, which would let one mount
+// make only a hundred files a second there. So the mount does not implement that request. The
+// kernel then sends a MKNOD under the lock, which is answered at once, and an OPEN after it
+// has let go, which waits for the commit. See journal/creating-outside-the-lock.md.
+
+// A newFile is a MKNOD whose OPEN has yet to come.
+type newFile struct {
+	*files.Creation
+	thread uint32
+	name   string
+	call   systemCall
+	caller *wire.Caller
+}
+
+// makeRegular is the first half of an open that creates, or else mknod(2).
+func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	dir := fs.nodes.get(in.NodeId)
+	if status := c.retraceToCreate(dir, name); !status.Ok() {
+		return status
+	}
+	made := &newFile{thread: in.Pid, name: name, call: c.systemCall()}
+	flags, opens := made.call.openFlags()
+	if fs.retries.end(in.Pid) || !opens || in.Mode&unix.S_ISGID != 0 || groupsMatter(dir.attr.Load(), in.Uid) {
+		made.caller = c.caller()
+	} else {
+		made.caller = c.callerWithoutGroups()
+	}
+	var plain *files.Flags
+	if opens && flags&unix.O_EXCL == 0 {
+		plain = new(openFlags(uint32(flags) &^ openForExec))
+	}
+	var err error
+	made.Creation, err = fs.engine.Make(c, made.caller, files.NewFile{Dir: dir.ref(), Name: []byte(name), Mode: in.Mode & 0o7777, Umask: in.Umask}, plain)
+	if err != nil {
+		return fs.dirStatus(err)
+	}
+	attr := made.Attr()
+	if !opens { // as far as can be told, so no OPEN can be counted on
+		if attr, err = made.Wait(c); err != nil {
+			return fs.creationStatus(made, err)
+		}
+	}
+	fs.fillEntry(out, dir, name, attr, false).made.Store(made)
+	return fuse.OK
+}
+
+// takeMade returns the node's MKNOD, once, to the thread that sent it. A look-up by that
+// thread takes it too: it has gone on to another call, so there was no OPEN to come.
+func (n *node) takeMade(thread uint32) *newFile {
+	if made := n.made.Load(); made != nil && made.thread == thread && n.made.CompareAndSwap(made, nil) {
+		return made
+	}
+	return nil
+}
+
+// openMade is the second half of an open that creates.
+func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	handle, err := made.Open(c, openFlags(in.Flags))
+	if err != nil {
+		return c.fs.creationStatus(made, err)
+	}
+	n.attr.Store(handle.Attr())
+	c.fs.fillOpen(out, n, handle, in.Flags)
+	return fuse.OK
+}
+
+// creationStatus has the kernel start the call again, with ESTALE, if it might then succeed.
+func (fs *fileSystem) creationStatus(made *newFile, err error) fuse.Status {
+	flags, _ := made.call.openFlags()
+	exclusive := flags&unix.O_EXCL != 0 || made.call.number == unix.SYS_MKNODAT
+	switch {
+	case errors.Is(err, wire.Exists) && !exclusive:
+		// Another machine took the name after the look-up. The kernel knows what to make of that.
+	case errors.Is(err, wire.AccessDenied) && made.caller.GetGroupsLeftOut(), errors.Is(err, files.ErrTryAgain):
+	default:
+		return fs.dirStatus(err)
+	}
+	fs.retries.begin(made.thread, made.name)
+	return fuse.Status(unix.ESTALE)
+}
+
+// retryLife bounds the time that the kernel takes to follow a path again, which may include a failover.
+const retryLife = 10 * time.Second
+
+// retries has the threads whose creating call is starting again. The kernel gives a call
+// only that one more try, so it must not lose a second race: if it finds the name free,
+// that is reserved for it.
+type retries struct {
+	mu       sync.Mutex
+	byThread map[uint32]retry
+}
+
+type retry struct {
+	name  string // empty once that has turned out to be a symbolic link, which may lead anywhere
+	since time.Time
+}
+
+func (r *retries) begin(thread uint32, name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.byThread, func(_ uint32, old retry) bool { return time.Since(old.since) > retryLife })
+	if r.byThread == nil {
+		r.byThread = map[uint32]retry{}
+	}
+	r.byThread[thread] = retry{name, time.Now()}
+}
+
+// seeks reports whether a thread's call may end at a name.
+func (r *retries) seeks(thread uint32, name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	try, ok := r.byThread[thread]
+	return ok && time.Since(try.since) <= retryLife && (try.name == name || try.name == "")
+}
+
+// end reports whether the thread's call was a second try.
+func (r *retries) end(thread uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	_, was := r.byThread[thread]
+	delete(r.byThread, thread)
+	return was
+}
+
+// lookUpAgain follows the look-up of a name at which a second try may end. It returns what
+// has the name, having reserved it if it is free. If that fails, the creation will too.
+func (c *call) lookUpAgain(dir *node, name string, found *wire.Attr) *wire.Attr {
+	in := c.systemCall()
+	if flags, _ := in.openFlags(); flags&unix.O_CREAT == 0 && in.letsGo() {
+		c.fs.retries.end(c.from.Pid) // it has gone on to another call
+		return found
+	}
+	if found == nil {
+		reply, _ := c.ask(dir, &wire.Request{Op: &wire.Request_Reserve{Reserve: &wire.Reserve{Dir: dir.ref(), Name: []byte(name)}}})
+		found = reply.GetAttr()
+	}
+	switch kind := found.GetMode() & unix.S_IFMT; {
+	case kind == unix.S_IFLNK:
+		c.fs.retries.begin(c.from.Pid, "")
+	case found != nil && kind != unix.S_IFDIR:
+		c.fs.retries.end(c.from.Pid)
+	}
+	return found
+}

@@ -1,0 +1,245 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// deferFor is how long a file that was made under a hold may wait for its first save to
+// commit it. It bounds what a fault can catch uncommitted, and is far longer than the
+// life of the small files that gain by it.
+const deferFor = 100 * time.Millisecond
+
+// creationState is how far a new file has got:
+//
+//	unsent ──▶ sentAlone ──────▶ decided
+//	  ▲  └───▶ sentWithSave ──▶────┘
+//	  └─── the save fails ─┘
+type creationState int
+
+const (
+	unsent creationState = iota
+	sentAlone
+	sentWithSave
+	decided
+)
+
+// A Creation is the making of an empty regular file, which has its number before it is
+// committed. So a mount can answer the kernel, and free the directory's lock, and let the
+// program's open wait for the commit. Under a hold on the directory even that need not wait.
+type Creation struct {
+	engine  *Engine
+	session *metaclient.Session
+	caller  *wire.Caller
+	create  *wire.Create
+	attr    *wire.Attr // as it is expected to be
+	handle  *Handle    // nil unless it has been deferred
+	timer   *time.Timer
+
+	mu    sync.Mutex // comes before view.mu
+	state creationState
+
+	done  chan struct{} // closed when it is decided, after the next three are set
+	reply *wire.Reply
+	asked time.Time
+	err   error
+}
+
+// Make begins to create a file, whose name must be free. If it is for a plain open to write,
+// with the given flags, the creation may be deferred. Open or Abandon must follow.
+func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain *Flags) (*Creation, error) {
+	if err := e.router.Writable(); err != nil {
+		return nil, err
+	}
+	session, err := e.router.Session(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &Creation{engine: e, session: session, caller: caller, done: make(chan struct{}), asked: time.Now()}
+	c.create = &wire.Create{
+		Dir: n.Dir, Name: n.Name, Ino: session.NewIno(), Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask, Exclusive: true,
+	}
+	if plain != nil && plain.Write && c.tryDeferring(*plain) {
+		return c, nil
+	}
+	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
+	c.state = sentAlone
+	e.router.BeginCreate(c.create, c)
+	e.spawn(func() { c.decide(e.router.CreateAndHold(e.ctx, session, caller, c.create)) })
+	return c, nil
+}
+
+func (c *Creation) expect(like *wire.Attr) {
+	now := time.Now().UnixNano()
+	c.attr = &wire.Attr{
+		Ino: c.create.Ino, Mode: like.Mode, Uid: like.Uid, Gid: like.Gid, HasXattrs: like.HasXattrs,
+		Nlink: 1, Atime: now, Mtime: now, Ctime: now,
+	}
+}
+
+// tryDeferring opens the file before it exists, if a hold allows that.
+func (c *Creation) tryDeferring(f Flags) bool {
+	e := c.engine
+	c.mu.Lock() // it can be hastened as soon as the router knows of it
+	defer c.mu.Unlock()
+	example := e.router.Defer(c.caller, c.create, c)
+	if example == nil {
+		return false
+	}
+	c.expect(example)
+	v := e.acquire(c.create.Ino, false)
+	e.retain(v) // for the creation itself
+	c.handle = &Handle{view: v, access: newAccess(e.router, c.caller, true), flags: f, created: true}
+	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.deferred, v.writers, v.base = c, []*Handle{c.handle}, base{attr: c.attr, adopted: c.asked}
+	c.timer = time.AfterFunc(deferFor, c.Hasten)
+	return true
+}
+
+// Attr returns what the file is expected to be like.
+func (c *Creation) Attr() *wire.Attr { return c.attr }
+
+// Done implements metaclient.NewFile.
+func (c *Creation) Done() <-chan struct{} { return c.done }
+
+// Hasten implements metaclient.NewFile. It does not wait for the file's bytes, which
+// may have to queue for the link.
+func (c *Creation) Hasten() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.state == unsent {
+		c.state = sentAlone
+		e := c.engine
+		e.spawn(func() {
+			c.decide(e.router.Do(e.ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
+		})
+	}
+}
+
+// joinSave returns the request that makes the file and saves it at once, or nil if it is too late for that.
+func (c *Creation) joinSave(body *wire.Save) *wire.Create {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.state != unsent {
+		return nil
+	}
+	c.state = sentWithSave
+	both := c.create
+	return &wire.Create{Dir: both.Dir, Name: both.Name, Ino: both.Ino, Mode: both.Mode, Umask: both.Umask, Exclusive: true, Save: body}
+}
+
+// leaveSave follows a save that failed. The file is to exist all the same.
+func (c *Creation) leaveSave() {
+	c.mu.Lock()
+	c.state = unsent
+	c.mu.Unlock()
+	c.Hasten()
+}
+
+func (c *Creation) decide(reply *wire.Reply, err error) {
+	c.mu.Lock()
+	withSave := c.state == sentWithSave
+	c.state, c.reply, c.err = decided, reply, err
+	c.mu.Unlock()
+	if h := c.handle; h != nil {
+		c.timer.Stop()
+		c.settleView(withSave)
+		defer c.engine.release(h.view)
+	}
+	c.engine.router.EndCreate(c.create, c, err)
+	close(c.done)
+}
+
+// settleView tells a deferred file's handle of the outcome.
+func (c *Creation) settleView(withSave bool) {
+	h, v := c.handle, c.handle.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.deferred = nil
+	switch {
+	case c.err != nil:
+		if kind := wire.KindOf(c.err); kind != wire.OverQuota && kind != wire.NoSpace && kind != wire.ReadOnly {
+			// To a program, close would seem to say that a name exists, or that a right is lacking.
+			c.err = wire.Errorf(wire.Unknown, "the file could not be made after all: %v", c.err)
+		}
+		c.engine.log.Warn("a new file is lost", "directory", c.create.Dir.GetIno(), "name", string(c.create.Name), "error", c.err)
+		h.failed = c.err
+		v.failOpen(c.err)
+	case withSave: // which brings the view up to date by itself
+		h.access.bind(c.reply)
+	default:
+		h.access.bind(c.reply)
+		v.adopt(sightingOf(c.reply, 0))
+	}
+}
+
+// Wait returns once the file is committed. ErrTryAgain means that it was not, but that another
+// attempt might work.
+func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
+	if !isClosed(c.done) {
+		c.Hasten()
+		if err := await(ctx, c.done); err != nil {
+			return nil, err
+		}
+	}
+	if c.handle == nil && errors.Is(c.err, wire.Unauthorized) && c.session.Ended() {
+		return nil, ErrTryAgain
+	}
+	return c.reply.GetAttr(), c.err
+}
+
+// ErrTryAgain means that a file's number turned out to be of a session that had ended.
+var ErrTryAgain = wire.Errorf(wire.Gone, "the session ended while a file was being made")
+
+// Open opens the file for whoever made it, whatever its mode. Unless the creation was deferred,
+// it waits for the commit.
+func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
+	if c.handle != nil {
+		return c.handle, nil
+	}
+	if _, err := c.Wait(ctx); err != nil {
+		return nil, err
+	}
+	return c.engine.acquire(c.create.Ino, false).join(ctx, c.caller, c.reply, c.asked, f)
+}
+
+// Abandon says that the file will not be opened. It is made all the same.
+func (c *Creation) Abandon() {
+	if c.handle != nil {
+		c.handle.Discard()
+	}
+}
+
+// Deferred returns the attributes of a file that no server may know of yet, or else nil.
+func (e *Engine) Deferred(ino uint64) *wire.Attr {
+	v := e.find(ino)
+	if v == nil {
+		return nil
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.deferred == nil {
+		return nil
+	}
+	return v.base.attr
+}
+
+// commitCreation returns once the view's file exists on the servers.
+func (v *view) commitCreation(ctx context.Context) error {
+	v.mu.Lock()
+	c := v.deferred
+	v.mu.Unlock()
+	if c == nil {
+		return nil
+	}
+	_, err := c.Wait(ctx)
+	return err
+}

@@ -26,8 +26,8 @@ type Threads interface {
 	Status(tid uint32) []byte
 	// Syscall returns the text of /proc/TID/syscall, for which it may use into.
 	Syscall(tid uint32, into []byte) []byte
-	// Ended reports whether there is surely no such thread.
-	Ended(tid uint32) bool
+	// ThreadEnded reports whether there is surely no such thread.
+	ThreadEnded(tid uint32) bool
 }
 
 // ServeKernel is Run for a kernel that is not this machine's. It gives attach the handlers

@@ -23,7 +23,9 @@ func (p *procFS) Syscall(tid uint32, into []byte) []byte {
 	return p.syscalls[int(tid)%len(p.syscalls)].read(thread(tid), into)
 }
 
-func (p *procFS) Ended(tid uint32) bool { return tid != 0 && unix.Kill(int(tid), 0) == unix.ESRCH }
+func (p *procFS) ThreadEnded(tid uint32) bool {
+	return tid != 0 && unix.Kill(int(tid), 0) == unix.ESRCH
+}
 
 func (p *procFS) close() {
 	for i := range p.syscalls {

@@ -69,7 +69,7 @@ func (ts *trails) set(c *call, next *trail) {
 		ts.byThread[t] = next
 	}
 	if len(ts.byThread) > 2*ts.pruned+16 {
-		maps.DeleteFunc(ts.byThread, func(t thread, old *trail) bool { return old.sound.Load() || c.fs.threads.Ended(uint32(t)) })
+		maps.DeleteFunc(ts.byThread, func(t thread, old *trail) bool { return old.sound.Load() || c.fs.threads.ThreadEnded(uint32(t)) })
 		ts.pruned = len(ts.byThread)
 	}
 	ts.some.Store(len(ts.byThread) > 0)

@@ -140,6 +140,7 @@ type Dialer struct {
 	// Place is where on the emulated link the process is, if that is at neither site.
 	Place string
 
+	host   *Host // of the process that made it, if known
 	class  Class
 	idle   func() bool
 	speaks versions // if not this build's
@@ -168,7 +169,7 @@ func NewDialer(grid *config.Grid, credentialPath, site string) (*Dialer, error) 
 		return nil, fmt.Errorf("there is no site %q; choose %s or %s", site, grid.Sites[0], grid.Sites[1])
 	}
 	cred.SetScreen(func(peer auth.Identity) error { return checkReplaced(grid, peer) })
-	return &Dialer{Grid: grid, Cred: cred, Site: cmp.Or(site, cred.Identity().Site, grid.Sites[0])}, nil
+	return &Dialer{Grid: grid, Cred: cred, Site: cmp.Or(site, cred.Identity().Site, grid.Sites[0]), host: ThisHost()}, nil
 }
 
 // NodeDialer is how a server starts: it finds the node, which must have the
@@ -252,7 +253,7 @@ func (d *Dialer) connect(ctx context.Context, to config.Node) (net.Conn, error) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	network := ThisHost().network
+	network := cmp.Or(d.host, ThisHost()).network
 	from := cmp.Or(d.Place, d.Site, d.Grid.Sites[0])
 	if d.Grid.Link == "" || from == to.Site {
 		return network.Dial(ctx, to.Address)

@@ -1,0 +1,168 @@
+package gridsim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/cluster/witness"
+	"github.com/twinfs/twinfs/internal/meta"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/store"
+	"github.com/twinfs/twinfs/internal/testing/faultfs"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/kernel"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/simdisk"
+	"github.com/twinfs/twinfs/internal/testing/gridsim/simnet"
+)
+
+// dataDir is every server's data folder, each on its own disk.
+const dataDir = "/data"
+
+// A machine runs one program: a server, a mount, or a Go client.
+type machine struct {
+	*simnet.Machine
+	cluster *cluster
+	log     *slog.Logger
+	program func(ctx context.Context, l *life) error
+	life    *life // the present or last run of it; nil before the first
+	clock   time.Duration
+
+	// Of a server:
+	node        config.Node
+	disk, spare *simdisk.Disk
+	saved       map[string]*simdisk.Disk
+	faults      faultfs.Switch
+}
+
+// A life is one run of a machine's program.
+type life struct {
+	process *sched.Process
+	host    *transport.Host
+	kernel  *kernel.Kernel // nil unless it is a mount
+	cancel  context.CancelFunc
+
+	paused, over bool
+	err          error // why it exited, if nobody had asked it to
+}
+
+func (c *cluster) addMachine(name, site string, program func(context.Context, *life) error) *machine {
+	m := &machine{Machine: c.network.NewMachine(name, site), cluster: c, log: c.trace.logger(name), program: program}
+	c.machines = append(c.machines, m)
+	return m
+}
+
+var servers = map[string]func(context.Context, *config.Grid, string, vfs.FS, *slog.Logger) error{
+	config.RoleMeta: meta.Run, config.RoleStore: store.Run, config.RoleWitness: witness.Run,
+}
+
+func (c *cluster) addServer(node config.Node) *machine {
+	m := c.addMachine(node.Name, node.Site, nil)
+	m.node, m.disk, m.saved = node, c.newDisk(), map[string]*simdisk.Disk{}
+	m.program = func(ctx context.Context, _ *life) error {
+		grid, err := config.Load(c.grid.Path())
+		if err != nil {
+			return err
+		}
+		return servers[node.Role](ctx, grid, node.Name, faultfs.Wrap(m.disk, dataDir, &m.faults), m.log)
+	}
+	return m
+}
+
+func (m *machine) isServer() bool { return m.disk != nil }
+
+func (m *machine) state() string {
+	switch l := m.life; {
+	case l != nil && l.err != nil:
+		return "exited"
+	case l == nil || l.over:
+		return "stopped"
+	case l.paused:
+		return "paused"
+	}
+	return "running"
+}
+
+func (m *machine) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &life{host: transport.NewHost(m.Machine), cancel: cancel}
+	l.process, m.life = sched.NewProcess(l), l
+	l.process.SetClock(m.clock)
+	m.PowerOn()
+	l.process.Go(func() {
+		if err := m.program(ctx, l); ctx.Err() == nil {
+			l.err = errors.Join(errors.New("it ended by itself"), err)
+			m.log.Error("exited", "error", err)
+		}
+		m.kill(false)
+	})
+}
+
+// answers reports whether the program is ready for work.
+func (m *machine) answers(ctx context.Context) bool {
+	if !m.isServer() {
+		return m.life.kernel != nil && m.life.kernel.Attached()
+	}
+	channel, err := m.cluster.admin.Dial(m.node)
+	if err != nil {
+		return false
+	}
+	defer channel.Close()
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	return transport.Ping(ctx, channel) == nil
+}
+
+// kill ends the program where it stands. A loss of power takes unsynced writes too, even those
+// of a program that has already died.
+func (m *machine) kill(power bool) {
+	if l := m.life; l != nil && !l.over {
+		l.process.Stop()
+		if l.over = true; l.kernel != nil {
+			l.kernel.Abort()
+		}
+	}
+	if !power {
+		m.CloseAll()
+		return
+	}
+	m.log.Info("lost power")
+	if m.PowerOff(); m.isServer() {
+		m.disk = m.disk.AfterPowerLoss()
+	}
+}
+
+func (m *machine) askToStop() {
+	if m.life != nil && !m.life.over {
+		m.setPaused(false)
+		m.life.cancel()
+	}
+}
+
+func (m *machine) setPaused(paused bool) {
+	l := m.life
+	if l == nil || l.over {
+		return
+	}
+	if l.paused = paused; paused {
+		l.process.Stop()
+	} else {
+		l.process.Continue()
+	}
+}
+
+// setClock steps the machine's time of day.
+func (m *machine) setClock(ahead time.Duration) {
+	if m.clock = ahead; m.life != nil {
+		m.life.process.SetClock(ahead)
+	}
+}
+
+func (m *machine) changeDisk(disk *simdisk.Disk) {
+	m.kill(false)
+	m.disk = disk
+}

@@ -1,0 +1,58 @@
+package gridsim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/testing/lab/link"
+)
+
+// A world is what a seed draws before it starts: the grid's shape, its limits and its hardware.
+// Limits are often tiny, so that paths which are rare in production are common here.
+type world struct {
+	Stores        [2]int
+	Tuning        config.Tuning
+	Link          link.Conditions
+	Window        int
+	SyncTime      time.Duration
+	PowerLoss     float64 // the share of kills that are losses of power
+	PageCache     bool
+	ClientMemory  int64
+	MetadataCache int64
+
+	Workers     int // on each client
+	StepGap     time.Duration
+	LargestFile int
+}
+
+func oneOf[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
+
+func drawWorld() world {
+	t := config.DefaultTuning()
+	t.OpenRoot = true
+	t.CacheBytes = oneOf[int64](1<<20, 8<<20, 8<<20)
+	t.JournalBytes = oneOf[int64](128<<10, 1<<20, 256<<20)
+	t.InlineBytes = oneOf[int64](0, 1<<10, 64<<10)
+	t.Grace = oneOf(5*time.Second, t.Grace)
+	t.StoreGoneAfter = oneOf(20*time.Second, t.StoreGoneAfter)
+	t.SessionAutoclose = oneOf(2*time.Minute, t.SessionAutoclose)
+	t.ScrubRest = oneOf(20*time.Second, t.ScrubRest)
+	w := world{
+		Stores:        [2]int{oneOf(3, 3, 4), 3},
+		Tuning:        t,
+		Link:          link.Conditions{RTT: oneOf(2*time.Millisecond, 9*time.Millisecond, 9*time.Millisecond, 30*time.Millisecond)},
+		Window:        oneOf(64<<10, 4<<20),
+		SyncTime:      oneOf(100*time.Microsecond, time.Millisecond, 5*time.Millisecond),
+		PowerLoss:     oneOf(0, 0.5, 1),
+		ClientMemory:  oneOf[int64](64<<10, 128<<20),
+		MetadataCache: oneOf[int64](16<<10, 192<<20, 192<<20),
+		Workers:       1,
+		StepGap:       oneOf(150*time.Millisecond, 250*time.Millisecond),
+		LargestFile:   oneOf(4<<10, 100<<10, 600<<10),
+	}
+	if rand.IntN(20) == 0 { // a busy grid costs five times as much to simulate
+		w.Workers, w.StepGap = 3, 60*time.Millisecond
+	}
+	return w
+}

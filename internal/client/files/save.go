@@ -219,7 +219,8 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 	} else {
 		s.draft.made = reply.Made
 		v.noteConfirmed(s.draft)
-		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.edits) == 0 {
+		// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
+		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.logs) == 0 {
 			v.moves++
 		}
 		if v.creation != nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -136,6 +138,10 @@ func (c *call) open() error {
 	truncates := c.has("O_TRUNC") && !c.has("O_PATH")
 	old := c.run.find(c.Path, unix.Stat)
 	if _, taken := c.actor.fds[c.FD]; taken || truncates && old != nil && !permitted(old, c.truncation(0)) {
+		return errSkipped
+	}
+	// A local disk refuses O_DIRECT for a directory too, but is not given that flag.
+	if info, err := os.Stat(filepath.Join(c.run.localDir, c.Path)); err == nil && info.IsDir() && c.has("O_DIRECT") {
 		return errSkipped
 	}
 	if ok, err := c.both(nil); !ok {

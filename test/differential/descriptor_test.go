@@ -134,7 +134,7 @@ func (c *call) write(d *description) error {
 		return err
 	}
 	if d.flags&unix.O_DSYNC != 0 || c.has("RWF_SYNC") || c.has("RWF_DSYNC") {
-		d.file.Save(d.Writer)
+		d.file.SaveWrites(d.Writer)
 	}
 	if change.Kind != visibility.Append || c.Op != "write" {
 		return nil

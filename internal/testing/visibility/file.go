@@ -151,17 +151,23 @@ func (h history) placesFor(c *change) []int {
 }
 
 // Save records a call that must save what was written through a handle: a close,
-// an unlock, or a synchronous write.
-func (f *File) Save(w Writer) { f.save(func(by Writer) bool { return by == w }) }
+// or an unlock.
+func (f *File) Save(w Writer) { f.save(func(c Change) bool { return c.By == w }) }
+
+// SaveWrites records a synchronous write. As on a local disk, that need not save what
+// was stored through a mapping.
+func (f *File) SaveWrites(w Writer) {
+	f.save(func(c Change) bool { return c.By == w && c.Kind != Store })
+}
 
 // SaveMount records a call that must save all that a mount has written to the
 // file: an fsync, a rename or a link.
-func (f *File) SaveMount(m Mount) { f.save(func(by Writer) bool { return by.Mount == m }) }
+func (f *File) SaveMount(m Mount) { f.save(func(c Change) bool { return c.By.Mount == m }) }
 
-func (f *File) save(covers func(Writer) bool) {
+func (f *File) save(covers func(Change) bool) {
 	f.now++
 	for _, c := range f.calls {
-		if covers(c.By) {
+		if covers(c.Change) {
 			c.saved = min(c.saved, f.now)
 		}
 	}

@@ -31,5 +31,8 @@ None of those 96 shrank to a mapping's overwriting its neighbour's bytes. A reco
   to that byte. The kernel raises the size before it copies, so the mount sends that message with a byte that cannot be read.
   If a kernel changes that order, `mapping-grows.txt` will fail.
 - *A refused `flock` upgrade kept its shared lock* (case 427). Linux drops it, so of two holders that keep asking, the second succeeds.
+- *A save that changed nothing took another mount's generation for its own* (case 947), and so left the kernel's pages and size as they were.
+
+Two disagreements were the test's own (cases 768 and 881): it expected more of `O_SYNC` and `O_DIRECT` than a disk gives.
 
 **What it does not try.** Calls are made one at a time. No write goes over another mount's unsaved bytes, until mounts have leases on ranges.

@@ -37,7 +37,10 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [one-off-stalls](one-off-stalls.md): four things that happened once in a run, and set its p99.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
 - [reserving-a-name](reserving-a-name.md): an open that loses its name to a link cannot lose twice.
-- [leases-on-paths](leases-on-paths.md): mounts may remember the way to a directory, under a lease that is recalled before it changes.
+- [leases-on-paths](leases-on-paths.md): mounts could remember the way to a directory; superseded by the next.
+- [leases](leases.md): callbacks under a cache lease, for names, attributes, listings and rights.
+- [directory-holds](directory-holds.md): a mount that is alone in filling a directory commits each file with its first save.
+- [creating-outside-the-lock](creating-outside-the-lock.md): MKNOD and OPEN in place of CREATE, for directories that many are filling.
 - [calls-that-must-commit](calls-that-must-commit.md): what `cp`, `tar` and `rsync` wait for, call by call.
 - [unsaved-work](unsaved-work.md): layers of edits over a log that streams to the stores.
 

@@ -1,5 +1,7 @@
 # Fewer questions for each open
 
+*Superseded by [callbacks under a cache lease](leases.md).*
+
 ## The problem
 The kernel may cache nothing, so every step of every path was a request to a server. Opening and reading a
 small file at the far site took five requests and 2.5 to 3.0 ms, against a goal of 1.5 ms, and real paths are

@@ -3,6 +3,9 @@ package gridtest
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/twinfs/twinfs/client"
@@ -66,4 +69,26 @@ func (g *Grid) WaitFor(what string, condition func(*status.Report) bool) *status
 func (g *Grid) WaitHealthy() {
 	g.t.Helper()
 	g.WaitFor("a healthy grid", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == 0 && r.StoresInSurvey == 0 })
+}
+
+// Metric returns the value of one of a node's or a mount's metrics, or zero if it has none by that name.
+func (g *Grid) Metric(process, name string) float64 {
+	g.t.Helper()
+	for _, p := range g.State().Processes {
+		if p.Name != process {
+			continue
+		}
+		response, err := http.Get(p.Metrics + "/metrics")
+		if err != nil {
+			g.t.Fatal(err)
+		}
+		defer response.Body.Close()
+		page, _ := io.ReadAll(response.Body)
+		_, rest, _ := strings.Cut(string(page), "\n"+name+" ")
+		line, _, _ := strings.Cut(rest, "\n")
+		value, _ := strconv.ParseFloat(line, 64)
+		return value
+	}
+	g.t.Fatalf("the grid has no process named %s", process)
+	return 0
 }

@@ -51,6 +51,9 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	if err != nil {
 		return fs.dirStatus(err)
 	}
+	if made.Deferred() {
+		deferredCreates.Inc()
+	}
 	attr := made.Attr()
 	if !opens { // as far as can be told, so no OPEN can be counted on
 		if attr, err = made.Wait(c); err != nil {

@@ -18,6 +18,9 @@ var (
 		Name: "twinfs_mount_save_seconds", Help: "How long programs waited in close and fsync for files open for writing.",
 		Buckets: monitor.LatencyBuckets,
 	})
+	deferredCreates = monitor.New.NewCounter(prometheus.CounterOpts{
+		Name: "twinfs_mount_deferred_creates_total", Help: "Files that were opened before they were committed, in a directory that the mount held.",
+	})
 	callErrors = monitor.New.NewCounterVec(prometheus.CounterOpts{
 		Name: "twinfs_mount_errors_total", Help: "Errors that programs were given.",
 	}, []string{"errno"})

@@ -107,6 +107,9 @@ func (c *Creation) tryDeferring(f Flags) bool {
 // Attr returns what the file is expected to be like.
 func (c *Creation) Attr() *wire.Attr { return c.attr }
 
+// Deferred reports whether the file can be opened before it is committed.
+func (c *Creation) Deferred() bool { return c.handle != nil }
+
 // Done implements metaclient.NewFile.
 func (c *Creation) Done() <-chan struct{} { return c.done }
 

@@ -20,9 +20,8 @@ const (
 	prompt = 500 * time.Millisecond
 	// calm is how long after several servers were slow together none counts as alone.
 	calm = 5 * time.Second
-	// LetGo is how long a successor waits before it drops a primary whose disk hung.
-	// Whatever it has promised to clients under its lease must end sooner.
-	LetGo = 300 * time.Millisecond
+	// letGo is how long a successor waits before it drops a primary whose disk hung.
+	letGo = 300 * time.Millisecond
 )
 
 // diskWatch is what a primary knows of slow disks.
@@ -105,7 +104,7 @@ func (r *Replica) stillHung() bool {
 // resignedHung reports whether a follower has said that its disk hangs. The successor
 // then need not wait to find out for itself.
 func (p *primary) resignedHung(now time.Duration, f *follower) bool {
-	return now-f.since > LetGo && p.voter.Gossip(f.seat).GetJournal().GetHung()
+	return now-f.since > letGo && p.voter.Gossip(f.seat).GetJournal().GetHung()
 }
 
 // A server whose disk is nearly full steps aside if the grid can spare it, and nobody

@@ -71,10 +71,7 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 	}
 	n, err := loadInode(c.r, ino)
 	if err == nil {
-		c.rests.onInode(n) // which has this name, unless there are several
-		if n.links > 1 {
-			c.rests.on(wire.EntriesSubject(dir.ino))
-		}
+		c.rests.onInode(n) // which is written whenever it loses a name
 	}
 	return n, err
 }

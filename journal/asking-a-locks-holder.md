@@ -18,3 +18,7 @@ any request. A call into its own mount point would do too, but needs a path that
 
 A lock that is free costs nothing more. A refusal costs two more requests and a trip to the holder, or two seconds if that is dead or frozen.
 `F_GETLK` asks in the same way. Those who wait for a lock do not need to.
+
+At first the wait held one of the asker's turns, which its reads need too, and was made for any session. A hundred questions about sessions that
+did not exist then took over a minute, and test/attack timed out. That was taken for an overloaded machine, until it happened again. Now the wait
+holds no turn, and a session with no locks is not asked.

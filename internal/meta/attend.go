@@ -28,7 +28,8 @@ func (s *server) startAttending(c call) {
 	}
 	s.tasks.Go(func() {
 		// The rate of holds bounds a KeepAlive, which must not wait for its person's other work.
-		if c.GetKeepAlive() == nil {
+		// An AskHolder only waits, and must not keep that work waiting; its stream's budget bounds it.
+		if c.GetKeepAlive() == nil && c.GetAskHolder() == nil {
 			if s.limits.turns.Acquire(c.from.ctx, c.person(), 1) != nil {
 				c.refuse(wire.WrongServer)
 				return
@@ -65,7 +66,9 @@ func (s *server) carryOut(c call) (*wire.Reply, error) {
 	case *wire.Request_Switchover:
 		return &wire.Reply{}, s.switchover(c.from.peer, op.Switchover)
 	case *wire.Request_AskHolder:
-		s.lockHolders.ask(c.from.ctx, op.AskHolder.GetSession())
+		if session := op.AskHolder.GetSession(); s.mayHoldLocks(session) {
+			s.lockHolders.ask(c.from.ctx, session)
+		}
 		return &wire.Reply{}, nil
 	case *wire.Request_AnswerHolder:
 		s.lockHolders.answered(c.from, op.AnswerHolder.GetQuestion())
@@ -94,6 +97,16 @@ func (s *server) admit(c call) error {
 	view := s.ledger.View(ledger.Latest)
 	defer view.Close()
 	return namespace.Admit(view, peer)
+}
+
+// mayHoldLocks is false only if no server could still show a lock of the session's. It looks
+// at the latest state first, since a release reaches that before it is committed.
+func (s *server) mayHoldLocks(session uint64) bool {
+	return slices.ContainsFunc([]ledger.Horizon{ledger.Latest, ledger.Committed}, func(horizon ledger.Horizon) bool {
+		view := s.ledger.View(horizon)
+		held := namespace.HasLocks(view, session)
+		return view.Close() != nil || held
+	})
 }
 
 func (o *office) keepAlive(c call) (reply *wire.Reply, err error) {

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -97,8 +96,6 @@ type speaker struct {
 	secret  uint64
 	grant   *wire.Grant
 	id      uint64
-
-	deadline *time.Timer // ends the stream; each exchange sets it anew
 }
 
 func (g *target) connect(t *testing.T, credential string) *speaker {
@@ -110,12 +107,9 @@ func (g *target) connect(t *testing.T, credential string) *speaker {
 }
 
 func speakOn(t *testing.T, channel *grpc.ClientConn) *speaker {
-	ctx, cancel := context.WithCancel(t.Context())
-	t.Cleanup(cancel)
-	s := &speaker{t: t, deadline: time.AfterFunc(gridtest.Patience, cancel)}
-	var err error
-	s.stream, err = wire.NewMetaClient(channel).Calls(ctx)
+	stream, err := wire.NewMetaClient(channel).Calls(patiently(t))
 	succeed(t, err)
+	s := &speaker{t: t, stream: stream}
 	opened := s.must(&wire.OpenSession{})
 	s.session, s.secret, s.grant = opened.Session, opened.Secret, opened.Grant
 	return s
@@ -137,7 +131,6 @@ func (s *speaker) request(op operation) *wire.Request {
 
 // send returns the replies, or the error that ended the stream.
 func (s *speaker) send(requests ...*wire.Request) (replies []*wire.Reply, err error) {
-	s.deadline.Reset(gridtest.Patience)
 	_ = s.stream.Send(&wire.Requests{Requests: requests}) // Recv says why it failed
 	for len(replies) < len(requests) {
 		batch, err := s.stream.Recv()

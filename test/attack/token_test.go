@@ -231,7 +231,7 @@ func (g *tokenTarget) babbleInScope(t *testing.T) {
 	}
 	var numbered uint64
 	for round := range *rounds {
-		if round%100 == 99 {
+		if round%100 == 99 { // a stream lasts only a minute
 			ada.lookup("shown") // the babble has not hung or ended hers
 			ada, scout = g.connect(t, "ada"), g.job(t)
 			b.numbers = append(b.numbers, ada.session)

@@ -147,7 +147,7 @@ func measureCatchUp(b *testing.B, files int, byIndex bool) catchUpCost {
 	for _, name := range names {
 		g.files[name] = noise(size)
 	}
-	g.atOnce(names, func(name string) error { return writeInPlace(g.ctx, g.north, name, g.files[name]) })
+	g.atOnce(names, func(name string) error { return writeInPlace(g.ctx, g.north, name, g.files[name], 0o644) })
 	// What Northgate can do alone is no part of catching up.
 	g.settle(func(d *wire.Debts) bool { return d.DeadCopies <= changed && d.UnsettledFiles == 0 })
 

@@ -98,7 +98,7 @@ func TestCommandsFlagOrRefuseAnswersAtACutOffSite(t *testing.T) {
 	g.Cut(gridtest.South, gridtest.Witness)
 	g.Cut(gridtest.North, gridtest.South)
 	g.WaitFor("single-site mode", func(r *status.Report) bool { return r.Mode == status.SingleSite })
-	if err := north.WriteFile(t.Context(), "/f", []byte("new"), 0o644); err != nil {
+	if err := writeInPlace(t.Context(), north, "/f", []byte("new"), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	wantPhrases(t, g.Run("status", "--site=southmere"), "single-site", "southmere is running, but cut off from northgate")

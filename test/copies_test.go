@@ -88,7 +88,7 @@ func (g *copyGrid) fill(prefix string, count int) {
 			data = noise(1 << 20)
 		}
 		g.files[name] = data
-		group.Go(func() error { return g.north.WriteFile(g.ctx, name, data, 0o644) })
+		group.Go(func() error { return writeInPlace(g.ctx, g.north, name, data, 0o644) })
 	}
 	g.must(group.Wait())
 }

@@ -21,7 +21,7 @@ func TestAMountLeavesAGenerationThatAPromotionGaveUp(t *testing.T) {
 	for i := range 100 {
 		succeed(t, south.Mkdir(ctx, fmt.Sprint(i), 0o755))
 	}
-	succeed(t, writeInPlace(ctx, south, "f", []byte("given up!")))
+	succeed(t, writeInPlace(ctx, south, "f", []byte("given up!"), 0o644))
 	held, err := os.Open(path)
 	succeed(t, err)
 	defer held.Close()
@@ -31,7 +31,7 @@ func TestAMountLeavesAGenerationThatAPromotionGaveUp(t *testing.T) {
 		_, err := g.Try("promote", gridtest.North, "--lose", gridtest.South)
 		return err
 	})
-	gridtest.Eventually(t, "a save", func() error { return writeInPlace(ctx, north, "f", []byte("confirmed")) })
+	gridtest.Eventually(t, "a save", func() error { return writeInPlace(ctx, north, "f", []byte("confirmed"), 0o644) })
 	gridtest.Eventually(t, "the mount to write", func() error { return os.WriteFile(path+".probe", nil, 0o644) })
 	if data, err := os.ReadFile(path); string(data) != "confirmed" {
 		t.Errorf("an open gives %q (%v)", data, err)

@@ -60,7 +60,7 @@ func TestAMakerWhoseAnswerIsLateStillTruncates(t *testing.T) {
 		rivals.Go(func() {
 			_, err := south.Stat(ctx, name)
 			madeFirst[i] = err == nil
-			if err := writeInPlace(ctx, south, name, []byte("a much longer save")); err != nil {
+			if err := writeInPlace(ctx, south, name, []byte("a much longer save"), 0o644); err != nil {
 				t.Error(err)
 			}
 		})
@@ -109,7 +109,7 @@ func TestALateAnswerNamesTheVersionThatWasSaved(t *testing.T) {
 	}
 	time.Sleep(time.Second)
 	for i := range files {
-		if err := writeInPlace(ctx, south, fmt.Sprint(i), []byte("a rival's")); err != nil {
+		if err := writeInPlace(ctx, south, fmt.Sprint(i), []byte("a rival's"), 0o644); err != nil {
 			t.Error(err)
 		}
 	}

@@ -27,7 +27,7 @@ import (
 func (g *copyGrid) save(name string, data []byte) {
 	g.t.Helper()
 	g.files[name] = data
-	g.must(g.north.WriteFile(g.ctx, name, data, 0o640))
+	g.must(writeInPlace(g.ctx, g.north, name, data, 0o640))
 }
 
 // saveInline makes a file in the root whose bytes ride in the journal.
@@ -200,6 +200,7 @@ func TestABackupRestoresAGridThatHasLostAllItsMetadata(t *testing.T) {
 			}
 			g.wantFindings(g.fsck("--verify"), map[string]fsck.Kind{"/old0": fsck.Lost})
 			g.remove("old0")
+			g.WaitHealthy() // so nothing but that file and the churn was counted as lost
 
 			g.Run("node", "release", gridtest.North)
 			g.outlastTheSweep(gridtest.North)

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -149,9 +150,14 @@ func TestScenario5ARewriteOfTheSameSizeAndTimeReachesEveryCopy(t *testing.T) {
 	g.save("f", noise(4096))
 	first, err := south.Stat(g.ctx, "f")
 	g.must(err)
-	for range 20 {
+	for round := range 40 {
 		g.files["f"] = noise(4096)
-		g.must(g.north.Put(g.ctx, "f", bytes.NewReader(g.files["f"]), client.PutOptions{ModTime: first.ModTime()}))
+		if round < 20 {
+			g.must(g.north.Put(g.ctx, "f", bytes.NewReader(g.files["f"]), client.PutOptions{ModTime: first.ModTime()}))
+		} else { // the same inode too
+			g.save("f", g.files["f"])
+			g.must(g.north.Chtimes(g.ctx, "f", time.Time{}, first.ModTime()))
+		}
 		if got, err := south.ReadFile(g.ctx, "f"); err != nil || !bytes.Equal(got, g.files["f"]) {
 			t.Fatalf("Southmere read other bytes: %v", err)
 		}

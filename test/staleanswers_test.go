@@ -42,7 +42,7 @@ func TestALockLeavesASaveThatWasCutBehind(t *testing.T) {
 	group.Wait()
 	seen, err := os.ReadFile(mount + "/f")
 	t.Logf("the cut-off site shows %q (%v)", seen, err)
-	succeed(t, writeInPlace(ctx, south, "f", []byte("confirmed")))
+	succeed(t, writeInPlace(ctx, south, "f", []byte("confirmed"), 0o644))
 	g.Heal()
 	g.WaitHealthy()
 	gridtest.Eventually(t, "the lock", func() error { return unix.Flock(int(held.Fd()), unix.LOCK_EX) })
@@ -92,7 +92,7 @@ func TestAStaleVersionMatchesNoLaterSave(t *testing.T) {
 		t.Fatal("a save in the cut was confirmed")
 	}
 	seen, err := north.Stat(ctx, "f")
-	succeed(t, errors.Join(err, writeInPlace(ctx, south, "f", []byte("confirmed"))))
+	succeed(t, errors.Join(err, writeInPlace(ctx, south, "f", []byte("confirmed"), 0o644)))
 	err = south.Put(ctx, "f", strings.NewReader("unawares"), client.PutOptions{IfVersion: seen.Version()})
 	if !errors.Is(err, client.ErrChanged) {
 		t.Errorf("replacing a save that was never seen gave %v", err)

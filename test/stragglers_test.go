@@ -1,8 +1,10 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +20,16 @@ import (
 func TestASaveThatWasGivenUpDoesNotOverwriteALaterOne(t *testing.T) {
 	gridtest.Long(t)
 	t.Parallel()
+	t.Run("in place", func(t *testing.T) { giveUpSaves(t, writeInPlace) })
+	t.Run("by name", func(t *testing.T) {
+		giveUpSaves(t, func(ctx context.Context, c *client.Client, name string, data []byte, perm fs.FileMode) error {
+			return c.WriteFile(ctx, name, data, perm)
+		})
+	})
+}
+
+func giveUpSaves(t *testing.T, write func(context.Context, *client.Client, string, []byte, fs.FileMode) error) {
+	t.Parallel()
 	g, ctx := gridtest.Start(t, "--mounts=0"), t.Context()
 	north, south := g.Client(gridtest.North), g.Client(gridtest.South)
 
@@ -26,7 +38,7 @@ func TestASaveThatWasGivenUpDoesNotOverwriteALaterOne(t *testing.T) {
 	started.Add(files)
 	for i := range files {
 		writers.Go(func() {
-			save := func() error { return south.WriteFile(ctx, fmt.Sprint(i), []byte("earlier"), 0o644) }
+			save := func() error { return write(ctx, south, fmt.Sprint(i), []byte("earlier"), 0o644) }
 			err := save()
 			for started.Done(); err == nil; {
 				err = save()
@@ -34,7 +46,7 @@ func TestASaveThatWasGivenUpDoesNotOverwriteALaterOne(t *testing.T) {
 			if !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, client.ErrReadOnly) {
 				t.Errorf("a save at the site that is cut off gave %v", err)
 			}
-			if err := north.WriteFile(ctx, fmt.Sprint(i), []byte("later"), 0o644); err != nil {
+			if err := write(ctx, north, fmt.Sprint(i), []byte("later"), 0o644); err != nil {
 				t.Errorf("a save at the lease holder gave %v", err)
 			}
 		})

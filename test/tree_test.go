@@ -78,10 +78,10 @@ func wantSameTree(t *testing.T, got, want string) {
 
 // writeInPlace gives a file its next generation, where WriteFile would put a new file
 // under the name. It makes the file if there is none.
-func writeInPlace(ctx context.Context, c *client.Client, name string, data []byte) error {
+func writeInPlace(ctx context.Context, c *client.Client, name string, data []byte, perm fs.FileMode) error {
 	f, err := c.OpenFile(ctx, name, os.O_WRONLY|os.O_TRUNC, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return c.WriteFile(ctx, name, data, 0o644)
+		return c.WriteFile(ctx, name, data, perm)
 	} else if err != nil {
 		return err
 	}

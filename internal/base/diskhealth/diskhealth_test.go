@@ -16,7 +16,9 @@ import (
 func TestAnIdleNodeLearnsOfEachFaultAndOfItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var faults faultfs.Switch
-		disk := faultfs.Wrap(vfs.NewMem(), "node", &faults)
+		mem := vfs.NewMem()
+		mem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 30, TotalBytes: 1 << 30}) // a small disk has a smaller reserve
+		disk := faultfs.Wrap(mem, "node", &faults)
 		disk.MkdirAll("node", 0o700)
 		m := New(disk, "node", slog.New(slog.DiscardHandler))
 		m.Space.Reserve = 1000
@@ -29,7 +31,7 @@ func TestAnIdleNodeLearnsOfEachFaultAndOfItsEnd(t *testing.T) {
 			"failing":   func() { faults.Set(faultfs.Fail) },
 			"read-only": func() { faults.Set(faultfs.ReadOnly) },
 			"hung":      func() { faults.Set(faultfs.Hang); time.Sleep(HangLimit) },
-			"full":      func() { faults.Fill(disk, "node", 500) },
+			"full":      func() { faults.Fill(disk, "node", 999) },
 		} {
 			inflict()
 			time.Sleep(2 * ProbeEvery)

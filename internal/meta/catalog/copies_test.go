@@ -22,7 +22,13 @@ func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
 	if wire.Sites(layout.Sites) != northOnly {
 		t.Errorf("even before the comparison, the lost copy should not count: %v", layout)
 	}
+	if len(layout.Blobs[0].Copies) != 2 {
+		t.Errorf("the older blob's copies should both be readable meanwhile: %v", layout)
+	}
 	w.survey(south1)
+	if layout = w.layout(ino, 0); len(layout.Blobs[0].Copies) != 2 || len(layout.Blobs[1].Copies) != 1 {
+		t.Errorf("only the lost copy should be left out: %v", layout)
+	}
 	if debts := w.debts(); debts.Files != 1 || debts.Bytes != 3 || len(w.queued(Endangered)) != 1 {
 		t.Errorf("debts: %v", debts)
 	}

@@ -149,7 +149,9 @@ func (r *crashRun) checkPromises() {
 	var files int
 	for _, c := range r.all() {
 		if !r.said.kept[c] {
-			if err := r.read(c); err != nil && c.Size <= MaxPacked && !c.Damaged {
+			if c.Damaged {
+				r.expect(c, wire.Damaged)
+			} else if err := r.read(c); err != nil && c.Size <= MaxPacked {
 				r.t.Fatalf("a torn copy is listed as sound: %v", err)
 			}
 			strays = append(strays, c.Name)

@@ -36,6 +36,10 @@ func FuzzPack(f *testing.F) {
 		}
 		records, gaps := scanBytes(t, data)
 		for _, r := range records {
+			// A header's sum depends on where it is, and a frame has a field that is not kept.
+			if header := testFraming.append(nil, &r, 0)[:headerSize-sumSize]; r.op != opFrame && !bytes.Contains(data, header) {
+				t.Errorf("%+v encodes to %x, which is not in %x", r, header, data)
+			}
 			if r.hasData() && r.end() > int64(len(data)) && r.damage != absent {
 				t.Errorf("%+v passes, in a pack of %d bytes", r, len(data))
 			}

@@ -1,0 +1,46 @@
+# Checking the fault tests that were changed
+
+A fault test may be replaced only if it was wrong or its contract has changed, and only by one as strict. Someone who wrote none of
+these commits read each one's changes to existing tests.
+
+## Weaker, and restored
+
+| commit | what was lost | now |
+|---|---|---|
+| Put a new file under the name, instead of writing to the inode first found; Keep the fault tests' rivals writing to the inode that is held | The second mended the tests that failed, and missed some that went on passing with a new inode for each overwrite: saves that straggle out of a cut, scenarios 5 and 7, salvage of a file that both histories changed, catch-up of changed files, flagged commands | They overwrite in place again. The stragglers and scenario 5 do it both ways |
+| Let a voter outlive its disk: step aside, say why, and come back | A disk was filled to half its reserve, where it had been one byte short. The message does not say so | One byte short, on a disk large enough to have the whole reserve |
+| Make a store's disk describe itself, notice its own faults, and come back | After a power cut, a copy listed as damaged was not required to fail its read. The fuzzer no longer encoded what it had decoded | Both are checked |
+| Compare stores' inventories, and judge each copy at the moment of deleting it | After a restore, status no longer had to reach zero files at risk. An old disk's layout was no longer checked | It must, once the lost files are removed. (To demand exactly one lost file at first was wrong, and failed: the backup also has the load's files, deleted since.) The layout is checked before and after the comparison |
+| Give each of an attacker's exchanges a minute, not its whole stream | A limit was eased after a failure, with no change to the system | Reverted |
+
+The other changes in these commits stand. A torn copy is now listed as damaged, a receipt is good until its copy is condemned, and a
+returning site's losses are found sooner: each is a new contract, and is checked as closely as the old.
+
+## As strict as before
+
+- *Take the waits for a restarted server out of the tests of clocks* removes exactly the three waits that had been added.
+- *Follow a chosen history through to its release, and to a clean fsck*, *Let no slow deletion hold up a comparison, and bound the audits that hurry*,
+  *Do not let a glimpse of the primary restart a stranded client's wait*, *Fail a whole-grid test in which background work panicked* and
+  *Wait for a site's better server before taking a lagging one's stale answers* add checks.
+- *Scrub a metadata server's tables, and check where a checkpoint ends* adds a checkpoint, and five records, to its story.
+- *Let no empty witness vouch for a sole site, and keep two histories when they meet*: the referee stands aside only in new stories.
+- *Compute what status says of saves and remedies from the servers' rules* expects more phrases. It also lowers the made-up commit's
+  epoch, unannounced, and rightly: it was later than every journal in the scene.
+- These replace a contract, and check the new one. *Share the sequencer among people by their time, and keep signs of life out of its queue*: a wait for a refusal.
+  *Let a silent client keep its open files after it has lost its locks*: two time-outs for one. *Close a deployment by default, and run users' commands through the mount*:
+  more is refused. *Make cp -a and sync keep everything or refuse, and resume only their own work*.
+- *Judge a mount's truncation as a change of its own in the outside checks* follows the mount's new contract. It takes 4 KiB off the largest racing save, of 1 MiB.
+- *Count uncommitted uploads and held generations against the user who has the file open* and *Pace one person's journal bytes while others are at work* change the
+  loads of a benchmark, which has no limits to ease.
+- These only follow an interface: *Hand every node its disk, and let the lab break it*; *Give sessions a secret, and numbers that do not run out*;
+  *Make a wide job's uploads wait instead of failing, with limits for each person*; *Count a shared mount's locks for each of its users*;
+  *Agree on a version of the protocol in every handshake, and show each node's build*.
+
+*Make the mount commit what other machines can see, and delete its guesses* was checked separately.
+
+## What it taught
+
+The worst loss was in tests that nobody edited. When a call changes its meaning, look at every fault test that makes it, not only at those that fail.
+
+Two commits that each passed also broke `TestHalfLostDisksHangsAndDrainsAmongFaults` between them: one added drains to the simulation, and
+the other moved the marking of a draining store's copies into a step that the simulation did not take. It takes it now.

@@ -11,7 +11,7 @@ these commits read each one's changes to existing tests.
 | Let a voter outlive its disk: step aside, say why, and come back | A disk was filled to half its reserve, where it had been one byte short. The message does not say so | One byte short, on a disk large enough to have the whole reserve |
 | Make a store's disk describe itself, notice its own faults, and come back | After a power cut, a copy listed as damaged was not required to fail its read. The fuzzer no longer encoded what it had decoded | Both are checked |
 | Compare stores' inventories, and judge each copy at the moment of deleting it | After a restore, status no longer had to reach zero files at risk. An old disk's layout was no longer checked | It must, once the lost files are removed. (To demand exactly one lost file at first was wrong, and failed: the backup also has the load's files, deleted since.) The layout is checked before and after the comparison |
-| Give each of an attacker's exchanges a minute, not its whole stream | A limit was eased after a failure, with no change to the system | Reverted |
+| Give each of an attacker's exchanges a minute, not its whole stream | A limit was eased after a failure, with no change to the system | Reverted by *Give an attacker's stream one deadline again*. The cause was in the system: asking after the locks of a session that has none waited 2 s |
 
 The other changes in these commits stand. A torn copy is now listed as damaged, a receipt is good until its copy is condemned, and a
 returning site's losses are found sooner: each is a new contract, and is checked as closely as the old.

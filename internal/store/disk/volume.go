@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -209,12 +208,13 @@ func (v *volume) delete(epoch uint64, names []Name) error {
 	if err := v.removeFiles(files); err != nil {
 		return err
 	}
-	if err := v.log.submit(&j); err != nil {
+	err := v.log.submit(&j)
+	if err != nil && v.index.brokenBy() == nil {
 		// The records may be on the disk all the same. If the copies were still listed, the
 		// grid could take them back, and lose them when the log is next replayed.
-		return cmp.Or(err, v.index.update(func(u *update) error { return applyJob(u, 0, &j) }))
+		err = errors.Join(err, v.index.update(func(u *update) error { return applyJob(u, 0, &j) }))
 	}
-	return nil
+	return err
 }
 
 // setDamage records what was found of copies, and returns those that are still where

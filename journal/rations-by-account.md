@@ -45,3 +45,13 @@ charged too. Administrators and nodes skip all of this.
 
 We found no request that makes the rules panic, and no change too large to replicate. Either
 would stop the whole grid, so each now fails just that request.
+
+## Measured against another user
+
+[The benchmark](../docs/benchmarks.md#one-user-against-another) ran eleven loads once each. Ten kept the other user's p99 within twice its quiet
+value, and large attributes gave 2.18. The guess was that one person's 32 MB of journal a second is too much, so half of that was tried, in turn
+with the whole, three times each. The worst ratios were 1.48, 1.16 and 1.13 at 32 MB/s, and 1.10, 1.10 and 1.29 at 16. The first run's host had been
+busy, and these runs' was not. The ranges overlap, and half the rate would slow honest work, so it stays. The thinnest margin is now that of
+30,000 open files on the same mount, at 1.93.
+
+Of 2 GiB that a user with a quota of 256 MiB uploaded and never committed, each site kept 768 MiB; of as much in held generations, 772 MiB.

@@ -99,6 +99,9 @@ func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err 
 
 // markRestored adds the record that guards what came after the backup: its copies
 // on the stores, and the numbers of its sessions, inodes and users.
+//
+// It also ends the backup's sessions. A client that outlived the restore would believe in
+// locks that the backup lacks, and the primary would free nothing while it awaited the rest.
 func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Logger) error {
 	l, err := ledger.Open(vfs.Default, dir, ledger.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
@@ -109,7 +112,7 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Lo
 	namespace.SkipNumbers(tx, age)
 	catalog.KeepStrays(tx, 0)
 	catalog.KeepStrays(tx, 1)
-	if err = view.Close(); err == nil {
+	if err = errors.Join(namespace.EndAllSessions(tx), view.Close()); err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)
 	}

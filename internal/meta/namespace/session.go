@@ -292,6 +292,24 @@ func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
 	return true, nil
 }
 
+// EndAllSessions ends every session at once, and leaves the rest of the work to EndSession.
+func EndAllSessions(tx kv.Txn) error {
+	var ids []uint64
+	Sessions(tx, func(id uint64, _ SessionState) bool {
+		ids = append(ids, id)
+		return true
+	})
+	for _, id := range ids {
+		s, _, err := loadSession(tx, id)
+		if err != nil {
+			return err
+		}
+		s.state = SessionEnded
+		s.store(tx, id)
+	}
+	return nil
+}
+
 // sweep deletes a batch of the keys in a range, and reports whether that was all.
 func sweep(tx kv.Txn, lo, hi []byte) bool {
 	var keys [][]byte

@@ -35,6 +35,7 @@ type Client struct {
 
 	inUse    sync.RWMutex
 	dead     atomic.Bool
+	gone     atomic.Bool
 	restarts atomic.Int32
 }
 
@@ -100,17 +101,29 @@ func (c *Client) Use() (release func()) {
 	return c.inUse.RUnlock
 }
 
-// MarkDead is called just before the client's process is killed.
-func (c *Client) MarkDead() { c.dead.Store(true) }
+// Kill runs kill, which must end the clients' processes.
+func Kill(clients []*Client, kill func()) {
+	for _, c := range clients {
+		c.dead.Store(true)
+	}
+	kill()
+	for _, c := range clients {
+		c.gone.Store(true)
+	}
+}
 
-// Dead reports whether the client has been marked so, and not yet restarted.
+// Dead reports whether the client is being killed, or has been and is not yet restarted.
 func (c *Client) Dead() bool { return c.dead.Load() }
+
+// Gone reports whether it is surely dead, so that a call which begins now can do nothing.
+func (c *Client) Gone() bool { return c.gone.Load() }
 
 // Restart runs start at a moment when no call is being made.
 func (c *Client) Restart(start func() error) error {
 	c.inUse.Lock()
 	defer c.inUse.Unlock()
 	defer c.dead.Store(false)
+	c.gone.Store(false)
 	c.restarts.Add(1)
 	return start()
 }

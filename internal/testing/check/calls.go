@@ -51,8 +51,9 @@ func (k caller) do(c Call, body func(*Call) error) *Call {
 func (k caller) record(c *Call, body func(*Call) error) *Call {
 	c.Client, c.Site, c.Audit = k.Name, k.Site, k.audit
 	k.recorder.begin(c)
+	gone := k.Gone()
 	if err := body(c); err != nil {
-		c.Errno, c.Detail = errnoOf(err), err.Error()
+		c.Errno, c.Detail, c.Unsent = errnoOf(err), err.Error(), gone
 	}
 	if c.Errno == "EIO" && k.Kind == adapter.KindGateway && k.Dead() {
 		c.Errno = "ECONNABORTED" // as from a mount that is killed
@@ -171,6 +172,7 @@ func (k caller) moveIn(from *Call, to string) *Call {
 		return k.unlessUnseen(c, func() error { return k.Rename(from.Path, to) })
 	})
 	moved.Negative, moved.Stale, moved.Errno, moved.Detail, moved.End = saved.Negative, saved.Stale, saved.Errno, saved.Detail, k.recorder.now()
+	moved.Unsent = saved.Unsent
 	k.recorder.add(entry{Call: &moved})
 	return saved
 }

@@ -76,6 +76,8 @@ type Call struct {
 	Stale   bool     `json:"stale,omitempty"`
 	// Negative means EEXIST from Make, ENOENT from Unmake and Remove, or a busy lock.
 	Negative bool `json:"negative,omitempty"`
+	// Unsent marks a call that began when its client was already dead.
+	Unsent bool `json:"unsent,omitempty"`
 	// Audit marks a call made after the faults, which must succeed.
 	Audit bool `json:"audit,omitempty"`
 
@@ -90,8 +92,10 @@ func (c *Call) answered() bool  { return c.Errno == "" && c.Torn == "" }
 func (c *Call) current() bool   { return c.answered() && !c.Stale && !c.Partial }
 func (c *Call) confirmed() bool { return c.Op.changes() && c.answered() && !c.Negative }
 
-// refused reports whether the caller was told that nothing changed.
-func (c *Call) refused() bool { return c.Errno == "EROFS" || c.Errno == "ENOSPC" || c.Negative }
+// refused reports whether the caller knows that nothing changed.
+func (c *Call) refused() bool {
+	return c.Errno == "EROFS" || c.Errno == "ENOSPC" || c.Negative || c.Unsent
+}
 
 // A change that was under way when its recorder died has this errno, and may happen at any
 // later time.

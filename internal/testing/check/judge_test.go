@@ -31,6 +31,7 @@ func south(c *Call)    { c.Site = "south" }
 func torn(c *Call)     { c.Torn = "wrong from byte 9" }
 
 func absent(c *Call) { c.Absent = true }
+func unsent(c *Call) { c.Unsent = true }
 func partly(c *Call) { c.Partial = true }
 
 func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
@@ -107,6 +108,7 @@ var histories = []struct {
 	{"an unknown append follows a later one", Once, calls(at(101, 102, Append, 7, eio), at(103, 104, Append, 8), at(105, 106, ReadLog, 0, holds(8, 7))).in(refusals)},
 	{"a killed mount's save is a moment late", sound, calls(at(101, 102, Save, 7, killed), at(103, 104, Save, 8), at(105, 106, Read, 7)).in(faults.Allowance{Killed: []string{"c"}})},
 	{"a killed mount's save is long late", Current, calls(at(101, 102, Save, 7, killed), at(6000, 6001, Save, 8), at(6002, 6003, Read, 7)).in(faults.Allowance{Killed: []string{"c"}})},
+	{"a save through a dead mount shows", Refusal, calls(at(101, 102, Save, 7, killed, unsent), at(103, 104, Read, 7)).in(faults.Allowance{Killed: []string{"c"}})},
 	{"a save with no room shows", Refusal, calls(at(101, 102, Save, 7, fails("ENOSPC")), at(103, 104, Read, 7)).in(faults.Anything)},
 	{"a refused save shows", Refusal, calls(at(101, 102, Save, 7, erofs), at(103, 104, Read, 7, stale)).in(refusals)},
 

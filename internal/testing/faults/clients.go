@@ -45,10 +45,7 @@ func (n *Injector) killClients(clients []*adapter.Client, servers ...string) {
 	}
 	n.episode.Killed = slices.Concat(n.episode.Killed, names(clients))
 	n.workload.Episode(n.episode)
-	for _, c := range clients {
-		c.MarkDead()
-	}
-	n.Do(lab.Kill, slices.Concat(names(clients), servers)...)
+	adapter.Kill(clients, func() { n.Do(lab.Kill, slices.Concat(names(clients), servers)...) })
 }
 
 // restartClients starts those that are dead.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -242,6 +243,13 @@ func FuzzValues(f *testing.F) {
 		return true
 	})
 	f.Fuzz(func(t *testing.T, which uint8, value []byte) {
+		// A value that decodes may contradict the others. Saying so fails one transaction.
+		defer func() {
+			failure := recover()
+			if _, asserted := failure.(*invariant.Violation); failure != nil && !asserted {
+				panic(failure)
+			}
+		}()
 		tx, c := kv.NewDraft(w.keys), *w.contents(ino)
 		tx.Put(keys[int(which)%len(keys)], value)
 		_, _, _ = DecodeContents(value)

@@ -1,9 +1,18 @@
 package store
 
 import (
+	"context"
+	"log/slog"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk"
 )
 
 func (r *rig) putInline(data []byte) *wire.Receipt {
@@ -68,4 +77,52 @@ func TestACopyThatIsAskedForAndMissingIsReported(t *testing.T) {
 	receipt.Copy.Serial++
 	r.command(0, &wire.StoreCommand{Verify: []*wire.CopyName{nameIn(receipt)}})
 	r.awaitReport(receipt.Copy)
+}
+
+// A diary is a primary that registers a store, and passes on what it is told.
+type diary struct {
+	entries     chan *wire.Upkeep
+	incarnation uint64
+}
+
+func (d *diary) Do(_ context.Context, req *wire.Request) (*wire.Reply, error) {
+	if req.GetUpkeep().GetRegister() != nil {
+		d.incarnation++
+	}
+	d.entries <- req.GetUpkeep()
+	return &wire.Reply{Upkeep: &wire.UpkeepReply{Store: 1, Incarnation: d.incarnation}}, nil
+}
+
+func TestNoHeartbeatVouchesForADiskThatWasSwappedSinceTheLast(t *testing.T) {
+	grid := testgrid.New(t)
+	dialer := grid.Dialer(grid.Stores()[0].Name)
+	synctest.Test(t, func(t *testing.T) {
+		check := (&rig{t: t}).check
+		mem, log, primary := vfs.NewMem(), slog.New(slog.DiscardHandler), &diary{entries: make(chan *wire.Upkeep, 16)}
+		other, err := disk.Open(mem, "/other", disk.Options{Log: log})
+		check(err)
+		otherID := other.ID()
+		check(other.Close())
+		s := &server{Options: Options{Dialer: dialer, Meta: primary, FS: mem, Dir: "/data", Log: log}}
+		s.disk, err = disk.Open(mem, s.Dir, disk.Options{Log: log})
+		check(err)
+		defer s.disk.Close()
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer cancel()
+		running.Go(func() { s.stayRegistered(ctx) })
+		for (<-primary.entries).GetHeartbeat() == nil {
+		}
+		time.Sleep(time.Millisecond)
+
+		check(mem.Rename("/data", "/old"))
+		check(mem.Rename("/other", "/data"))
+		if s.disk.Check(ctx); s.disk.ID() != otherID || s.disk.Fault() != nil {
+			t.Fatalf("the other disk is not in service: %v", s.disk.Fault())
+		}
+		if next := <-primary.entries; next.GetRegister() == nil {
+			t.Errorf("the store said %v before it registered the other disk", next)
+		}
+	})
 }

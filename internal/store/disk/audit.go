@@ -53,6 +53,7 @@ func (v *volume) audit(ctx context.Context, pace func() error) error {
 			return err
 		}
 	}
+	v.audited.Store(true)
 	err = v.index.eachMember(0, func(files []place) error {
 		for _, p := range files {
 			size, err := v.measure(v.pathOf(p))
@@ -96,7 +97,9 @@ func (v *volume) auditPack(ctx context.Context, number uint64) error {
 		}
 	}
 	seen, wasShort := v.shortPacks[number]
-	if wasShort && size == seen || !wasShort && size >= use.size {
+	// Any pack may have been short before the volume was opened.
+	mayBeBack := !v.audited.Load() && v.index.summarize().damaged > 0
+	if wasShort && size == seen || !wasShort && !mayBeBack && size >= use.size {
 		return nil
 	}
 	err = v.index.eachMember(number, func(members []place) error {

@@ -90,6 +90,28 @@ func TestAPackThatIsPutBackDisplacesOnlyCopiesThatAreDamaged(t *testing.T) {
 	}
 }
 
+func TestAPackThatIsPutBackWhileTheDiskIsClosedIsNoLongerListedAsDamaged(t *testing.T) {
+	f := newFixture(t)
+	c := f.add(1000)
+	old := f.placeOf(c)
+	f.check(f.v().log.leave(old.pack))
+	f.add(1000)
+	putBack := f.backUp(f.v().pathOf(old))
+	f.check(f.mem.Remove(f.v().pathOf(old)))
+	f.check(f.Audit(t.Context()))
+	f.check(f.v().index.db.Flush())
+	if all := f.all(); !all[0].Damaged {
+		t.Fatalf("without the pack, the disk lists %v", all)
+	}
+
+	putBack()
+	f.losePower()
+	f.check(f.Audit(t.Context()))
+	if all := f.all(); len(all) != 2 || all[0].Damaged {
+		t.Errorf("the disk lists %v", all)
+	}
+}
+
 func (f *fixture) failToDelete(c Copy) {
 	f.inject(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {

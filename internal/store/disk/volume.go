@@ -39,6 +39,7 @@ type volume struct {
 	chores     sync.Mutex
 	reclaimer  reclaimer
 	shortPacks map[uint64]int64 // the sizes of those that the last audit found wanting; guarded by chores
+	audited    atomic.Bool      // every pack has been, since the volume was opened
 
 	reopened     atomic.Bool   // and Suspend has not been called since
 	groupMade    atomic.Uint64 // one more than a folder of large copies that is known to be durable

@@ -183,7 +183,24 @@ func explainDebts(r *Report) {
 		r.risk("%s would be lost with a site, having no copy at the other.", human.Count(r.SingleSiteFiles, "file"))
 	}
 	if r.UnreachableFiles > 0 {
-		r.risk("%s cannot be read (EIO): the only copies are on stores that are not running.", human.Count(r.UnreachableFiles, "file"))
+		r.risk("%s cannot be read (EIO): %s.", human.Count(r.UnreachableFiles, "file"), whereLostCopiesAre(r))
 		r.todo("`twinfs fsck` lists the files that cannot be read.")
 	}
+}
+
+// whereLostCopiesAre says no more than is known: a file may have no copy anywhere, as after a restore.
+func whereLostCopiesAre(r *Report) string {
+	stores := 0
+	for _, n := range r.Nodes {
+		if n.Role == "store" {
+			stores++
+		}
+	}
+	switch {
+	case len(r.names("store", "", Up, Draining)) < stores || r.Mode != TwoSite:
+		return "any copies are on stores that are out of service"
+	case r.StoresInSurvey > 0:
+		return "no intact copy has been found so far"
+	}
+	return "every store is running, and none has an intact copy"
 }

@@ -169,6 +169,8 @@ var faults = []struct {
 		ReadOnly, list{"it alone has the newest changes", "twinfs promote northgate --lose southmere"}},
 	{"the holder dies while the other site lacks contents", scene{primary: north1, sites: northOnly, down: list{"southmere"}, debts: &wire.Debts{UnreachableFiles: 7}},
 		SingleSite, list{"7 files cannot be read (EIO)"}},
+	{"a restore brings back files whose contents were deleted", scene{primary: north1, debts: &wire.Debts{UnreachableFiles: 7}},
+		TwoSite, list{"7 files cannot be read (EIO): every store is running, and none has an intact copy"}},
 	{"a site has just returned", scene{primary: north1, sites: northOnly},
 		SingleSite, list{"southmere is back", "southmere-meta1 and southmere-meta2 are catching up"}},
 	{"a returned site is being filled", scene{primary: north1, debts: &wire.Debts{SingleSiteFiles: 60000, Files: 60000, Bytes: 3 << 30, FilesPerSecond: 100, BytesPerSecond: 10 << 20}},

@@ -63,6 +63,27 @@ func TestAStoreThatStartsOnAReadOnlyDiskServesTheLastCopies(t *testing.T) {
 	g.readAll(gridtest.South)
 }
 
+func TestTheLastCopiesAreTakenFromAGivenUpStoresReadOnlyDisk(t *testing.T) {
+	gridtest.Long(t)
+	g := startCopyGrid(t, "--stores=2", "--set=store_gone_after=6s")
+	g.fill("f", 40)
+	g.waitForOneCopyAtEachSite()
+	const store = "southmere-store1"
+	g.Kill("northgate-store1", "northgate-store2", store)
+	g.Wipe("northgate-store1", "northgate-store2")
+	g.Start("northgate-store1", "northgate-store2")
+	g.WaitFor("its files to be missed", func(r *status.Report) bool {
+		return nodeIn(r, store).State == status.Gone && r.UnreachableFiles > 0
+	})
+
+	g.BreakDisk(faultfs.ReadOnly, store)
+	g.Start(store)
+	g.WaitFor("every file to be safe", func(r *status.Report) bool { return r.StoresInSurvey == 0 && r.UnreachableFiles+r.SingleSiteFiles == 0 })
+	g.waitForOneCopyAtEachSite(store)
+	g.Kill(store)
+	g.readAll(gridtest.South)
+}
+
 func TestFilesRemovedUnderAnIdleStoreAreMadeAgain(t *testing.T) {
 	gridtest.Long(t)
 	g := startCopyGrid(t, "--stores=1")

@@ -129,7 +129,7 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 			continue
 		}
 		c.require(held.Site == store.Site && (held.Leaving == store.Draining || held.Serial > store.marked) &&
-			(!store.GivenUp() || store.doubts(held.Serial)), "blob %v has not learned the state of %s", b.BlobName, store.Name)
+			(!store.GivenUp() || store.doubts(held.Serial) || store.ReadOnly && held.Damaged), "blob %v has not learned the state of %s", b.BlobName, store.Name)
 		c.require(b == f.first || f.holders.has(held.Store), "inode %d does not know that it has a copy on %s", f.ino, store.Name)
 	}
 	if surveyed := f.survey.sites; surveyed != 0 && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {

@@ -49,6 +49,10 @@ func (k *books) bury(store uint32, d Dead) {
 
 // buryCopy is for a copy that layouts from the file's present version on do not have.
 func (f *file) buryCopy(b *Blob, c Copy) {
+	if c.Damaged && f.store(c.Store) != nil && f.store(c.Store).GivenUp() {
+		f.tx.Delete(indexKey(c.Store, c.Serial)) // a read-only disk's, which nothing can delete
+		return
+	}
 	f.bury(c.Store, Dead{BlobName: b.BlobName, Serial: c.Serial, Size: b.Size, Checksum: b.Checksum, Version: f.version})
 }
 

@@ -45,7 +45,7 @@ func Expect(r kv.Reader, store uint32, serials Span) (*Comparison, error) {
 }
 
 // Observe takes the store's list of the span, in order of serial. More says that the
-// list was cut short. A store that has been given up is taken to list nothing.
+// list was cut short. A store that is abandoned is taken to list nothing.
 func (c *Comparison) Observe(listed []*wire.ListedCopy, more bool) {
 	if more && len(listed) > 0 {
 		c.Through = min(c.Through, serialOf(listed[len(listed)-1]))
@@ -75,9 +75,10 @@ func (c *Comparison) Observe(listed []*wire.ListedCopy, more bool) {
 	}
 }
 
-// note takes what the index and the disk have under one serial. One may be nil.
+// note takes what the index and the disk have under one serial. One may be nil. Nothing
+// stands on a store that is given up: its entries are forgotten, and its copies found afresh.
 func (c *Comparison) note(e *Entry, l *wire.ListedCopy) {
-	if e != nil && l != nil && e.BlobName == nameListed(l) {
+	if e != nil && l != nil && e.BlobName == nameListed(l) && !c.Store.GivenUp() {
 		if l.Damaged {
 			c.damaged = append(c.damaged, *e)
 		}
@@ -181,7 +182,7 @@ func (k *books) discover(s *Store, l *wire.ListedCopy) {
 	d := Dead{BlobName: nameListed(l), Serial: serialOf(l), Size: l.Size, Checksum: l.Checksum, Version: f.version, Orphan: true, damaged: l.Damaged}
 	if d.isOf(b) && f.wants(b, s.Site) {
 		f.takeBack(b, s.copy(d.Serial))
-	} else {
+	} else if !s.GivenUp() { // it can delete nothing, and is compared again when it registers
 		k.bury(s.ID, d)
 	}
 }

@@ -17,6 +17,9 @@ type Store struct {
 
 	State    State
 	Draining bool
+	// ReadOnly says that a store which is not up still serves reads. Its copies do not
+	// count, but are read and copied for as long as a blob has use for them.
+	ReadOnly bool
 
 	// Incarnation numbers one run of the store on one disk. A copy's serial begins
 	// with the incarnation that made it, so no two disks ever give the same serial.
@@ -63,8 +66,14 @@ func (s *Store) InDoubt() bool { return s.Compared < s.Began() }
 
 func (s *Store) doubts(serial uint64) bool { return s.Compared < serial && serial <= s.Began() }
 
-// GivenUp reports whether the store's copies are taken to be lost.
+// GivenUp reports whether the store's copies are no longer expected to count again.
 func (s *Store) GivenUp() bool { return s.State >= Gone }
+
+// Readable reports whether the store is worth asking for a copy's bytes.
+func (s *Store) Readable() bool { return s.State == Up || s.ReadOnly }
+
+// Abandoned reports whether the store is taken to hold nothing.
+func (s *Store) Abandoned() bool { return s.GivenUp() && !s.ReadOnly }
 
 // Marking reports whether MarkLeaving has work to do.
 func (s *Store) Marking() bool { return s.marked < everything.Through }
@@ -99,14 +108,14 @@ func (s *Store) Info() *wire.StoreInfo {
 
 func (s *Store) encode() []byte {
 	v := appendUints(newValue(128), uint64(s.ID), uint64(s.Site), uint64(s.State), s.Incarnation, s.Compared,
-		s.boot, s.revision, s.marked, s.Capacity, s.Free, packBits(s.Full, s.Draining))
+		s.boot, s.revision, s.marked, s.Capacity, s.Free, packBits(s.Full, s.Draining, s.ReadOnly))
 	return appendString(appendString(v, s.Name), s.Address)
 }
 
 func (d *decoder) store() *Store {
 	s := &Store{ID: uint32(d.upTo(math.MaxUint32)), Site: int(d.upTo(1)), State: State(d.upTo(uint64(Removed)))}
 	d.uints(&s.Incarnation, &s.Compared, &s.boot, &s.revision, &s.marked, &s.Capacity, &s.Free)
-	d.bits(&s.Full, &s.Draining)
+	d.bits(&s.Full, &s.Draining, &s.ReadOnly)
 	s.Name, s.Address = string(d.Bytes()), string(d.Bytes())
 	return s
 }
@@ -240,7 +249,7 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 		tx.Put(keepKey(site), newValue(1)) // the disk is from a history that this catalog does not know
 	}
 	k.alter(s, func() {
-		s.Address, s.State, s.Room = req.Address, Up, Room{req.Capacity, req.Free, req.Full}
+		s.Address, s.State, s.ReadOnly, s.Room = req.Address, Up, false, Room{req.Capacity, req.Free, req.Full}
 		if s.boot == req.Boot && s.boot != 0 {
 			return // the same request again
 		}
@@ -263,7 +272,7 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 func Heard(tx kv.Txn, id uint32, incarnation uint64, room Room) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
 		if s.Incarnation == incarnation && !s.GivenUp() {
-			s.State, s.Room = Up, room
+			s.State, s.ReadOnly, s.Room = Up, false, room
 		}
 	})
 }
@@ -273,8 +282,20 @@ func MarkDown(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) { s.State = max(s.State, Down) })
 }
 
+// SetReadOnly records whether a store that is down or gone still serves reads.
+func SetReadOnly(tx kv.Txn, id uint32, readOnly bool) (*Store, error) {
+	return changeStore(tx, id, func(_ *books, s *Store) {
+		if s.State == Up || s.State == Removed || s.ReadOnly == readOnly {
+			return
+		}
+		if s.ReadOnly = readOnly; s.GivenUp() {
+			s.endIncarnation(0) // it has an inventory again, or has none any longer
+		}
+	})
+}
+
 // GiveUp stops counting on the copies of a store that is down: until it registers
-// again, its inventory is taken to be empty.
+// again, its inventory is taken to be empty, unless its disk can still be read.
 func GiveUp(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
 		if s.State == Down {
@@ -287,7 +308,7 @@ func GiveUp(tx kv.Txn, id uint32) (*Store, error) {
 // Remove gives a store up for good.
 func Remove(tx kv.Txn, id uint32) (*Store, error) {
 	return changeStore(tx, id, func(_ *books, s *Store) {
-		s.State = Removed
+		s.State, s.ReadOnly = Removed, false
 		s.endIncarnation(0)
 	})
 }

@@ -90,7 +90,7 @@ func (f *file) mayUse(stores storeSet) bool {
 }
 
 // asKnown returns b, or a duplicate that shows what the table of stores knows and its
-// record does not yet: copies that were given up are left out, and those in doubt are unproven.
+// record does not yet: copies on abandoned stores are left out, and those in doubt are unproven.
 func (k *books) asKnown(b *Blob) *Blob {
 	doubted := func(c Copy) bool {
 		return k.trouble().doubted[c.Site].has(c.Store) && k.store(c.Store) != nil && k.store(c.Store).doubts(c.Serial)
@@ -101,7 +101,7 @@ func (k *books) asKnown(b *Blob) *Blob {
 	known := *b
 	known.Copies = nil
 	for _, c := range b.Copies {
-		if doubted(c) && k.store(c.Store).GivenUp() {
+		if doubted(c) && k.store(c.Store).Abandoned() {
 			continue
 		}
 		c.Damaged = c.Damaged || doubted(c)

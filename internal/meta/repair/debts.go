@@ -145,7 +145,7 @@ func (r *Repairer) payable(sc *scene, d catalog.Debt) bool {
 	if d.Inline != 0 {
 		return d.Inline&^sc.sites == 0
 	}
-	return !r.hopeless.has(d.BlobName) && slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.up(c.Store) })
+	return !r.hopeless.has(d.BlobName) && slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.readable(c.Store) })
 }
 
 func (r *Repairer) payBatch(ctx context.Context, q *debtor, batch []catalog.Debt) {

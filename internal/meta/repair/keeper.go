@@ -201,7 +201,7 @@ func (k *keeper) compare(ctx context.Context, span catalog.Span) (*catalog.Compa
 		return nil, nil, err
 	}
 	reply := new(wire.StoreCommandReply)
-	if !c.Store.GivenUp() && !empty(c.Span) {
+	if !c.Store.Abandoned() && !empty(c.Span) {
 		list := &wire.ListCopies{After: c.After, Through: c.Through, Limit: catalog.InventoryPage}
 		if reply, err = k.order(ctx, c.Store, 0, &wire.StoreCommand{List: list}); err != nil {
 			return nil, nil, err
@@ -222,6 +222,10 @@ func (k *keeper) compare(ctx context.Context, span catalog.Span) (*catalog.Compa
 func (k *keeper) order(ctx context.Context, s *catalog.Store, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
+	if s.GivenUp() {
+		// Its disk is read-only, so it has no incarnation and cannot record an epoch. It will only list.
+		return k.client.Command(ctx, s.Info(), cmd)
+	}
 	cmd.Incarnation = s.Incarnation
 	return k.command(ctx, s.Info(), items, cmd)
 }

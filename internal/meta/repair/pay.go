@@ -182,7 +182,7 @@ func (p *planner) add(store *wire.StoreInfo, d catalog.Debt) {
 // offered too, last: two that are damaged in different blocks make a sound one.
 func (sc *scene) source(b *catalog.Blob) *wire.Blob {
 	blob := b.Wire()
-	blob.Copies = slices.DeleteFunc(blob.Copies, func(c *wire.Copy) bool { return !sc.up(c.Store) })
+	blob.Copies = slices.DeleteFunc(blob.Copies, func(c *wire.Copy) bool { return !sc.readable(c.Store) })
 	return blob
 }
 

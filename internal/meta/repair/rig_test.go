@@ -250,7 +250,9 @@ func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.Stor
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	d := g.disks[store.Id]
-	if d.off || cmd.Epoch != g.epoch {
+	// A disk that cannot be written cannot record an epoch, so it can only be looked at.
+	readOnly := d.fault != nil && d.fault.Kind == wire.DiskFault_READ_ONLY
+	if looks := readOnly && cmd.List != nil && cmd.Epoch == 0; d.off || cmd.Epoch != g.epoch && !looks {
 		return nil, wire.Unreachable
 	}
 	if cmd.Incarnation != 0 && cmd.Incarnation != d.life {

@@ -39,6 +39,11 @@ func (s *scene) up(store uint32) bool {
 	return s.stores[store] != nil && s.stores[store].State == catalog.Up
 }
 
+// readable reports whether a store is worth copying from.
+func (s *scene) readable(store uint32) bool {
+	return s.stores[store] != nil && s.stores[store].Readable()
+}
+
 // mayGiveUp reports whether a site's running stores are at least as many as its silent
 // ones. Otherwise the fault is more likely a switch's than the disks', and the few that
 // are left would be flooded with copies for nothing.
@@ -58,7 +63,9 @@ type heartbeat struct {
 	recorded    time.Duration
 	incarnation uint64 // zero until it is known
 	room        catalog.Room
-	failing     bool // its disk is
+	failing     bool          // its disk is
+	readOnly    bool          // and that is all that is wrong with it
+	complained  time.Duration // the last time with a failing disk
 }
 
 func (all *heartbeats) change(name string, do func(*heartbeat)) {
@@ -131,7 +138,9 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 		return err
 	}
 	if fault := req.GetDisk(); fault != nil && fault.Kind != wire.DiskFault_FULL {
-		r.heartbeats.change(peer.Name, func(h *heartbeat) { h.failing = true })
+		r.heartbeats.change(peer.Name, func(h *heartbeat) {
+			h.failing, h.readOnly, h.complained = true, fault.Kind == wire.DiskFault_READ_ONLY, r.clock.now()
+		})
 		if err == nil && s.State == catalog.Up {
 			r.look.Ring()
 		}
@@ -172,7 +181,7 @@ func (r *Repairer) changeStore(ctx context.Context, change func(kv.Txn) (*catalo
 // differs reports whether a store has changed in what it can be asked to do.
 func differs(s, was *catalog.Store) bool {
 	return was == nil || s.Incarnation != was.Incarnation || s.State != was.State || s.InDoubt() != was.InDoubt() ||
-		s.Draining != was.Draining || s.Full != was.Full
+		s.Draining != was.Draining || s.Full != was.Full || s.ReadOnly != was.ReadOnly
 }
 
 // watch keeps the clock and the scene, starts a keeper for each store, and
@@ -267,7 +276,11 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 func (r *Repairer) verdict(s *catalog.Store) func(kv.Txn, uint32) (*catalog.Store, error) {
 	sc, now := r.scene.Load(), r.clock.now()
 	h, siteBack := r.heartbeats.last(s)
+	readOnly := h.readOnly && now-h.complained < downAfter
 	switch {
+	case s.State == catalog.Removed:
+	case s.State != catalog.Up && s.ReadOnly != readOnly && (h.failing || now-h.heard >= downAfter):
+		return func(tx kv.Txn, id uint32) (*catalog.Store, error) { return catalog.SetReadOnly(tx, id, readOnly) }
 	case s.GivenUp():
 	case now-h.heard < downAfter && !h.failing:
 		if h.incarnation == s.Incarnation && (s.State == catalog.Down || worthRecording(s.Room, h.room, now-h.recorded, len(sc.stores))) {

@@ -49,6 +49,29 @@ func newPeerLimits() peerLimits {
 	return peerLimits{clients: fresh(clientUploads), servers: fresh(2 * clientUploads)}
 }
 
+// growthLimit bounds the bytes of growing uploads, which no quota counts until they are whole.
+func growthLimit(capacity int64) limits.Limit {
+	return limits.Limit{Person: max(min(capacity/16, 8<<30), 1), Account: max(capacity/4, 1)}
+}
+
+// A growth counts one growing upload's bytes against its person.
+type growth struct {
+	pool  *limits.Pool
+	who   limits.Person
+	bytes int64
+}
+
+// add fails with OverLimit at the limit. The client then sends the blob once it is whole.
+func (g *growth) add(bytes int) error {
+	if bytes > 0 && !g.pool.TryAcquire(g.who, int64(bytes)) {
+		return wire.Errorf(wire.OverLimit, "the store has no more room for files that %v is still writing", g.who)
+	}
+	g.bytes += int64(bytes)
+	return nil
+}
+
+func (g *growth) release() { g.pool.Release(g.who, g.bytes) }
+
 func (l *peerLimits) of(peer auth.Identity) *pools {
 	if isServer(peer) {
 		return &l.servers

@@ -36,6 +36,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
 	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -111,6 +112,8 @@ type server struct {
 	reported     struct{ sent, received uint64 } // of the link's bytes; for the heartbeat alone
 
 	limits         peerLimits
+	growingBytes   *limits.Pool // of first and second hops alike, since nothing waits for it
+	capacity       atomic.Int64 // as last measured
 	crowd          crowd
 	visitors       visitors
 	repair, urgent *semaphore.Weighted // memory for commands
@@ -139,6 +142,7 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		repair:  semaphore.NewWeighted(commandMemory),
 		urgent:  semaphore.NewWeighted(commandMemory),
 	}
+	s.growingBytes = limits.NewPool(0, func(auth.Role) limits.Limit { return growthLimit(s.capacity.Load()) })
 	var err error
 	if s.disk, err = disk.Open(o.FS, o.Dir, disk.Options{Log: o.Log, Claim: o.Claim, OnDamage: s.noteDamage}); err != nil {
 		return err

@@ -175,4 +175,5 @@ func (s *server) loadCapacity() {
 		}
 	}
 	s.disk.SetCapacity(capacity)
+	s.capacity.Store(s.disk.Space().Capacity)
 }

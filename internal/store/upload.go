@@ -73,8 +73,7 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 		return nil, err
 	}
 	h.User = userOf(peer, h)
-	// A forwarded upload counts against the client that it came from.
-	pools, who := s.limits.of(peer), limits.Of(h.Grant.GetHolder()).For(h.User)
+	pools, who := s.limits.of(peer), personOf(h)
 	switch {
 	case h.Growing:
 		return tryOne(pools.growing, who)
@@ -91,6 +90,9 @@ func (s *server) admit(ctx context.Context, h *wire.UploadHeader) (release func(
 	}
 	return func() { pools.uploads.Release(who, 1); leaveQueue() }, nil
 }
+
+// personOf counts a forwarded upload against the client that it came from.
+func personOf(h *wire.UploadHeader) limits.Person { return limits.Of(h.Grant.GetHolder()).For(h.User) }
 
 // A relay is an upload's second hop. Its failure does not stop the first: the
 // client can have the copy fetched from here afterwards.
@@ -122,10 +124,15 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 			defer onward.stream.Close()
 		}
 	}
+	grown := growth{pool: s.growingBytes, who: personOf(h)}
+	defer grown.release()
 	w := s.disk.Create(blobOf(h.Ino, h.Blob))
 	defer w.Close()
 	for {
 		part, err := next()
+		if err == nil && h.Growing && !part.Last {
+			err = grown.add(len(part.Data))
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -19,6 +19,7 @@ type base struct {
 	unsure  bool // a stale server showed it, so it may yet be cut, and its number used again
 	sites   wire.Sites
 	held    uint64                 // the oldest layout version among the pages
+	seen    uint64                 // the newest layout version that the view has ever had
 	pages   []page                 // in order of from
 	moved   map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
 }
@@ -45,6 +46,7 @@ func (b *base) add(from int64, layout *wire.Layout) {
 		b.pages = slices.Insert(b.pages, b.pagesUpTo(from), p)
 	}
 	b.sites, b.held = wire.Sites(layout.Sites), layout.Version
+	b.seen = max(b.seen, layout.Version)
 	for _, p := range b.pages {
 		b.held = min(b.held, p.Version)
 	}

@@ -103,7 +103,7 @@ func (v *view) adopt(s sighting) {
 	}
 	switch {
 	case b.attr == nil || generation > b.generation() || rewound:
-		*b = base{attr: s.attr, held: b.held, adopted: time.Now(), unsure: s.stale}
+		*b = base{attr: s.attr, held: b.held, seen: b.seen, adopted: time.Now(), unsure: s.stale}
 	case generation < b.generation():
 		return
 	default:

@@ -62,6 +62,7 @@ type Blob struct {
 	Copies   []Copy     // no two sound ones share a store
 	Inline   wire.Sites // while its bytes are in the catalog, the sites that its save reached
 
+	born  uint64 // the version of the first layout that lists it; zero for a file's first blobs
 	live  uint64 // bytes that extents use
 	place uint64 // in the queue for its need
 }
@@ -157,7 +158,11 @@ func (b *Blob) Wire() *wire.Blob {
 
 func (b *Blob) append(v []byte) []byte {
 	v = b.ID.append(v, b.Ino)
-	v = appendUints(v, b.Size, b.Size-b.live, uint64(b.Checksum), uint64(b.Inline), b.place, uint64(len(b.Copies)))
+	v = appendUints(v, b.Size, b.Size-b.live, uint64(b.Checksum), packBits(b.Inline.Has(0), b.Inline.Has(1), b.born != 0))
+	if b.born != 0 {
+		v = appendUints(v, b.born)
+	}
+	v = appendUints(v, b.place, uint64(len(b.Copies)))
 	for _, c := range b.Copies {
 		v = appendUints(v, uint64(c.Store), c.Serial>>wire.LifeShift, c.Serial&(1<<wire.LifeShift-1),
 			packBits(c.Site == 1, c.Damaged, c.Leaving, c.Unproven))
@@ -169,7 +174,11 @@ func (d *decoder) blob(ino uint64) *Blob {
 	b := &Blob{BlobName: BlobName{ino, d.blobID(ino)}, Size: d.Uint()}
 	b.live = b.Size - d.Uint() // a range used twice makes live the larger, and the difference wraps
 	b.Checksum = uint32(d.upTo(math.MaxUint32))
-	b.Inline = wire.Sites(d.upTo(uint64(wire.BothSites)))
+	var site0, site1, later bool
+	if d.bits(&site0, &site1, &later); later {
+		b.born = d.Uint()
+	}
+	b.Inline = wire.Sites(packBits(site0, site1))
 	b.place = d.Uint()
 	b.Copies = make([]Copy, d.count())
 	for i := range b.Copies {

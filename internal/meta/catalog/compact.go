@@ -217,6 +217,7 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 	if b.live = f.liveAfter(b); b.live > 0 {
 		f.version++
 		f.release(slices.DeleteFunc(f.uses, func(u use) bool { return u.id == b.ID }))
+		b.born = f.version
 		f.add(b, nil)
 		f.flush()
 	}

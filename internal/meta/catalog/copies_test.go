@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -242,4 +243,26 @@ func TestInterleavedWritersEndAsFewExtents(t *testing.T) {
 		t.Errorf("%d extents after rewriting %d bytes", extents, rewritten)
 	}
 	w.must(Check(w.keys))
+}
+
+func TestADeadCopyKnowsWhichLayoutsListedIt(t *testing.T) {
+	w := newWorld(t)
+	var versions []uint64
+	for _, text := range []string{"first", "second", "third"} {
+		w.must(w.save(ino, []*wire.Upload{w.upload(ino, []byte(text), north1, south1)}, truncate(0), &wire.Edit{Kind: wire.Edit_APPEND, Length: uint64(len(text))}))
+		versions = append(versions, w.layout(ino, 0).Version)
+	}
+	w.upload(ino, []byte("never saved"), north1, south1)
+	w.sweep(north1)
+	var got [][2]uint64
+	w.update(func(tx kv.Txn) error {
+		_, err := EachDead(tx, wire.BothSites, north1, everything, func(c Candidate, _ Verdict) bool {
+			got = append(got, [2]uint64{c.Born, c.Version})
+			return true
+		})
+		return err
+	})
+	if want := [][2]uint64{{0, versions[1]}, {versions[1], versions[2]}, {0, 0}}; !slices.Equal(got, want) {
+		t.Errorf("the dead copies were in layouts %v, want %v", got, want)
+	}
 }

@@ -15,6 +15,7 @@ type Dead struct {
 	Serial   uint64
 	Size     uint64
 	Checksum uint32
+	Born     uint64 // no layout with a lower version lists it
 	Version  uint64 // of the first layout that is sure not to list it
 	// Orphan says that an inventory found it. It may be an upload whose save has yet
 	// to come, or belong to a history that this catalog does not know.
@@ -26,13 +27,20 @@ type Dead struct {
 }
 
 func (d *Dead) encode() []byte {
-	return appendUints(d.BlobName.append(newValue(48)), d.Serial, d.Size, uint64(d.Checksum), d.Version, d.condemned, packBits(d.Orphan, d.damaged))
+	v := appendUints(d.BlobName.append(newValue(48)), d.Serial, d.Size, uint64(d.Checksum), d.Version, d.condemned, packBits(d.Orphan, d.damaged, d.Born != 0))
+	if d.Born != 0 {
+		v = appendUints(v, d.Born)
+	}
+	return v
 }
 
 func (d *decoder) dead(place uint64) Dead {
 	dead := Dead{BlobName: d.blobName(), Serial: d.Uint(), Size: d.Uint(), Checksum: uint32(d.upTo(math.MaxUint32)), Place: place}
 	d.uints(&dead.Version, &dead.condemned)
-	d.bits(&dead.Orphan, &dead.damaged)
+	var later bool
+	if d.bits(&dead.Orphan, &dead.damaged, &later); later {
+		dead.Born = d.Uint()
+	}
 	return dead
 }
 
@@ -53,7 +61,7 @@ func (f *file) buryCopy(b *Blob, c Copy) {
 		f.tx.Delete(indexKey(c.Store, c.Serial)) // a read-only disk's, which nothing can delete
 		return
 	}
-	f.bury(c.Store, Dead{BlobName: b.BlobName, Serial: c.Serial, Size: b.Size, Checksum: b.Checksum, Version: f.version})
+	f.bury(c.Store, Dead{BlobName: b.BlobName, Serial: c.Serial, Size: b.Size, Checksum: b.Checksum, Born: b.born, Version: f.version})
 }
 
 func (k *books) dequeue(store uint32, place uint64) {

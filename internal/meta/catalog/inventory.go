@@ -178,8 +178,10 @@ func (k *books) openCopy(s *Store, e Entry) (*file, *Blob, int) {
 // discover enters a copy that only the disk knew of.
 func (k *books) discover(s *Store, l *wire.ListedCopy) {
 	f, b := k.openBlob(nameListed(l))
-	// A layout older than the present one may have listed it.
-	d := Dead{BlobName: nameListed(l), Serial: serialOf(l), Size: l.Size, Checksum: l.Checksum, Version: f.version, Orphan: true, damaged: l.Damaged}
+	d := Dead{BlobName: nameListed(l), Serial: serialOf(l), Size: l.Size, Checksum: l.Checksum, Orphan: true, damaged: l.Damaged}
+	if d.Serial <= max(s.Compared, s.Began()) {
+		d.Version = f.version // it is no new upload, so an older layout may have listed it
+	}
 	if d.isOf(b) && f.wants(b, s.Site) {
 		f.takeBack(b, s.copy(d.Serial))
 	} else if !s.GivenUp() { // it can delete nothing, and is compared again when it registers

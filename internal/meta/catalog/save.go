@@ -258,6 +258,7 @@ func (s *saving) dropsAllThatIsShort() bool {
 }
 
 func (s *saving) commit(uploads []*wire.Upload) {
+	first := s.version == 0
 	s.version = max(s.version+1, s.env.Record)
 	s.savedAt = s.env.Sites
 	if s.env.Sites != wire.BothSites {
@@ -266,6 +267,9 @@ func (s *saving) commit(uploads []*wire.Upload) {
 	s.releaseOrDefer(slices.DeleteFunc(s.uses, func(u use) bool { return s.isFresh(u.id) }))
 	for i, b := range s.fresh {
 		if b.live > 0 {
+			if !first { // most files have no other generation, and are spared the bytes
+				b.born = s.version
+			}
 			s.add(b, uploads[i].Inline)
 			if b.mostlyDead() {
 				s.askForReview()

@@ -14,9 +14,11 @@
 package sessions
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,8 +68,12 @@ type Manager struct {
 
 type hold struct {
 	version uint64 // the oldest layout in use
+	until   uint64 // the first that has not been seen
 	uid     uint32
 }
+
+// covers reports whether a layout that the holder has may list a dead copy.
+func (h hold) covers(d catalog.Dead) bool { return h.version < d.Version && d.Born < h.until }
 
 type session struct {
 	met      time.Time // when this primary first knew of it
@@ -151,9 +157,13 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	if !slices.EqualFunc(s.holds, holds, (*wire.Hold).EqualVT) {
 		oldest := make(map[uint64]hold, len(holds))
 		for _, h := range holds {
-			if other, ok := oldest[h.GetIno()]; !ok || h.GetVersion() < other.version {
-				oldest[h.GetIno()] = hold{h.GetVersion(), h.GetUid()}
+			merged := hold{h.GetVersion(), cmp.Or(h.GetUntil(), math.MaxUint64), h.GetUid()}
+			if other, ok := oldest[h.GetIno()]; ok {
+				if merged.until = max(merged.until, other.until); other.version <= merged.version {
+					merged.version, merged.uid = other.version, other.uid
+				}
 			}
+			oldest[h.GetIno()] = merged
 		}
 		m.inSteps(holds, func(ino uint64) {
 			if m.holds[ino] == nil {

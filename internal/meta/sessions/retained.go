@@ -14,8 +14,8 @@ import (
 // Stores keep two kinds of copy that no file has, and so no quota counts: uploads that are not yet
 // committed, and the old generations of files that are open. Each is retained only on behalf of
 // a user who has the file open, and counts against that user. What is retained stays so, and at the
-// limit it is newer copies that go. A reader thus keeps the generation that it opened, and
-// loses those that came and went after it.
+// limit it is newer copies that go. A reader is charged only for layouts that it has seen, so
+// what others write afterwards costs it nothing.
 
 const (
 	// leeway is what a user may have beyond their quota. It covers the bytes that a program
@@ -112,7 +112,7 @@ func (m *Manager) purposes(d catalog.Dead) (purposes []purpose, known bool) {
 	}
 	for session, h := range m.holds[d.Ino] {
 		p := purpose{uid: h.uid, upload: d.Orphan && session == d.ID.Session}
-		if (p.upload || h.version < d.Version) && !slices.Contains(purposes, p) {
+		if (p.upload || h.covers(d)) && !slices.Contains(purposes, p) {
 			purposes = append(purposes, p)
 		}
 	}

@@ -119,3 +119,18 @@ func TestHeldGenerationsCountAgainstTheirReader(t *testing.T) {
 		t.Error("a generation outlasts its hold")
 	}
 }
+
+func TestAReaderIsNotChargedForGenerationsThatItNeverSaw(t *testing.T) {
+	r := newQuotaRig(t)
+	r.Keep(7, []*wire.Hold{{Ino: r.hers, Uid: ada, Version: 1, Until: 2}})
+	later := replaced(r.hers)
+	later.Born = 2
+	r.offer(later, 300, 0) // more than her allowance
+	seen := replaced(r.hers)
+	seen.Born = 1
+	r.offer(seen, 20, 20)
+
+	r.Keep(7, []*wire.Hold{{Ino: r.hers, Uid: ada, Version: 1, Until: 2}, {Ino: r.hers, Uid: ada, Version: 2, Until: 3}})
+	r.offer(later, 1, 1)
+	r.offer(seen, 1, 1)
+}

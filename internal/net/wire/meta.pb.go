@@ -2409,13 +2409,14 @@ func (x *KeepAlive) GetHolds() []*Hold {
 	return nil
 }
 
-// Hold keeps an inode, and the blobs of its layouts from version on, in being.
+// Hold keeps an inode, and the blobs of its layouts from version up to until, in being.
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Ticket        uint64                 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // as in a Ref; without it the hold is ignored
 	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`        // as in a Caller: whom the old generations and uncommitted uploads count against
+	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`    // the first version that the client has not seen; zero is no limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2474,6 +2475,13 @@ func (x *Hold) GetTicket() uint64 {
 func (x *Hold) GetUid() uint32 {
 	if x != nil {
 		return x.Uid
+	}
+	return 0
+}
+
+func (x *Hold) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
 	}
 	return 0
 }
@@ -4098,12 +4106,13 @@ const file_meta_proto_rawDesc = "" +
 	"TakeInodes\"\x0e\n" +
 	"\fCloseSession\"2\n" +
 	"\tKeepAlive\x12%\n" +
-	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"\\\n" +
+	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"r\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
-	"\x03uid\x18\x04 \x01(\rR\x03uid\"\xf5\x03\n" +
+	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\"\xf5\x03\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +

@@ -79,6 +79,19 @@ func TestACopyThatIsAskedForAndMissingIsReported(t *testing.T) {
 	r.awaitReport(receipt.Copy)
 }
 
+func TestAReportOfDamageDescribesTheCopy(t *testing.T) {
+	r, data := newRig(t, 0), random(small)
+	receipt := r.putInline(data)
+	r.nodes[0].rot(data)
+	r.command(0, &wire.StoreCommand{Verify: []*wire.CopyName{nameIn(receipt)}})
+	r.awaitReport(receipt.Copy)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if report := r.reports[0]; report.Size != receipt.Size || report.Checksum != receipt.Checksum {
+		t.Errorf("the report is %v", report)
+	}
+}
+
 // A diary is a primary that registers a store, and passes on what it is told.
 type diary struct {
 	entries     chan *wire.Upkeep

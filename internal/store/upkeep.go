@@ -141,6 +141,10 @@ func (s *server) reportOwn(ctx context.Context, name disk.Name) bool {
 		return false
 	}
 	report := &wire.ReportCopy{Ino: name.Ino, Blob: idOf(name.Blob), Copy: &wire.Copy{Store: id.store, Serial: name.Serial}}
+	// If the disk cannot say, the report still serves for a copy that the primary knows.
+	if listed, _, _ := s.disk.List(name.Serial-1, name.Serial, 1); len(listed) == 1 && listed[0].Name == name {
+		report.Size, report.Checksum = uint64(listed[0].Size), listed[0].Checksum
+	}
 	_, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Report{Report: report}})
 	return err == nil || wire.KindOf(err) == wire.Invalid || wire.KindOf(err) == wire.NotFound
 }

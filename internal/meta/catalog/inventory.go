@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -187,6 +188,35 @@ func (k *books) discover(s *Store, l *wire.ListedCopy) {
 	} else if !s.GivenUp() { // it can delete nothing, and is compared again when it registers
 		k.bury(s.ID, d)
 	}
+}
+
+// NoteDamage is MarkDamaged on a store's own word, which also enters a copy that is too new
+// for any save or inventory to have told of it. Its receipt is then no longer believed.
+func NoteDamage(tx kv.Txn, report *wire.ReportCopy) error {
+	k := writing(tx)
+	s, unheard := k.unheardOf(report)
+	if !unheard {
+		return cmp.Or(k.close(), MarkDamaged(tx, BlobName{report.GetIno(), IDOf(report.GetBlob())}, report.GetCopy()))
+	}
+	name := &wire.CopyName{Ino: report.Ino, Blob: report.Blob, Serial: report.Copy.Serial}
+	k.discover(s, &wire.ListedCopy{Name: name, Size: report.Size, Checksum: report.Checksum, Damaged: true})
+	return k.close()
+}
+
+// UnheardOf reports whether a store's report describes a copy that the index has yet to reach.
+func UnheardOf(r kv.Reader, report *wire.ReportCopy) (bool, error) {
+	k := reading(r)
+	_, unheard := k.unheardOf(report)
+	return unheard, k.close()
+}
+
+func (k *books) unheardOf(report *wire.ReportCopy) (*Store, bool) {
+	s, serial := k.store(report.GetCopy().GetStore()), report.GetCopy().GetSerial()
+	if s == nil || report.GetSize() == 0 || serial <= s.Compared || serial>>wire.LifeShift != s.Incarnation {
+		return nil, false
+	}
+	_, known := k.entry(s.ID, serial)
+	return s, !known
 }
 
 // MarkLeaving takes a bounded step through a store's index, and tells each blob that

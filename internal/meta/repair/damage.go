@@ -30,12 +30,20 @@ func (s suspect) copy() *wire.Copy { return &wire.Copy{Store: s.store, Serial: s
 // copy of a file written off, so their word only has the copy verified.
 func (r *Repairer) report(ctx context.Context, peer auth.Identity, req *wire.ReportCopy) error {
 	s := suspect{catalog.BlobName{Ino: req.GetIno(), ID: catalog.IDOf(req.GetBlob())}, req.GetCopy().GetStore(), req.GetCopy().GetSerial()}
-	if counted, err := r.countedOn(ctx, s); !counted {
+	store := r.scene.Load().stores[s.store]
+	own := store != nil && peer.Role == auth.RoleStore && peer.Name == store.Name
+	news, err := view(ctx, r, func(rd kv.Reader) (bool, error) {
+		if unheard, err := catalog.UnheardOf(rd, req); err != nil || own && unheard {
+			return err == nil, err
+		}
+		return catalog.HasSoundCopy(rd, s.blob, s.copy())
+	})
+	if !news {
 		return err
 	}
-	if store := r.scene.Load().stores[s.store]; store != nil && peer.Role == auth.RoleStore && peer.Name == store.Name {
+	if own {
 		r.complainOfDamage(store, s)
-		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.MarkDamaged(tx, s.blob, s.copy()) })
+		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.NoteDamage(tx, req) })
 	}
 	r.suspect(s)
 	return nil

@@ -430,3 +430,34 @@ func TestAReceiptIsRefusedOnceItsStoreHasFoundTheCopyDamaged(t *testing.T) {
 		})
 	}
 }
+
+func TestNoSaveCountsACopyOnceItsStoresReportIsAnswered(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.locked(func() { g.holds[file] = 0 })
+		u := g.upload(file, "data", north1, south1)
+		bad := u.Receipts[1]
+		g.locked(func() {
+			h := g.disks[south1].copies[bad.Copy.Serial]
+			h.rotten, h.found = true, true
+		})
+		report := &wire.ReportCopy{Ino: file, Blob: u.Id, Copy: bad.Copy, Size: bad.Size, Checksum: bad.Checksum}
+		for _, from := range []uint32{south2, south1} {
+			if g.debts().DeadCopies != 0 {
+				g.Error("another store was believed")
+			}
+			_, err := g.repairer.Handle(g.Context(), identity(from), &wire.Upkeep{Op: &wire.Upkeep_Report{Report: report}})
+			g.must(err)
+		}
+		if err := g.save(file, u); !errors.Is(err, wire.NeedsCopy) {
+			g.Fatalf("a save with a copy that is known to be damaged: %v", err)
+		}
+		g.locked(func() {
+			u.Receipts[1] = g.put(south2, catalog.BlobName{Ino: file, ID: catalog.IDOf(u.Id)}, []byte("data")).Receipt
+		})
+		g.must(g.save(file, u))
+		g.locked(func() { delete(g.holds, file) })
+		time.Sleep(2 * aWhile)
+		g.wantSafe(file, "data")
+		g.wantCopies(1, 1)
+	})
+}

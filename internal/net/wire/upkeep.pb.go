@@ -586,10 +586,13 @@ func (x *Visitor) GetTokenIssued() int64 {
 // ReportCopy says that a copy is damaged or missing. A store is believed about
 // its own copies; anyone else's report makes the primary ask the store.
 type ReportCopy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Blob          *BlobID                `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
-	Copy          *Copy                  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Blob  *BlobID                `protobuf:"bytes,2,opt,name=blob,proto3" json:"blob,omitempty"`
+	Copy  *Copy                  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
+	// From its own store, if that lists it. No save may have told the primary of it yet.
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum      uint32 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +646,20 @@ func (x *ReportCopy) GetCopy() *Copy {
 		return x.Copy
 	}
 	return nil
+}
+
+func (x *ReportCopy) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ReportCopy) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // ChangeStore is an operator's word about a store. Reply: stores, with that one.
@@ -1152,12 +1169,14 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12!\n" +
-	"\ftoken_issued\x18\x04 \x01(\x03R\vtokenIssued\"j\n" +
+	"\ftoken_issued\x18\x04 \x01(\x03R\vtokenIssued\"\x9a\x01\n" +
 	"\n" +
 	"ReportCopy\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12#\n" +
-	"\x04copy\x18\x03 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\"\xa6\x01\n" +
+	"\x04copy\x18\x03 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xa6\x01\n" +
 	"\vChangeStore\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1d.twinfs.v1.ChangeStore.ActionR\x06action\x12\x14\n" +

@@ -20,3 +20,12 @@ Clients also chose by the position that each server had last told them, which a 
 
 ## What remains
 If the better server stays away, the answers do go backwards, flagged. The promise now names the server, and not the site.
+
+That was judged again, by someone who had not made the change, and it stands. The promise that the system is built to has two parts: reads keep working
+from whichever site is up, and a cut-off site may serve an older generation if it flags it. It does not say how old. A server with an old disk must catch up before it
+answers, with one exception: a whole state that can reach nothing newer serves flagged reads. While the neighbour lives, the lagging server can reach something newer, and
+clients go there. Once it is dead, that is the exception exactly.
+
+Nor can the stronger promise be kept. Let the better server die before the other returns: the confirmed changes are then on no running machine of the site,
+and the survivor cannot know of them. Only two things would prevent it. Option 1 breaks the first part of the promise. Counting a site as up only with both its servers makes
+every save single-site when one server dies. Option 2 would shorten the exposure, and not end it. Those who prefer no answer to an older one have `--stale=refuse`.

@@ -38,6 +38,17 @@ returning site's losses are found sooner: each is a new contract, and is checked
 
 *Make the mount commit what other machines can see, and delete its guesses* was checked separately.
 
+## The reviewer's own changes
+
+A second reviewer, who wrote none of them, read these against the tests as they were before. No limit, wait or seed is eased in any.
+
+| change | outcome |
+|---|---|
+| *Restore the strictness that changed fault tests had lost* | As strict or stricter. The stragglers run both ways, and scenario 5 keeps its 20 rounds and adds 20. The full disk is one byte short again. The fuzzer checks each header that it encodes, but not a frame's, nor the header's sum. The helpers `save` and `fill` now overwrite in place only, as they did at first; overwriting by name is left to the stragglers and scenario 5 |
+| *Have the simulation's upkeep tell blobs that their store is draining* | It changes the stand-in for repair, which now takes a step that the real one takes, in the same condition. The test's faults, seeds and checks are the same. A seed with a drain has more transactions than before, and so another history |
+| `findings` and `found` in repair's rig | Both are zero in every earlier story, whose heartbeats and listings are thus as they were |
+| the check after a restore | `WaitHealthy` could not hold, since a file is lost by design. The wait that replaced it demands a healthy grid with no other file short of a copy, `fsck --verify` must name exactly that file, and the old check follows once it is removed. The load's files are removed unexamined, as they were before. As strict |
+
 ## What it taught
 
 The worst loss was in tests that nobody edited. When a call changes its meaning, look at every fault test that makes it, not only at those that fail.

@@ -1,13 +1,13 @@
 # Space outside quotas
 
 Quotas count what is committed and current. Two kinds of space are kept for a live session and were counted nowhere: its
-uncommitted uploads, and the old generations of files that it *holds* open. A hold keeps every generation from its own on, so
-an open file and a loop of overwrites are enough to fill the stores. All below is reasoned, not measured.
+uncommitted uploads, and the old generations of files that it *holds* open. A hold kept every generation from its own on, so
+an open file and a loop of overwrites were enough to fill the stores. All below is reasoned, not measured.
 
 - *Limit uploads at the stores.* A store never learns which uploads were committed.
 - *Have the sweep spare only so much for each quota.* This bounds uploads, but a program that rewrites an open file many times
   would then lose its work at `close`, and the old generations are as easy a way in.
-- *Hold one generation and not all later ones.* Blobs would need to know when they were born, and a client may have 262,144 holds.
+- *Hold one generation and not all later ones.* Blobs would need to know when they were born, and a client may have 262,144 holds. Put aside at first; see below.
 - *Charge both to the file's quotas.* But dead copies have no size or owner in the catalog, the sum
   is spread over every store's queue, and any reader could then use up a writer's quota.
 - **Count both against the user who has the file open.** Deletion already asks about each copy that it has to leave, so the primary adds those up,
@@ -15,6 +15,20 @@ an open file and a loop of overwrites are enough to fill the stores. All below i
   Waiting would not help either, since only that user's own `close` frees the space.
 
 A hold also needs the file's ticket, so nobody can keep a file that they could not look up.
+
+## A reader pays only for what it has seen
+
+With that alone, a reader was charged for every later generation, and for other writers' abandoned uploads. A writer could use up the allowance, and the
+reader then lost the next part of its own generation to be overwritten. An allowance for each file's owner would not help where many may write one file.
+So blobs do know the layout in which they were born, and a hold names the newest layout that the client has seen as well as the oldest. That is one number more for each
+hold, and none in the record of a file that is written once. A view that moves forward is covered, until its next keep-alive, by the grace period, as a new open is.
+
+## Uploads that are still growing
+
+These are on a store's disk, and in no inventory, for as long as the writer likes. Only their number was limited: 512 of up to 1 GiB, for each person on each store.
+A store knows no quotas, and a shared mount's grant names no user whose quota it could carry. So each store counts the bytes against the person: a sixteenth of its
+capacity, 8 GiB at most, and a quarter for an account. Beyond that the upload is refused, and the client sends it when it is whole, as it did when it found no turn.
+Uploads that claim to be whole are not counted so, since refusing one in mid-stream would only have it sent again. A person has 32 of those.
 
 ## The spool
 

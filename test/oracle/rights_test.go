@@ -150,6 +150,7 @@ func (c *checker) mirrorRights(local, dir string) bool {
 			c.violation("%v", err)
 		}
 	}
+	var trail []string // the last acts
 	for i := 0; i < 300 && !c.stopping.Load(); i++ {
 		a, who, through, from := anyUseOfRights(), person{anyID(), anyID()}, pick(c.mounts()), pick(c.mounts())
 		if rand.N(5) == 0 {
@@ -159,6 +160,9 @@ func (c *checker) mirrorRights(local, dir string) bool {
 		who.become()
 		got, want := a.do(through.Path(dir)), a.do(local+dir)
 		person{}.become()
+		trail = append(trail[max(0, len(trail)-7):], fmt.Sprintf("%s %s, as %v through %s: %v; then read through %s",
+			began.Format("15:04:05.000"), a.name, who, through.Name, got, from.Name))
+		before += "The last acts were\n" + strings.Join(trail, "\n")
 		c.count("acts")
 		c.confirmed(through, began)
 		// Of two reasons to refuse, either may be given.

@@ -67,12 +67,14 @@ One thing is lost: a record from separate machines could be given to two judges,
 
 - The judge of `twinfs check` took an absent file for an empty one, so once an overwrite could show an empty file, it could show none.
 - It excused no refusal for a record that was made without `--site`, whose empty site equalled that of "no site is spared".
-- The outside checks wanted 2,000 changes in a minute, which is a goal of speed, and failed at a load average of 200. Now no call may take
+- The outside checks wanted 2,000 changes in a minute, which is a goal of speed, and failed once at a load average of 200. That was not reproduced: a whole grid on one
+  processor still makes 150 a second. Now no call may take
   a minute, and no minute may pass without a change.
 
 ## What the checks found meanwhile
 
 - A store through a mapping that changed no byte [left the file's time alone](mapped-pages.md).
+- `setxattr` on a directory that its caller could write, but neither list nor search, was refused by the mount's guard against watchers.
 - After a restore, the primary waited ten minutes for the backup's sessions before it freed anything, so `twinfs status` went on counting lost
   files that had been removed. A restore now ends those sessions.
 - With a mount dead for eight seconds, its failed `chmod`s were too many unknowns for the search. A call that begins when its client is known to be

@@ -177,3 +177,22 @@ func (c *checker) mirrorRights(local, dir string) bool {
 	}
 	return true
 }
+
+// The random acts found this once in 27,000.
+func TestWritePermissionAloneAllowsADirectorysAttributesToChange(t *testing.T) {
+	if gridtest.Long(t); os.Geteuid() != 0 {
+		gridtest.Skip(t, "only root can act as several users")
+	}
+	c := newChecker(t)
+	dir := c.Mount(south) + "/d"
+	c.must(errors.Join(os.Chmod(filepath.Dir(c.Dir), 0o755), os.Mkdir(dir, 0), os.Chmod(dir, 0o222)))
+	c.load.Go(func() {
+		runtime.LockOSThread() // and the thread ends with the goroutine
+		person{3001, 3001}.become()
+		defer person{}.become()
+		if err := errors.Join(unix.Setxattr(dir, "user.a", []byte("x"), 0), unix.Removexattr(dir, "user.a")); err != nil {
+			t.Error(err)
+		}
+	})
+	c.load.Wait()
+}

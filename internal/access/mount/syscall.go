@@ -76,6 +76,11 @@ func (c systemCall) letsGo() bool {
 	switch c.number {
 	case unix.SYS_OPENAT:
 		return c.args[2]&unix.O_PATH == 0
+	case unix.SYS_SETXATTR:
+		// Elsewhere, a 32-bit open has the same number.
+		return runtime.GOARCH == "amd64" || c.args[1]>>32 != 0 || c.args[1]&unix.O_PATH == 0
+	case unix.SYS_LSETXATTR, unix.SYS_SETXATTRAT, unix.SYS_REMOVEXATTR, unix.SYS_LREMOVEXATTR, unix.SYS_REMOVEXATTRAT:
+		return true
 	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_STATFS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINKAT,
 		unix.SYS_GETXATTR, unix.SYS_LGETXATTR, unix.SYS_GETXATTRAT, unix.SYS_LISTXATTR, unix.SYS_LLISTXATTR, unix.SYS_LISTXATTRAT,
 		unix.SYS_MKDIRAT, unix.SYS_MKNODAT, unix.SYS_SYMLINKAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2,

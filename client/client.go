@@ -41,6 +41,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth/token/login"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -89,6 +90,8 @@ type Options struct {
 	// MemoryBytes bounds the unsaved data that is kept in memory; more goes to
 	// temporary files. The default is 128 MiB.
 	MemoryBytes int64
+	// Cache keeps contents that have been read. The default is one of the Client's own, of 128 MiB.
+	Cache *Cache
 	// MetadataCacheBytes is the room for names, attributes and listings that are kept under
 	// leases, and so are never out of date. It is for a program that runs for long: one that
 	// is killed can delay others' changes by a second. The default is none.
@@ -96,6 +99,13 @@ type Options struct {
 	// Log hears of failovers and retries. The default is silence.
 	Log *slog.Logger
 }
+
+// A Cache keeps contents in memory, and is never out of date. Clients of any users and grids may
+// share one: each gets from it only what it has been allowed to open.
+type Cache struct{ blocks *blockcache.Cache }
+
+// NewCache returns a Cache of at most so many bytes.
+func NewCache(bytes int64) *Cache { return &Cache{blockcache.New(bytes, nil)} }
 
 // A Client is a connection to a grid, and that grid's root directory.
 type Client struct {
@@ -138,7 +148,7 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 	}
 	c := &Client{
 		grid: dialer.Grid, router: router, meta: router, ids: ids, umask: uint32(o.Umask.Perm()),
-		engine: files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Log: log}),
+		engine: files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Cache: cmp.Or(o.Cache, &Cache{}).blocks, Log: log}),
 		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
 	}
 	c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}

@@ -16,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/procs"
 	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -33,10 +34,13 @@ type mountFlags struct {
 	detach  bool
 	protect bool
 	place   string
+
+	cacheDir               string
+	cacheSize, cacheMemory sizeFlag
 }
 
 func mountCommand(a *app) *cobra.Command {
-	var f mountFlags
+	f := mountFlags{cacheSize: 10 << 30, cacheMemory: files.DefaultCacheBytes}
 	cmd := &cobra.Command{
 		Use:   "mount DIR",
 		Short: "Mount the grid on a directory",
@@ -49,6 +53,9 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")
 	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
+	flags.StringVar(&f.cacheDir, "cache-dir", "", "a local `directory` in which to keep contents that have been read, across restarts")
+	flags.Var(&f.cacheSize, "cache-size", "how much to keep in --cache-dir")
+	flags.Var(&f.cacheMemory, "cache-memory", "how much of what has been read to keep in memory, beside the kernel's pages")
 	flags.StringVar(&f.metrics, "metrics", "", "serve metrics and health checks on `HOST:PORT`")
 	flags.StringVar(&f.options.Name, "name", "", "the `source` that df and mount show (otherwise twinfs:SITE)")
 	flags.BoolVar(&f.options.AllowOther, "allow-other", false, "let other users in; with a user's credential or token, they all act as that user")
@@ -57,7 +64,7 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.BoolVar(&f.options.NoExec, "noexec", false, "refuse to run programs from the mount")
 	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false, "have the kernel check permissions too, by this machine's groups")
 	flags.BoolVar(&f.protect, "protect-sticky", false, "refuse others' files and links in sticky directories, whatever fs.protected_* say")
-	flags.BoolVar(&f.options.PageCache, "page-cache", false, "read through the kernel's page cache: faster for very small reads")
+	flags.BoolVar(&f.options.PageCache, "page-cache", false, "send all reads and writes through the kernel's page cache, as before Linux 6.6")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
 	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
 	flags.MarkHidden("detach")
@@ -75,6 +82,13 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		return err
 	}
 	dialer.Place = f.place
+	var disk *blockcache.Disk
+	if f.cacheDir != "" {
+		if disk, err = blockcache.OpenDisk(f.cacheDir, int64(f.cacheSize), a.log); err != nil {
+			return fmt.Errorf("cannot keep a cache: %w; give each mount a --cache-dir of its own", err)
+		}
+		defer disk.Close()
+	}
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
 	procs.WidenDescriptors()
 	defer procs.Fit(1)()
@@ -106,7 +120,10 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	defer commands.Close()
 	o.Agent = commands.Socket()
-	o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool), Log: a.log})
+	o.Engine = files.New(files.Options{
+		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
+		Cache: blockcache.New(int64(f.cacheMemory), disk), Log: a.log,
+	})
 	defer o.Engine.Close()
 
 	var refresher sync.WaitGroup

@@ -33,6 +33,10 @@ var cacheTests = []twinTest{
 	{"a reader keeps a file that is replaced by a rename", publishedFileStaysWhole},
 	{"a listing hides nothing from an open", listingHidesNothingFromOpen},
 	{"a reader at the end follows a synced file", readerFollowsSyncedFile},
+	{"kept pages follow a close", keptPagesFollowClose},
+	{"a reader of kept pages is brought up to date", keptPagesCatchUp},
+	{"a reader of kept pages sees its own mount's writes", keptPagesFollowWrites},
+	{"a reader of kept pages follows a growing file", keptPagesFollowGrowth},
 	{"state attributes are shown but not listed", stateAttributes},
 }
 

@@ -54,6 +54,7 @@ func TestMounts(t *testing.T) {
 	t.Run("locks", func(t *testing.T) { runEach(t, direct, lockTests) })
 	t.Run("permissions", func(t *testing.T) { runPermissionTests(t, direct) })
 	t.Run("guards", func(t *testing.T) { runGuardTests(t, g) })
+	t.Run("contents are kept", func(t *testing.T) { contentsAreKept(t, g) })
 	t.Run("like a local disk", func(t *testing.T) { compareWithLocalDisk(t, direct) })
 	t.Run("programs", func(t *testing.T) {
 		gridtest.Long(t)

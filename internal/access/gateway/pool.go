@@ -38,6 +38,7 @@ const (
 const (
 	arrivalLimit = 15 * time.Second
 	idleLimit    = time.Minute
+	contentCache = 256 << 20
 )
 
 // An account is what the requests of one user share.
@@ -70,6 +71,7 @@ type pool struct {
 	maxVisitors int
 	admissions  singleflight.Group
 	arrivals    *arrivals
+	contents    *client.Cache // shared by all visitors
 
 	mu       sync.Mutex
 	visitors []*visitor
@@ -77,7 +79,7 @@ type pool struct {
 }
 
 func newPool(dialer *transport.Dialer, maxVisitors int, arrivals *arrivals) *pool {
-	return &pool{dialer: dialer, maxVisitors: maxVisitors, arrivals: arrivals}
+	return &pool{dialer: dialer, maxVisitors: maxVisitors, arrivals: arrivals, contents: client.NewCache(contentCache)}
 }
 
 // Ready implements monitor.Subject. A gateway is of use even at a cut-off site.
@@ -146,7 +148,9 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err := id.CheckExpiry(); err != nil {
 		return err
 	}
-	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{MemoryBytes: clientMemory, MetadataCacheBytes: clientCache, Umask: umask})
+	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{
+		Cache: p.contents, MemoryBytes: clientMemory, MetadataCacheBytes: clientCache, Umask: umask,
+	})
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenO
 		return c.fs.creationStatus(made, err)
 	}
 	n.attr.Store(handle.Attr())
-	c.fs.fillOpen(out, n, handle, in.Flags)
+	c.fillOpen(out, n, handle, in.Flags)
 	return fuse.OK
 }
 

@@ -62,7 +62,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	} else if size := handle.Attr().Size; size > n.size.Load() { // it has grown since the look-up
 		c.growTo(n, size)
 	}
-	fs.fillOpen(out, n, handle, in.Flags)
+	c.fillOpen(out, n, handle, in.Flags)
 	return fuse.OK
 }
 
@@ -74,6 +74,9 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) 
 	}
 	c := fs.begin(cancel, &in.InHeader, patience)
 	defer c.end()
+	if name := f.node.name.Load(); in.Offset == 0 && name != nil {
+		f.ReadingIn(f.node.parent.Load().ref(), *name)
+	}
 	n, err := read(c, in, buf[:in.Size])
 	if err != nil {
 		return nil, fs.status(beyondReach(err, f.Stale()))
@@ -95,12 +98,18 @@ func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 	}
 	n, err := f.ReadAt(c, buf, int64(in.Offset))
 	f.atEnd.Store(n == 0 && err == nil)
+	if f.node.keepers.Load() > 0 { // they share the view, which may just have moved
+		c.dropOldPages(f)
+	}
 	return n, err
 }
 
 // readPages fills the kernel's page cache.
 func (f *openFile) readPages(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 	f.node.paged.Store(true)
+	f.node.filled.Store(true)
+	before := f.Version()
+	defer func() { f.node.kept.filled(before, f.Version()) }()
 	if pages := f.node.pages.Load(); pages != nil {
 		return pages.Read(c, f.Handle, buf, int64(in.Offset))
 	}
@@ -143,6 +152,8 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 		if pages != nil {
 			pages.Wrote(data, int64(in.Offset))
 		}
+	} else {
+		c.dropOverwritten(f.node)
 	}
 	// The kernel leaves O_SYNC to us on a direct write. It is a save, too, that
 	// clears a file's set-ID bits.

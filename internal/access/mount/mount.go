@@ -7,7 +7,8 @@
 //     each step of each path is looked up as the calling user, by a server or in the
 //     router's cache, which is kept current by leases.
 //   - Reads and writes bypass the page cache where the kernel can still map such
-//     files. Pages that do exist are dropped by every open.
+//     files, but for reads of a large file that nobody on the mount is writing. An open
+//     drops the pages that exist, unless they are all of the version that it found.
 //   - A node id is the inode's number, which is never used twice. The exception is
 //     an inode that the kernel must be shown as a new one: see placeTable.
 //   - No change is made, and no file is opened unflagged, on the strength of a
@@ -82,7 +83,7 @@ type Options struct {
 	Protected Protected
 	// DefaultPermissions has the kernel check permissions too, by this machine's groups.
 	DefaultPermissions bool
-	// PageCache sends reads through the kernel's page cache, as they must go on
+	// PageCache sends all reads and writes through the kernel's page cache, as they must go on
 	// kernels before 6.6.
 	PageCache bool
 	// Debug logs every request and reply.

@@ -28,6 +28,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		made.Abandon()
 	}
 	n.plantedFor.set(in.Uid, planted)
+	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
+		n.foundBy(name)
+	}
 	n.trails.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
 }

@@ -16,7 +16,8 @@ type node struct {
 	// attr is the inode as last seen. It supplies the ticket and informs guesses,
 	// and answers a caller only once the inode is gone.
 	attr   atomic.Pointer[wire.Attr]
-	parent atomic.Pointer[node] // the directory in which it was last found; nil for the root
+	parent atomic.Pointer[node]   // the directory in which it was last found; nil for the root
+	name   atomic.Pointer[string] // by which a regular file was last found
 	trails trails
 	made   atomic.Pointer[newFile] // between the two halves of the open that created it
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
@@ -33,6 +34,10 @@ type node struct {
 	pagesAsOf atomic.Uint64 // the view's Moves when they were last dropped
 	size      atomic.Uint64 // as the kernel has it
 
+	kept    keptPages
+	keepers atomic.Int32 // opens that read through kept pages
+	filled  atomic.Bool  // pages have been read since a write last dropped them
+
 	mapping sync.Mutex                  // held to change the next two
 	mappers int                         // opens through which it could be mapped for writing
 	pages   atomic.Pointer[files.Pages] // nil if there are none
@@ -46,6 +51,12 @@ func (n *node) ref() *wire.Ref {
 		}
 	}
 	return a.Ref()
+}
+
+func (n *node) foundBy(name string) {
+	if known := n.name.Load(); known == nil || *known != name {
+		n.name.Store(new(name))
+	}
 }
 
 // nodeTable holds a node from its first look-up until the kernel forgets it.

@@ -18,6 +18,7 @@ type openFile struct {
 	node     *node
 	writable bool
 	mappable bool // for writing, which needs the right to read too
+	keeps    bool // it reads through the pages that the kernel has kept
 
 	atEnd     atomic.Bool   // the last read found nothing
 	locked    atomic.Bool   // a lock has been asked for through it
@@ -64,33 +65,45 @@ func (s *fileSet) list() []*openFile {
 
 // fillOpen hands the kernel an open file.
 //
-// It never sets FOPEN_KEEP_CACHE, so the kernel drops the inode's pages and
+// Without FOPEN_KEEP_CACHE the kernel drops the inode's pages and
 // mappings when the reply arrives, which is after the view has moved. A page
 // being read is locked, and the kernel waits for it and drops it too.
-func (fs *fileSystem) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) {
-	access := kernelFlags & unix.O_ACCMODE
+func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) {
+	fs, access := c.fs, kernelFlags&unix.O_ACCMODE
 	f := &openFile{
 		Handle: handle, node: n, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
 		released: make(chan struct{}),
 	}
-	n.pagesAsOf.Store(handle.Moves())
+	moves := handle.Moves()
+	f.keeps = !f.writable && kernelFlags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && c.keepPages(f)
+	n.pagesAsOf.Store(moves)
 	n.open.add(f)
 	if f.writable {
 		fs.writable.add(f)
+		n.kept.spoil()
 	}
 	if f.mappable {
 		fs.addMapper(n)
 	}
 	out.Fh = fs.files.add(f)
+	switch {
+	case f.keeps:
+		out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	// Through the page cache, an append would be cut at page boundaries and kept at
 	// an offset that is only the kernel's guess.
-	if fs.direct || kernelFlags&unix.O_APPEND != 0 {
+	case fs.direct || kernelFlags&unix.O_APPEND != 0:
 		out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	}
 }
 
 // forgetOpen undoes fillOpen, for a file that has been saved and unlocked.
 func (fs *fileSystem) forgetOpen(f *openFile) {
+	if f.mappable || f.writable && !fs.direct { // pages may hold what it failed to save
+		f.node.kept.spoil()
+	}
+	if f.keeps {
+		f.node.keepers.Add(-1)
+	}
 	f.node.open.remove(f)
 	if f.writable {
 		fs.writable.remove(f)

@@ -3,7 +3,7 @@ package mount
 import "github.com/twinfs/twinfs/internal/net/wire"
 
 // This file keeps the kernel's pages of a file in step with its view. There are pages only
-// if the file is mapped, or the mount reads through the page cache.
+// if the file is mapped, or read through the page cache.
 
 // addMapper counts an open through which the node could be mapped for writing.
 func (fs *fileSystem) addMapper(n *node) {
@@ -57,8 +57,8 @@ func (c *call) growTo(n *node, size uint64) {
 	n.grewTo(size)
 }
 
-// followStat brings a node's mappings up to the generation that stat is about to show.
-// Reads need no such help, since they ask the view.
+// followStat brings a node's pages up to the generation that stat is about to show.
+// Other reads need no such help, since they ask the view.
 func (c *call) followStat(n *node, shown *wire.Attr) error {
 	open := n.open.list()
 	if !n.paged.Load() || len(open) == 0 {
@@ -70,9 +70,9 @@ func (c *call) followStat(n *node, shown *wire.Attr) error {
 			return err
 		}
 	}
-	// Told of a new size, the kernel drops the pages itself. If the mount did, the kernel
+	// Told of a smaller size, the kernel drops the pages itself. If the mount did, the kernel
 	// would take the reply for older than that, and keep the old size.
-	if f.Attr().Size == n.size.Load() {
+	if f.Attr().Size >= n.size.Load() {
 		c.dropOldPages(f)
 	}
 	return nil

@@ -22,7 +22,7 @@
 //   - Memory, spool space and the size of a save are bounded; writers wait.
 //
 // Lock order: view.writing or view.ordering, view.mu (a private view's before a
-// shared one's), log.mu. Engine.mu and the caches' mutexes are taken last. None is held
+// shared one's), log.mu. Engine.mu and the cache's mutex are taken last. None is held
 // while waiting for a server. Pages.mu is, and comes before them all.
 package files
 
@@ -35,6 +35,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/client/files/spool"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
@@ -50,8 +51,12 @@ type Options struct {
 	Spool       func() (spool.File, error) // for unsaved data that outgrows memory; the default is files in os.TempDir
 	MemoryBytes int64                      // of unsaved data, over all files; the default is 128 MiB
 	UserSpool   int64                      // bytes of the spool that one user may fill; the default is DefaultUserSpool
+	Cache       *blockcache.Cache          // of contents; the default is one of its own, of DefaultCacheBytes
 	Log         *slog.Logger
 }
+
+// DefaultCacheBytes is the memory for contents that have been read.
+const DefaultCacheBytes = 128 << 20
 
 // limits bound the unsaved work of one view. Tests shrink them.
 type limits struct {
@@ -72,9 +77,9 @@ type Engine struct {
 	log    *slog.Logger
 	limits limits
 	space  *space
-	ahead  *cache // large blocks, fetched for sequential readers
-	recent *cache // middling blocks, for small reads and interleaved writers' files
-	scraps *cache // small blocks, fetched for sequential readers of randomly written files
+	cache  *blockcache.Cache
+	grid   string // its ID
+	scans  scans
 
 	scratch    func() (spool.File, error) // for the twins of mapped pages
 	dirtyPages atomic.Int64               // bytes that all Pages have yet to merge
@@ -99,9 +104,8 @@ func New(o Options) *Engine {
 		log:    cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		limits: defaultLimits,
 		space:  &space{disk: spool.New(o.Spool), memoryLimit: cmp.Or(o.MemoryBytes, 128<<20)},
-		ahead:  newCache(1<<20, 64<<20),
-		recent: newCache(64<<10, 32<<20),
-		scraps: newCache(4<<10, 8<<20),
+		cache:  cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)),
+		grid:   o.Dialer.Grid.ID,
 		shared: map[uint64]*view{},
 		views:  map[*view]int{},
 	}

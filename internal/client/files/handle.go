@@ -183,6 +183,25 @@ func (h *Handle) Moves() uint64 {
 	return h.view.moves
 }
 
+// A Version tells one state of a file's contents from all others. A history that was given up may
+// have used the generation's number, but not at the same nanosecond.
+type Version struct {
+	Generation, Size uint64
+	Ctime            int64
+}
+
+// Version returns what the handle reads just now. It is zero if that is not a generation
+// which is known to be committed.
+func (h *Handle) Version() Version {
+	v := h.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.saving != nil || v.open != nil || v.base.unsure || v.doubts > h.doubts || h.flags.Stale {
+		return Version{}
+	}
+	return Version{v.base.generation(), v.base.attr.GetSize(), v.base.attr.GetCtime()}
+}
+
 // Close saves the handle's work, drops its locks and releases it, even on failure.
 func (h *Handle) Close(ctx context.Context) error {
 	defer h.Discard()

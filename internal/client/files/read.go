@@ -137,7 +137,7 @@ func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
-	dense := h.view.engine.recent.density(remote)
+	dense := density(remote)
 	for _, x := range remote {
 		group.Go(func() error { return h.fetch(ctx, p[x.off-off:x.end()-off], x, dense(x)) })
 	}
@@ -153,7 +153,7 @@ func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) erro
 			return &lostPiece{x, errFreed}
 		}
 	}
-	err := h.readBlob(ctx, blob, p, x.at, nearby)
+	err := h.source(blob).read(ctx, p, x.at, nearby)
 	if errors.Is(err, wire.Damaged) || errors.Is(err, wire.Unreachable) || errors.Is(err, wire.Unauthorized) {
 		return &lostPiece{x, err}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/twinfs/twinfs/internal/client/blockcache"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -49,29 +50,28 @@ func (s *streak) reached(from, to int64) {
 }
 
 // readAhead starts to fetch what a sequential reader will want next, as far as
-// the caches have room.
+// the cache has room.
 func (h *Handle) readAhead(off, end int64) {
 	from, length := h.streak.advance(off, end)
 	if length == 0 {
 		return
 	}
-	e := h.view.engine
 	pieces, to, gap := h.view.locate(from, length)
 	if gap >= 0 {
 		to = gap // the reader fetches that page when it gets there
 	}
-	dense := e.recent.density(pieces)
+	dense := density(pieces)
 	for _, x := range pieces {
-		c := e.scraps
+		size := blockcache.Small
 		switch {
 		case x.blob == nil || len(x.blob.Inline) > 0:
 			continue
-		case x.length >= e.ahead.blockSize/4:
-			c = e.ahead
-		case x.length >= e.recent.blockSize/4 || dense(x):
-			c = e.recent
+		case x.length >= blockcache.Large/4:
+			size = blockcache.Large
+		case x.length >= blockcache.Medium/4 || dense(x):
+			size = blockcache.Medium
 		}
-		if !h.prefetch(c, x) {
+		if !h.source(x.blob).prefetch(size, x.at, x.length) {
 			to = x.off
 			break
 		}
@@ -79,73 +79,57 @@ func (h *Handle) readAhead(off, end int64) {
 	h.streak.reached(from, max(from, to))
 }
 
-// prefetch reports whether the cache had room for all of the piece.
-func (h *Handle) prefetch(c *cache, x piece) bool {
-	for at := x.at - x.at%c.blockSize; at < x.at+x.length; at += c.blockSize {
-		if h.view.engine.ahead.find(h.access.ref().GetIno(), x.blob, at) == nil && h.load(c, x.blob, at) == nil {
-			return false
+// density returns a test of whether the pieces use enough of one piece's block
+// for all of that to be worth fetching. After random writes they do not: what is
+// near in the blob is far away in the file.
+func density(pieces []piece) func(piece) bool {
+	type block struct {
+		blob   blobKey
+		number int64
+	}
+	blockOf := func(x piece) block { return block{keyOf(x.blob), x.at / blockcache.Medium} }
+	used := map[block]int64{}
+	for _, x := range pieces {
+		if x.blob != nil {
+			used[blockOf(x)] += x.length
 		}
 	}
-	return true
+	return func(x piece) bool {
+		return x.blob != nil && 4*used[blockOf(x)] >= min(blockcache.Medium, int64(x.blob.Size))
+	}
 }
 
-// load returns the block that has an offset, or nil if the cache has no room. A
-// new one is fetched in the background, so that it does not fail for all its
-// readers when the first is interrupted.
-func (h *Handle) load(c *cache, blob *wire.Blob, at int64) *block {
-	e := h.view.engine
-	b, isNew := c.claim(h.access.ref().GetIno(), blob, at)
-	if isNew {
-		e.spawn(func() {
-			if b.data == nil {
-				b.data = make([]byte, b.size)
-			}
-			c.filled(b, h.readStores(e.ctx, blob, b.data, b.key.at))
-		})
-	}
-	return b
+// A source is a blob on the stores, with the right to read it. Only these name blobs to the
+// cache, so nobody gets from there what a server has not let them open.
+type source struct {
+	engine *Engine
+	ino    uint64
+	blob   *wire.Blob
+	grant  func(context.Context) *wire.Grant
 }
 
-// cached returns a block that has an offset, and the cache that it is in.
-func (h *Handle) cached(blob *wire.Blob, at int64) (*cache, *block) {
-	e := h.view.engine
-	for _, c := range [...]*cache{e.ahead, e.recent, e.scraps} {
-		if b := c.find(h.access.ref().GetIno(), blob, at); b != nil {
-			return c, b
-		}
-	}
-	return nil, nil
+func (h *Handle) source(blob *wire.Blob) *source {
+	return &source{h.view.engine, h.access.ref().GetIno(), blob, h.access.fresh}
 }
 
-// readBlob fills p from the caches where they have it, and else from the stores.
-func (h *Handle) readBlob(ctx context.Context, blob *wire.Blob, p []byte, at int64, nearby bool) error {
-	e := h.view.engine
-	// Caching is of no use for a blob that is read whole, or that is here already.
-	small := nearby && int64(len(p)) < e.recent.blockSize && uint64(len(p)) < blob.Size && len(blob.Inline) == 0
-	for len(p) > 0 {
-		c, b := h.cached(blob, at)
-		if b == nil && small {
-			c, b = e.recent, h.load(e.recent, blob, at)
-		}
-		if b == nil {
-			break
-		}
-		if err := await(ctx, b.ready); err != nil {
-			return err
-		}
-		n := b.read(p, at)
-		if n == 0 {
-			break // only the part that is wanted may be readable, or only with this handle's grant
-		}
-		p, at = p[n:], at+int64(n)
-		c.used(b, c == e.scraps || c == e.ahead && at == b.key.at+b.size)
-	}
-	if len(p) == 0 {
-		return nil
-	}
-	return h.readStores(ctx, blob, p, at)
+func (s *source) name() blockcache.Blob { return blockcache.Name(s.engine.grid, s.ino, s.blob) }
+
+// ReadAt implements blockcache.Source.
+func (s *source) ReadAt(ctx context.Context, p []byte, at int64) error {
+	return s.engine.blobs.ReadAt(ctx, s.grant(ctx), s.ino, s.blob, p, at)
 }
 
-func (h *Handle) readStores(ctx context.Context, blob *wire.Blob, p []byte, at int64) error {
-	return h.view.engine.blobs.ReadAt(ctx, h.access.fresh(ctx), h.access.ref().GetIno(), blob, p, at)
+// Go implements blockcache.Source.
+func (s *source) Go(work func(context.Context)) { s.engine.spawn(func() { work(s.engine.ctx) }) }
+
+// read goes through the cache, unless the bytes came with the layout.
+func (s *source) read(ctx context.Context, p []byte, at int64, nearby bool) error {
+	if len(s.blob.Inline) > 0 {
+		return s.engine.blobs.ReadAt(ctx, nil, s.ino, s.blob, p, at)
+	}
+	return s.engine.cache.ReadAt(ctx, s.name(), s, p, at, nearby)
+}
+
+func (s *source) prefetch(blockSize, at, length int64) (hadRoom bool) {
+	return s.engine.cache.Prefetch(s.name(), s, blockSize, at, length)
 }

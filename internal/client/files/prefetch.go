@@ -1,0 +1,186 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A program that reads its way through a directory's small files has the others fetched ahead.
+// Few do so in order of name, so every file is a candidate, starting with those that follow.
+// Each file that is read earns credit, and fetching spends it. That bounds the waste when the
+// guess is wrong. See journal/one-content-cache.md.
+const (
+	firstCredit   = 64 // given with a directory's second file
+	creditPerRead = 4
+	maxCredit     = 256
+	leastBatch    = 16 // a batch waits for this much credit
+	listingCost   = 16
+
+	// maxPrefetch bounds how far ahead of the reader the candidates lie, in bytes.
+	maxPrefetch = 16 << 20
+	// laterPage is how many entries are listed at once, beyond a directory's first page.
+	laterPage = 256
+	// scanIdle ends a scan, and its credit and listing with it.
+	scanIdle = 10 * time.Second
+)
+
+// scans follows the directories that were read in last. Two that share a slot only lose the gain.
+type scans [61]scan
+
+// A scan is one user's reading of small files in one directory.
+type scan struct {
+	mu       sync.Mutex
+	dir      uint64
+	uid      uint32
+	lastFile uint64
+	lastRead time.Time
+	reads    int
+	credit   int
+	more     bool // the last batch left candidates
+	busy     bool // a batch is being started; only it uses page
+
+	page *listed
+}
+
+// listed is a page of a listing, with layouts and grants. It may be out of date, which can only
+// waste a fetch: a reader finds a blob by its own layout.
+type listed struct {
+	after   []byte
+	entries []*wire.Entry
+	last    bool // no page follows
+	afresh  bool // it is not from the router's cache
+}
+
+// ReadingIn says that the file is about to be read, and where it was found.
+func (h *Handle) ReadingIn(dir *wire.Ref, name string) {
+	e, caller := h.view.engine, h.access.caller
+	pieces, end, _ := h.view.locate(0, blockcache.Whole+1)
+	if len(pieces) == 0 || end > blockcache.Whole {
+		return
+	}
+	blob := pieces[0].blob
+	missed := blob != nil && len(blob.Inline) == 0 && !e.cache.Has(h.source(blob).name())
+	s := &e.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(e.scans))]
+	if credit := s.note(dir.GetIno(), caller.GetUid(), h.access.ref().GetIno(), missed); credit > 0 {
+		e.spawn(func() { s.finish(e.prefetchNear(s, caller, dir, []byte(name), credit)) })
+	}
+}
+
+// note counts a read. If a batch is due, it hands over the credit, and finish must follow.
+func (s *scan) note(dir uint64, uid uint32, file uint64, missed bool) (credit int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if s.dir != dir || s.uid != uid || now.Sub(s.lastRead) > scanIdle {
+		if s.busy {
+			return 0
+		}
+		s.dir, s.uid, s.lastFile, s.reads, s.credit, s.more, s.page = dir, uid, 0, 0, 0, false, nil
+	}
+	if s.lastRead = now; file == s.lastFile {
+		return 0
+	}
+	s.lastFile, s.reads, s.credit = file, s.reads+1, min(s.credit+creditPerRead, maxCredit)
+	if s.reads == 2 {
+		s.credit += firstCredit
+	}
+	if s.busy || s.credit < leastBatch || !missed && !s.more {
+		return 0
+	}
+	credit, s.credit, s.busy = s.credit, 0, true
+	return credit
+}
+
+func (s *scan) finish(credit int, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.credit, s.more, s.busy = s.credit+credit, more, false
+}
+
+// prefetchNear starts a batch. It returns the credit that is left, which may be a debt.
+func (e *Engine) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int) (left int, more bool) {
+	if !s.page.serves(name) {
+		credit -= listingCost
+		if s.page = e.listNear(caller, dir, name, s.page == nil); s.page == nil {
+			return credit - maxCredit, false
+		}
+	}
+	next, found := s.page.find(name)
+	if found {
+		next++
+	}
+	started, all := e.Prefetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
+	return credit - started, !all || !s.page.last
+}
+
+func (p *listed) find(name []byte) (int, bool) {
+	return slices.BinarySearchFunc(p.entries, name, func(e *wire.Entry, name []byte) int { return bytes.Compare(e.Name, name) })
+}
+
+// serves reports whether the page has the files that follow a name, and grants that are still good.
+func (p *listed) serves(name []byte) bool {
+	if p == nil || bytes.Compare(name, p.after) < 0 {
+		return false
+	}
+	at, _ := p.find(name)
+	old := time.Now().Add(-renewAfter).Unix() // the clocks may differ, which costs only a listing
+	return (p.last || len(p.entries)-at > laterPage/4) &&
+		(p.afresh || !slices.ContainsFunc(p.entries, func(e *wire.Entry) bool { return e.Grant != nil && e.Grant.Dated < old }))
+}
+
+// listNear returns a page that serves a name, or nil. A directory's first page is often in the
+// router's cache. Others start at the name, where no other listing would, so they are kept out of it.
+func (e *Engine) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFirst bool) *listed {
+	request := func(after []byte, limit uint32) *wire.Request {
+		list := &wire.ReadDir{Dir: dir, After: after, Limit: limit, Attrs: true, Open: true}
+		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
+	}
+	if tryFirst {
+		reply, err := e.router.Do(e.ctx, request(nil, 0))
+		if err != nil {
+			return nil
+		}
+		if first := (&listed{entries: reply.Entries, last: !reply.More}); first.serves(name) {
+			return first
+		}
+	}
+	reply, err := e.router.Start(e.ctx, request(name, laterPage)).Wait(e.ctx)
+	if err != nil {
+		return nil
+	}
+	return &listed{after: name, entries: reply.Entries, last: !reply.More, afresh: true}
+}
+
+// Prefetch starts to fetch the contents of up to so many small files, from entries that have
+// layouts and grants. Those at one store share a message. It reports whether it came to the end.
+func (e *Engine) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
+	var span uint64
+	for _, entry := range entries {
+		if !entry.Grant.GetRead() || entry.Attr.GetSize() > blockcache.Whole {
+			continue
+		}
+		for _, blob := range entry.Layout.GetBlobs() {
+			if len(blob.Inline) > 0 || blob.Size > blockcache.Whole {
+				continue
+			}
+			from := &source{e, entry.Attr.Ino, blob, func(context.Context) *wire.Grant { return entry.Grant }}
+			if span += blob.Size; span > maxPrefetch {
+				return started, false
+			}
+			if e.cache.Has(from.name()) {
+				continue
+			}
+			if started >= limit || !from.prefetch(blockcache.Large, 0, int64(blob.Size)) {
+				return started, false
+			}
+			started++
+		}
+	}
+	return started, true
+}

@@ -17,6 +17,27 @@ type leaseholder struct {
 	*leases.Holder
 }
 
+// paceLease makes a client wait if its account has lately given the table much to do.
+func (s *server) paceLease(c *caller, req *wire.LeaseRequest) error {
+	const (
+		surrenderWork = 1 << 6  // it looks at every recall
+		step          = 1 << 16 // which is within any burst
+	)
+	work := len(req.Released)
+	for _, want := range req.Wanted {
+		work += 1 + len(want.On.GetSubjects())
+	}
+	if req.Surrender {
+		work += surrenderWork
+	}
+	for ; work > 0; work -= step {
+		if err := s.limits.subjects.Wait(c.ctx, c.who, min(work, step)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // handleLease runs on the goroutine that reads the stream, so a client's release of a
 // callback takes effect before the change that it was made for.
 func (s *server) handleLease(c *caller, req *wire.LeaseRequest) {

@@ -186,6 +186,9 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
 		if batch.Lease != nil {
+			if err := s.paceLease(c, batch.Lease); err != nil {
+				return err
+			}
 			s.handleLease(c, batch.Lease)
 		} else if len(batch.Requests) == 0 {
 			c.queue(nil, 0)

@@ -16,6 +16,8 @@ type clientLimits struct {
 	streams *limits.Pool
 	memory  *limits.Pool // the cost of unanswered requests
 	holds   *limits.Rate // listed in long KeepAlives, and then kept in memory
+	// subjects are those that lease requests name. Each takes a lock that every change needs.
+	subjects *limits.Rate
 
 	// turns are requests being worked on outside the sequencer.
 	turns *limits.Pool
@@ -30,9 +32,10 @@ func newClientLimits() clientLimits {
 	}
 	turns := int64(max(2, procs.Most()/2))
 	return clientLimits{
-		streams: limits.NewPool(0, byStream(1024, 16384)),
-		memory:  limits.NewPool(0, byStream(256<<20, 2<<30)),
-		holds:   limits.NewRate(4*time.Second, byStream(1<<17, 1<<19)),
+		streams:  limits.NewPool(0, byStream(1024, 16384)),
+		memory:   limits.NewPool(0, byStream(256<<20, 2<<30)),
+		holds:    limits.NewRate(4*time.Second, byStream(1<<17, 1<<19)),
+		subjects: limits.NewRate(4*time.Second, byStream(1<<17, 1<<20)),
 		turns: limits.NewPool(0, limits.ByRole(map[auth.Role]limits.Limit{
 			auth.RoleUser: {Person: turns, Account: 2 * turns}, auth.RoleCentre: {Person: turns, Account: 4 * turns},
 		})),

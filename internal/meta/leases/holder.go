@@ -16,6 +16,10 @@ const (
 	idleAfter = time.Minute
 	// clearedInTick bounds the callbacks that one Tick clears away.
 	clearedInTick = 20_000
+	// maxUnread bounds the verdicts that wait in one outbox. Each counts for the
+	// subjects that it is on, and for verdictWeight more.
+	maxUnread     = 1 << 17
+	verdictWeight = 8
 )
 
 type holderID uint32
@@ -48,6 +52,7 @@ type Holder struct {
 	barredUntil            time.Duration
 
 	outbox  *wire.LeaseReply
+	unread  int         // see maxUnread
 	hasMail atomic.Bool // spares Outbox the table's lock
 }
 
@@ -113,7 +118,7 @@ func (t *Table[C]) Leave(h *Holder) {
 	h.state, t.departed = departed, append(t.departed, h)
 }
 
-func (t *Table[C]) surrender(h *Holder) {
+func (t *Table[C]) surrender(now time.Duration, h *Holder) {
 	if h.state == revoked {
 		h.state = serving
 	}
@@ -123,7 +128,7 @@ func (t *Table[C]) surrender(h *Holder) {
 			t.forget(h, s)
 		}
 	}
-	t.endRecalls(func(r *recall) bool { return r.holder == h && !r.subject.IsHold() })
+	t.endRecalls(t.answeredBy(now, h))
 }
 
 func (t *Table[C]) clearDeparted(now time.Duration) {

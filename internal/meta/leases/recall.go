@@ -87,9 +87,19 @@ func (t *Table[C]) recall(now time.Duration, s wire.Subject) {
 }
 
 func (t *Table[C]) await(now time.Duration, r *recall) {
-	if now < r.deadline {
+	if !t.expired(now, r) {
 		t.recalls[r.subject] = append(t.recalls[r.subject], r)
 	}
+}
+
+// expired reports whether a recall's time is up. A directory's holder may have sent its files
+// in time, and had them put aside for a third client's sake. The hold outlasts that wait.
+func (t *Table[C]) expired(now time.Duration, r *recall) bool {
+	deadline := r.deadline
+	if r.subject.IsHold() && t.queued[r.subject.HeldEntries()] > 0 {
+		deadline += wire.CacheLease
+	}
+	return now >= deadline
 }
 
 // release is a client's word that it has stopped using a callback. A hold is ended by a
@@ -99,12 +109,18 @@ func (t *Table[C]) release(now time.Duration, h *Holder, s wire.Subject) {
 		return
 	}
 	t.forget(h, s)
-	t.endRecallsOf(s, func(r *recall) bool {
-		if r.holder == h && now-r.sent > promptAnswer {
+	t.endRecallsOf(s, t.answeredBy(now, h))
+}
+
+// answeredBy picks the recalls that a client's word ends, and notes those that it comes late for.
+func (t *Table[C]) answeredBy(now time.Duration, h *Holder) func(*recall) bool {
+	return func(r *recall) bool {
+		answered := r.holder == h && !r.subject.IsHold()
+		if answered && now-r.sent > promptAnswer {
 			t.late(now, h)
 		}
-		return r.holder == h
-	})
+		return answered
+	}
 }
 
 // Vacate says that a directory's holder has committed its files, and ended the hold.
@@ -127,11 +143,12 @@ func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 
 func (t *Table[C]) expireRecalls(now time.Duration) {
 	t.endRecalls(func(r *recall) bool {
+		expired := t.expired(now, r)
 		// A lease that was nearly over gave its holder no time to answer.
-		if now >= r.deadline && r.holder != nil && r.deadline-r.sent >= wire.CacheLease/2 {
+		if expired && r.holder != nil && r.deadline-r.sent >= wire.CacheLease/2 {
 			t.late(now, r.holder)
 		}
-		return now >= r.deadline
+		return expired
 	})
 }
 

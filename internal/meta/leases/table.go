@@ -85,30 +85,46 @@ func New[C any](now time.Duration, c Config) *Table[C] {
 
 // Handle acts on a client's request, whose seals the caller has checked. The primary's own
 // lease holds until writeLeaseEnd.
+//
+// The lock is taken for each step, since a request can be long and every change needs it.
 func (t *Table[C]) Handle(now, writeLeaseEnd time.Duration, h *Holder, req *wire.LeaseRequest) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	step := func(do func()) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		do()
+	}
 	if req.Surrender {
-		t.surrender(h)
+		step(func() { t.surrender(now, h) })
 	}
 	for _, s := range req.Released {
-		t.release(now, h, wire.Subject(s))
+		step(func() { t.release(now, h, wire.Subject(s)) })
 	}
 	for _, want := range req.Wanted {
-		verdict := &wire.CallbackReply{Id: want.Id}
-		for _, s := range want.On.GetSubjects() {
-			if t.mayGrant(now, h, wire.Subject(s), want.On.AsOf) {
-				t.grant(h, wire.Subject(s))
-			} else {
-				t.stats.Refused++
-				verdict.Refused = append(verdict.Refused, s)
-			}
-		}
-		h.say().Verdicts = append(h.say().Verdicts, verdict)
+		step(func() { t.judge(now, h, want) })
 	}
 	if req.Renewal != 0 {
-		t.renew(now, writeLeaseEnd, h, req.Renewal)
+		step(func() { t.renew(now, writeLeaseEnd, h, req.Renewal) })
 	}
+}
+
+// judge answers a request for callbacks. A client that asks much faster than it reads is told
+// to start again instead, and so forgets that it asked.
+func (t *Table[C]) judge(now time.Duration, h *Holder, want *wire.CallbackRequest) {
+	if h.unread+verdictWeight+len(want.On.GetSubjects()) > maxUnread {
+		h.revoke()
+		return
+	}
+	verdict := &wire.CallbackReply{Id: want.Id}
+	for _, s := range want.On.GetSubjects() {
+		if t.mayGrant(now, h, wire.Subject(s), want.On.AsOf) {
+			t.grant(h, wire.Subject(s))
+		} else {
+			t.stats.Refused++
+			verdict.Refused = append(verdict.Refused, s)
+		}
+	}
+	h.say().Verdicts = append(h.say().Verdicts, verdict)
+	h.unread += verdictWeight + len(want.On.GetSubjects())
 }
 
 func (t *Table[C]) mayGrant(now time.Duration, h *Holder, s wire.Subject, asOf *wire.Position) bool {
@@ -158,7 +174,7 @@ func (t *Table[C]) Outbox(h *Holder) *wire.LeaseReply {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	reply := h.outbox
-	h.outbox = nil
+	h.outbox, h.unread = nil, 0
 	h.hasMail.Store(false)
 	reply.Epoch = t.Epoch
 	return reply

@@ -184,6 +184,52 @@ func TestANewPrimaryHonoursAHoldForATerm(t *testing.T) {
 	s.resumes("end")
 }
 
+func TestAHoldOutlastsAThirdPartysDelayOfItsFiles(t *testing.T) {
+	for _, lookAfter := range []time.Duration{0, wire.CacheLease * 3 / 4} {
+		s := newStory(t)
+		ada, frozen := s.mount("ada"), s.mount("bob")
+		s.caches(ada, holdA)
+		s.wait(wire.CacheLease * 9 / 10)
+		s.caches(frozen, dirA) // by finding a file there
+		s.want("a file whose open has returned", s.admits("create", dirA), false)
+		s.wait(lookAfter)
+		s.want("another's look", s.admits("end", holdA), false)
+		s.wait(wire.CacheLease*9/10 - lookAfter)
+		s.resumes()
+		s.wait(wire.CacheLease / 10)
+		s.resumes("create")
+		s.wait(10 * time.Millisecond)
+		s.resumes("end")
+	}
+}
+
+func TestALateSurrenderIsALateAnswer(t *testing.T) {
+	s := newStory(t)
+	mallory := s.mount("mallory")
+	s.caches(mallory, dirA)
+	s.admits("save", dirA)
+	s.wait(wire.CacheLease * 9 / 10)
+	s.say(mallory, &wire.LeaseRequest{Surrender: true})
+	s.resumes("save")
+	s.want("granted", s.caches(mallory, dirB), false)
+}
+
+func TestAClientThatReadsNothingCostsLittleMemory(t *testing.T) {
+	for _, subjects := range []int{0, 1000} {
+		s := newStory(t)
+		mallory := s.mount("mallory")
+		want := &wire.CallbackRequest{Id: 1, On: &wire.Dependencies{Subjects: make([]uint64, subjects)}}
+		for range 1_000_000 / max(subjects, 1) {
+			s.table.Handle(s.now, s.now, mallory, &wire.LeaseRequest{Surrender: true, Wanted: []*wire.CallbackRequest{want}})
+		}
+		if unread := s.table.Outbox(mallory); unread.SizeVT() > 2<<20 || !unread.Revoked {
+			t.Errorf("%d bytes waited for it; revoked: %v", unread.SizeVT(), unread.Revoked)
+		}
+		s.say(mallory, &wire.LeaseRequest{Surrender: true})
+		s.want("granted once it reads", s.caches(mallory, dirA), true)
+	}
+}
+
 // Ten thousand mounts with a thousand directories each, a tenth of which all of them share.
 func BenchmarkTenThousandMounts(b *testing.B) {
 	for b.Loop() {

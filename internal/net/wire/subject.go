@@ -45,5 +45,8 @@ func AccountSubject(key []byte) Subject {
 // IsHold reports whether the subject is a HoldSubject.
 func (s Subject) IsHold() bool { return s&(1<<kindBits-1) == holdSubject }
 
+// HeldEntries returns the EntriesSubject of the directory that a HoldSubject is for.
+func (s Subject) HeldEntries() Subject { return EntriesSubject(uint64(s >> kindBits)) }
+
 // IsEntries reports whether the subject is an EntriesSubject.
 func (s Subject) IsEntries() bool { return s&(1<<kindBits-1) == entriesSubject }

@@ -60,7 +60,10 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 			return fs.creationStatus(made, err)
 		}
 	}
-	fs.fillEntry(out, dir, name, attr, false).made.Store(made)
+	n := fs.fillEntry(out, dir, name, attr, false)
+	if made.call.number != unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
+		n.made.Store(made)
+	}
 	return fuse.OK
 }
 
@@ -146,7 +149,8 @@ func (r *retries) end(thread uint32) bool {
 // has the name, having reserved it if it is free. If that fails, the creation will too.
 func (c *call) lookUpAgain(dir *node, name string, found *wire.Attr) *wire.Attr {
 	in := c.systemCall()
-	if flags, _ := in.openFlags(); flags&unix.O_CREAT == 0 && in.letsGo() {
+	flags, opens := in.openFlags()
+	if flags&unix.O_CREAT == 0 && in.letsGo() {
 		c.fs.retries.end(c.from.Pid) // it has gone on to another call
 		return found
 	}
@@ -157,6 +161,8 @@ func (c *call) lookUpAgain(dir *node, name string, found *wire.Attr) *wire.Attr 
 	switch kind := found.GetMode() & unix.S_IFMT; {
 	case kind == unix.S_IFLNK:
 		c.fs.retries.begin(c.from.Pid, "")
+	case kind == unix.S_IFREG && opens:
+		// The OPEN ends it. If the kernel knew the name for another file it first asks once more.
 	case found != nil && kind != unix.S_IFDIR:
 		c.fs.retries.end(c.from.Pid)
 	}

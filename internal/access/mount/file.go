@@ -34,6 +34,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if made != nil {
 		return c.openMade(n, made, in, out)
 	}
+	fs.retries.end(in.Pid)
 	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
 		return fs.status(wire.AccessDenied)
 	}

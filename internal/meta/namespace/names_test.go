@@ -241,6 +241,7 @@ func TestAReservedNameIsKeptFromOtherSessions(t *testing.T) {
 	rival.refused(wire.Reserved, rival.createOf("d/f", typeFIFO))
 	rival.refused(wire.Reserved, rival.createOf("d/f", 0o644))
 	rival.refused(wire.Reserved, moveTo("f"))
+	rival.refused(wire.Reserved, &wire.Reserve{Dir: rival.ref("d"), Name: []byte("f")}) // or each would stop the other
 	rival.create("d/other", typeFIFO)
 	file := c.create("d/f", 0o644).Attr
 	equal(t, "what has a taken name", c.ok(reserve("f")).Attr.Ino, file.Ino)

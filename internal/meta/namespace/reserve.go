@@ -46,24 +46,22 @@ func (c *call) reserve(op *wire.Reserve) (result, error) {
 	if !a.present { // a reservation does not change the directory's times
 		a.revision = p.dir.revision - 1
 	}
-	c.dropReservations(&a, p.name)
+	if err := c.takeReserved(&a, p.name); err != nil {
+		return result{}, err
+	}
 	a.reserved = append(a.reserved[max(len(a.reserved)+1-maxReservations, 0):], reservation{p.name, c.session, c.env.Now})
 	a.store(c.tx, p.dir.ino)
 	return result{}, nil
 }
 
-// takeReserved lets the caller use a name, unless that is kept for another session.
+// takeReserved lets the caller use a name, unless that is kept for another session. It
+// drops the reservations that are over, and the caller's own of the name.
 func (c *call) takeReserved(a *activity, name []byte) error {
-	c.dropReservations(a, name)
+	a.reserved = slices.DeleteFunc(a.reserved, func(r reservation) bool {
+		return r.over(c.env.Now) || r.session == c.session && bytes.Equal(r.name, name)
+	})
 	if slices.ContainsFunc(a.reserved, func(r reservation) bool { return bytes.Equal(r.name, name) }) {
 		return wire.Reserved
 	}
 	return nil
-}
-
-// dropReservations drops those that are over, and the caller's own of a name.
-func (c *call) dropReservations(a *activity, name []byte) {
-	a.reserved = slices.DeleteFunc(a.reserved, func(r reservation) bool {
-		return r.over(c.env.Now) || r.session == c.session && bytes.Equal(r.name, name)
-	})
 }

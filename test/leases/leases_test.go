@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"slices"
 	"sync"
 	"syscall"
@@ -274,5 +275,50 @@ func TestMountsThatRaceForNames(t *testing.T) {
 	}
 	for n := range names {
 		g.reads(fmt.Sprint(g.north, "/log", n), "xxxxxx")
+	}
+}
+
+// The kernel tries an open only twice, and each mount takes the name from the others all the time.
+func TestAPlainOpenOutlastsAnyChurnOfItsName(t *testing.T) {
+	g := start(t, "--mounts=2")
+	var racers sync.WaitGroup
+	for _, mount := range []string{"northgate", "northgate-2", "southmere", "southmere-2"} {
+		for range 2 {
+			racers.Go(func() {
+				path := g.Mount(mount) + "/dir/churn"
+				for range 30 {
+					f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
+					if err != nil {
+						t.Error(err)
+						return
+					}
+					f.Close()
+					os.Remove(path)
+				}
+			})
+		}
+	}
+	racers.Wait()
+}
+
+// The change waits for a frozen mount's lease, and the unlock has no such reason to.
+func TestAKilledProgramsChangeComesBeforeItsUnlock(t *testing.T) {
+	gridtest.Need(t, "flock", "timeout")
+	g := start(t, "--mounts=2")
+	lock, other := g.Mount(gridtest.North)+"/lock", g.Mount("northgate-2")
+	g.save(lock, "")
+	g.warmSouth()
+	g.Pause(southMount)
+	defer g.Resume(southMount)
+	exec.Command("timeout", "-s", "KILL", "0.2", "flock", "--no-fork", lock, "rm", g.north+"/f").Run()
+
+	next, err := os.Open(other + "/lock")
+	g.must(err)
+	defer next.Close()
+	g.must(syscall.Flock(int(next.Fd()), syscall.LOCK_EX))
+	_, underLock := os.Stat(other + "/dir/f")
+	g.save(other+"/dir/later", "") // which waits behind the removal
+	if _, after := os.Stat(other + "/dir/f"); underLock == nil && after != nil {
+		t.Error("the file was removed when the lock was already another's")
 	}
 }

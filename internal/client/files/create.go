@@ -190,6 +190,7 @@ func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
 	if !isClosed(c.done) {
 		c.Hasten()
 		if err := await(ctx, c.done); err != nil {
+			c.engine.router.Abandon(c.caller, c.done)
 			return nil, err
 		}
 	}

@@ -321,6 +321,7 @@ func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-cha
 		} else {
 			v.awaitSaving(e.ctx)
 		}
+		e.router.AwaitAbandoned(e.ctx, h.access.caller)
 		err := h.sendUnlock(held, l, false)
 		result <- cmp.Or(saveErr, err)
 		for retryable(err) && wait.Sleep(e.ctx, time.Second) {

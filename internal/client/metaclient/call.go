@@ -49,6 +49,7 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 	defer r.mu.Unlock()
 	if !c.finished {
 		if c.mayHaveHappened() {
+			r.abandon(c.req.Caller, c.done)
 			return nil, wire.Errorf(wire.Unknown, "stopped waiting for a change in flight: %v", ctx.Err())
 		}
 		r.finish(c, nil, gaveUp(ctx))

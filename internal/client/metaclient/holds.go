@@ -115,6 +115,14 @@ func (t *holds) add(create *wire.Create, f NewFile) {
 		t.byName[dir] = map[string]NewFile{}
 	}
 	t.byName[dir][string(create.Name)], t.byIno[create.Ino] = f, f
+	t.take(dir, create.Name)
+}
+
+// take keeps a directory's hold, if there is one, from showing a name as free.
+func (t *holds) take(dir uint64, name []byte) {
+	if h := t.dirs[dir]; h != nil && h.state != holdFree {
+		h.take(name)
+	}
 }
 
 // Defer returns the attributes, but for the number and times, that a plain create would give
@@ -129,7 +137,6 @@ func (r *Router) Defer(caller *wire.Caller, create *wire.Create, f NewFile) *wir
 	}
 	example := h.examples[permissions{create.Mode, create.Umask}]
 	if example != nil {
-		h.take(create.Name)
 		h.used, t.deferred[f] = time.Now(), true
 		t.add(create, f)
 	}
@@ -228,6 +235,9 @@ func (r *Router) considerHold(session *Session, caller *wire.Caller, create *wir
 			h.take(name)
 		}
 	}
+	for name := range t.byName[dir] { // some of which have yet to be queued
+		h.take([]byte(name))
+	}
 	r.cache.Use(leaseclock.Now()) // the primary gives holds only to clients that it knows to cache
 	return h, nil, true
 }
@@ -257,9 +267,7 @@ func (t *holds) changing(req *wire.Request) {
 	if dir, name := nameGiven(req); dir != 0 {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if h := t.dirs[dir]; h != nil && h.state != holdFree {
-			h.take(name)
-		}
+		t.take(dir, name)
 	}
 }
 
@@ -418,7 +426,7 @@ func (r *Router) startEnding(h *hold) {
 	h.state = holdEnding
 	h.claim.Release()
 	files := t.deferredIn(h.dir.Ino)
-	end := &wire.Request{Caller: h.caller, Op: &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: h.dir}}}
+	end := &wire.Request{Caller: h.caller, Op: &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: h.dir, Vacate: true}}}
 	r.workers.Go(func() {
 		err := commit(r.ctx, files)
 		if err == nil {

@@ -8,7 +8,8 @@
 // Invariants:
 //   - Changes reach a primary in the order of their ids, all on one stream. When
 //     they must move, that stream is ended and all are sent again in order. The
-//     primary keeps that order for each caller, but lets one caller pass another.
+//     primary keeps that order for each caller, but lets one caller pass another. It also
+//     lets a change pass one that waits for a recall, unless both touch one subject.
 //   - A change that has been sent keeps its place until it has an outcome, even
 //     if its caller leaves. When the Router gives one up, it gives up every
 //     earlier one too, so the floor of later changes fences its stragglers.
@@ -131,6 +132,8 @@ type Router struct {
 	secrets  map[uint64]uint64 // of the sessions that may still be alive
 	holds    func() []*wire.Hold
 
+	abandoned []abandonedChange
+
 	question      lockQuestion // the newest
 	releaseClosed func(context.Context)
 }
@@ -242,7 +245,7 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	return reply, err
 }
 
-// Start queues a request. One caller's changes take effect in the order that they were
+// Start queues a request. One caller's changes reach the primary in the order that they were
 // started. It blocks only to open a session, or while too many are in flight.
 func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
 	c := r.newCall(req)

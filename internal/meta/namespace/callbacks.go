@@ -156,7 +156,7 @@ func (c *call) touchedBy(touched []wire.Subject, before kv.Reader, key, value []
 	}
 	if old.isDir() && value != nil {
 		if now, err := decodeInode(old.ino, value); err == nil && now.heldBy != old.heldBy {
-			if old.heldBy != 0 && old.heldBy != c.session {
+			if old.heldBy != 0 && !c.vacating {
 				touched = append(touched, wire.HoldSubject(old.ino))
 			}
 			if now.heldBy = old.heldBy; bytes.Equal(now.encode(), was) {

@@ -23,6 +23,8 @@ type grid struct {
 	keys *kv.Memory
 	env  catalog.Env
 	root *client
+
+	callbacks Callbacks // nil unless clients may cache
 }
 
 func newGrid(t testing.TB) *grid {
@@ -170,13 +172,16 @@ var wrappers = []any{
 	&wire.Request_Rename{}, &wire.Request_SetAttr{}, &wire.Request_SetXattr{}, &wire.Request_Save{},
 	&wire.Request_SetLock{}, &wire.Request_AccountChange{}, &wire.Request_KeepAlive{},
 	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},
-	&wire.Request_Reserve{},
+	&wire.Request_Reserve{}, &wire.Request_EndHold{},
 }
 
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {
 	c.Helper()
 	c.env.Now += 1000
-	env := Env{Env: c.env, Peer: c.peer}
+	env := Env{Env: c.env, Peer: c.peer, Callbacks: c.callbacks}
+	if c.callbacks != nil {
+		env.Committed.Epoch = 1
+	}
 	var reply *wire.Reply
 	switch req.Class() {
 	case wire.Read:

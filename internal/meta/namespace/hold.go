@@ -39,7 +39,7 @@ func (c *call) hold(dir *inode) error {
 		return nil
 	}
 	a, err := loadActivity(c.r.Get, dir.ino)
-	if err != nil {
+	if err != nil || len(a.reserved) > 0 { // a holder would take a reserved name for free
 		return err
 	}
 	if dir.heldBy == 0 {
@@ -68,7 +68,9 @@ func (c *call) endHold(op *wire.EndHold) error {
 	if err != nil || dir.heldBy == 0 {
 		return err
 	}
-	if dir.heldBy == c.session && c.env.Callbacks != nil {
+	// The session may have got the hold after it set out to end another's, and be using it.
+	c.vacating = op.Vacate && dir.heldBy == c.session
+	if c.vacating && c.env.Callbacks != nil {
 		c.env.Callbacks.Vacate(dir.ino)
 	}
 	dir.heldBy = 0

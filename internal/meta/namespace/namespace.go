@@ -115,6 +115,7 @@ type call struct {
 	unlocking bool // the session is in the state SessionUnlocking
 
 	ignoreHolds bool
+	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached
 }
 

@@ -2652,10 +2652,11 @@ func (x *Create) GetHold() bool {
 
 // EndHold ends the hold on a directory. While a session has one, it may answer plain creates
 // there before they are committed. Whatever could notice that is refused with Held, and the
-// directory in attr. From any other session, this waits for the holder to commit them.
+// directory in attr. This waits for the holder to commit them.
 type EndHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Vacate        bool                   `protobuf:"varint,2,opt,name=vacate,proto3" json:"vacate,omitempty"` // if the hold is this session's, it has committed its files, and will make no more
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2695,6 +2696,13 @@ func (x *EndHold) GetDir() *Ref {
 		return x.Dir
 	}
 	return nil
+}
+
+func (x *EndHold) GetVacate() bool {
+	if x != nil {
+		return x.Vacate
+	}
+	return false
 }
 
 // Reserve keeps a free name from other sessions, for a few seconds or until this
@@ -4134,9 +4142,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
 	"\n" +
-	"\x06UNLINK\x10\x02J\x04\bF\x10GJ\x04\b\x14\x10\x15\"+\n" +
+	"\x06UNLINK\x10\x02J\x04\bF\x10GJ\x04\b\x14\x10\x15\"C\n" +
 	"\aEndHold\x12 \n" +
-	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\"?\n" +
+	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x16\n" +
+	"\x06vacate\x18\x02 \x01(\bR\x06vacate\"?\n" +
 	"\aReserve\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\"`\n" +

@@ -930,6 +930,7 @@ func (m *EndHold) CloneVT() *EndHold {
 	}
 	r := new(EndHold)
 	r.Dir = m.Dir.CloneVT()
+	r.Vacate = m.Vacate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3130,6 +3131,9 @@ func (this *EndHold) EqualVT(that *EndHold) bool {
 		return false
 	}
 	if !this.Dir.EqualVT(that.Dir) {
+		return false
+	}
+	if this.Vacate != that.Vacate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6451,6 +6455,16 @@ func (m *EndHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Vacate {
+		i--
+		if m.Vacate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Dir != nil {
 		size, err := m.Dir.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8765,6 +8779,9 @@ func (m *EndHold) SizeVT() (n int) {
 	if m.Dir != nil {
 		l = m.Dir.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Vacate {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14984,6 +15001,26 @@ func (m *EndHold) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vacate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,42 +98,59 @@ func (fs *fileSystem) creationStatus(made *newFile, err error) fuse.Status {
 	default:
 		return fs.dirStatus(err)
 	}
-	fs.retries.begin(made.thread, made.name)
+	fs.retries.begin(made.thread, made.name, retryLife)
 	return fuse.Status(unix.ESTALE)
 }
 
-// retryLife bounds the time that the kernel takes to follow a path again, which may include a failover.
-const retryLife = 10 * time.Second
+const (
+	// retryLife bounds the time that the kernel takes to follow a path again, which may include a failover.
+	retryLife = 10 * time.Second
+	// briefRetryLife is for a try that may end unnoticed, after which it would reserve the name in vain.
+	briefRetryLife = 2 * time.Second
+)
 
 // retries has the threads whose creating call is starting again. The kernel gives a call
 // only that one more try, so it must not lose a second race: if it finds the name free,
 // that is reserved for it.
+//
+// Threads outside the mount's process namespace all have the number zero. Their tries are kept
+// by name, and end only with time, or one thread would end another's.
 type retries struct {
 	mu       sync.Mutex
 	byThread map[uint32]retry
+	unseen   map[string]time.Time
 }
 
 type retry struct {
 	name  string // empty once that has turned out to be a symbolic link, which may lead anywhere
-	since time.Time
+	until time.Time
 }
 
-func (r *retries) begin(thread uint32, name string) {
+func (r *retries) begin(thread uint32, name string, life time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	maps.DeleteFunc(r.byThread, func(_ uint32, old retry) bool { return time.Since(old.since) > retryLife })
+	maps.DeleteFunc(r.byThread, func(_ uint32, old retry) bool { return time.Now().After(old.until) })
+	maps.DeleteFunc(r.unseen, func(_ string, since time.Time) bool { return time.Since(since) > briefRetryLife })
 	if r.byThread == nil {
-		r.byThread = map[uint32]retry{}
+		r.byThread, r.unseen = map[uint32]retry{}, map[string]time.Time{}
 	}
-	r.byThread[thread] = retry{name, time.Now()}
+	switch {
+	case thread != 0:
+		r.byThread[thread] = retry{name, time.Now().Add(life)}
+	case name != "":
+		r.unseen[name] = time.Now()
+	}
 }
 
 // seeks reports whether a thread's call may end at a name.
 func (r *retries) seeks(thread uint32, name string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if thread == 0 {
+		return time.Since(r.unseen[name]) <= briefRetryLife
+	}
 	try, ok := r.byThread[thread]
-	return ok && time.Since(try.since) <= retryLife && (try.name == name || try.name == "")
+	return ok && time.Now().Before(try.until) && (try.name == name || try.name == "")
 }
 
 // end reports whether the thread's call was a second try.
@@ -149,20 +166,21 @@ func (r *retries) end(thread uint32) bool {
 // has the name, having reserved it if it is free. If that fails, the creation will too.
 func (c *call) lookUpAgain(dir *node, name string, found *wire.Attr) *wire.Attr {
 	in := c.systemCall()
-	flags, opens := in.openFlags()
-	if flags&unix.O_CREAT == 0 && in.letsGo() {
+	if flags, _ := in.openFlags(); flags&unix.O_CREAT == 0 && in.letsGo() {
 		c.fs.retries.end(c.from.Pid) // it has gone on to another call
 		return found
 	}
 	if found == nil {
-		reply, _ := c.ask(dir, &wire.Request{Op: &wire.Request_Reserve{Reserve: &wire.Reserve{Dir: dir.ref(), Name: []byte(name)}}})
+		reserve := &wire.Reserve{Dir: dir.ref(), Name: []byte(name), Brief: in == unknownCall}
+		reply, _ := c.ask(dir, &wire.Request{Op: &wire.Request_Reserve{Reserve: reserve}})
 		found = reply.GetAttr()
 	}
 	switch kind := found.GetMode() & unix.S_IFMT; {
 	case kind == unix.S_IFLNK:
-		c.fs.retries.begin(c.from.Pid, "")
-	case kind == unix.S_IFREG && opens:
-		// The OPEN ends it. If the kernel knew the name for another file it first asks once more.
+		c.fs.retries.begin(c.from.Pid, "", retryLife)
+	case kind == unix.S_IFREG && c.from.Pid != 0:
+		// The OPEN ends it, but if the kernel knew the name for another file it first asks once more.
+		c.fs.retries.begin(c.from.Pid, name, briefRetryLife)
 	case found != nil && kind != unix.S_IFDIR:
 		c.fs.retries.end(c.from.Pid)
 	}

@@ -11,7 +11,9 @@ import (
 const (
 	// reservationLife outlasts a failover between a reservation and its creation.
 	reservationLife = 5 * time.Second
-	maxReservations = 16 // in one directory; one more displaces the oldest
+	// briefReservation outlasts a round trip.
+	briefReservation = 250 * time.Millisecond
+	maxReservations  = 16 // in one directory; one more displaces the oldest
 )
 
 // A reservation keeps a free name for a session that is about to create a file,
@@ -49,7 +51,11 @@ func (c *call) reserve(op *wire.Reserve) (result, error) {
 	if err := c.takeReserved(&a, p.name); err != nil {
 		return result{}, err
 	}
-	a.reserved = append(a.reserved[max(len(a.reserved)+1-maxReservations, 0):], reservation{p.name, c.session, c.env.Now})
+	made := c.env.Now
+	if op.Brief {
+		made -= int64(reservationLife - briefReservation)
+	}
+	a.reserved = append(a.reserved[max(len(a.reserved)+1-maxReservations, 0):], reservation{p.name, c.session, made})
 	a.store(c.tx, p.dir.ino)
 	return result{}, nil
 }

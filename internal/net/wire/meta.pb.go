@@ -2711,6 +2711,7 @@ type Reserve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Brief         bool                   `protobuf:"varint,3,opt,name=brief,proto3" json:"brief,omitempty"` // for only a moment, since the session may have no use for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2757,6 +2758,13 @@ func (x *Reserve) GetName() []byte {
 		return x.Name
 	}
 	return nil
+}
+
+func (x *Reserve) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 // Link's reply: attr.
@@ -4145,10 +4153,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06UNLINK\x10\x02J\x04\bF\x10GJ\x04\b\x14\x10\x15\"C\n" +
 	"\aEndHold\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x16\n" +
-	"\x06vacate\x18\x02 \x01(\bR\x06vacate\"?\n" +
+	"\x06vacate\x18\x02 \x01(\bR\x06vacate\"U\n" +
 	"\aReserve\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"`\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05brief\x18\x03 \x01(\bR\x05brief\"`\n" +
 	"\x04Link\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

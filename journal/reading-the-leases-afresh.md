@@ -9,6 +9,7 @@ were where two mechanisms meet. Each was shown by a test before it was fixed.
 | With five mounts making and removing one name, 76 of 637 plain opens gave `ESTALE`. Two sessions could reserve one name, and each kept the other out. | The second waits. |
 | A few still did through `openat2`. The kernel looks a name up twice if it knew it for another file, and the try had ended at the first. | A try lasts until its `OPEN`. |
 | Callers outside the mount's process namespace all have the number zero, and ended each other's tries. | Theirs go by name, for two seconds. Any look-up may then reserve the name in vain. At five seconds each, that starved other mounts' creates, so an unknown call's reservation lasts 250 ms. |
+| A change that had waited for a reservation failed with `EBUSY` if the directory was held by then. | One loop meets every obstacle, in any order. |
 | A killed program's change, put aside for a recall, took effect after its lock had passed to another machine. | An unlock waits for the changes that its user has abandoned. Ordering by inode at the primary would miss a lock file that guards other files. Ordering behind all of a user's waiting changes would slow every unlock. |
 | A frozen reader could delay a holder's new file beyond the hold's grace, so that a third machine missed it. | A hold outlasts the changes that wait for its directory, by a lease at most. Queueing `EndHold` on the directory instead would put the holder's files behind it. |
 | A hold showed as free a name that was reserved, or whose `MKNOD` had been answered but not yet queued. | Both count. |

@@ -64,3 +64,12 @@ func TestAChangeWhoseCallerHasLeftCanBeAwaited(t *testing.T) {
 		g.wantApplied(t, "late")
 	})
 }
+
+func TestAChangeOutlastsItsObstaclesInAnyOrder(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		g.set(func() { g.refusals = []error{wire.Reserved, wire.Held, wire.SessionExpired, wire.Reserved} })
+		if _, err := r.Do(t.Context(), change("f")); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -226,23 +226,26 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	if err := r.dirHolds.commitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
-	reply, err := r.Start(ctx, req).Wait(ctx)
-	if req.Session == 0 && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)) {
-		reply, err = r.Start(ctx, req).Wait(ctx)
-	}
-	for ended := 0; errors.Is(err, wire.Held) && ended < maxHoldsEnded; ended++ {
-		if err := r.endHold(ctx, req.Caller, reply); err != nil {
-			return nil, err
+	mayMoveOn, holdsEnded, waited := req.Session == 0, 0, time.Duration(0)
+	for {
+		reply, err := r.Start(ctx, req).Wait(ctx)
+		switch {
+		case mayMoveOn && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)):
+			mayMoveOn = false
+		case errors.Is(err, wire.Held) && holdsEnded < maxHoldsEnded:
+			holdsEnded++
+			if err := r.endHold(ctx, req.Caller, reply); err != nil {
+				return nil, err
+			}
+		case errors.Is(err, wire.Reserved) && waited < reservedLimit:
+			waited += reservedPause
+			if !wait.Sleep(ctx, reservedPause) {
+				return nil, gaveUp(ctx)
+			}
+		default:
+			return reply, err
 		}
-		reply, err = r.Start(ctx, req).Wait(ctx)
 	}
-	for waited := time.Duration(0); errors.Is(err, wire.Reserved) && waited < reservedLimit; waited += reservedPause {
-		if !wait.Sleep(ctx, reservedPause) {
-			return nil, gaveUp(ctx)
-		}
-		reply, err = r.Start(ctx, req).Wait(ctx)
-	}
-	return reply, err
 }
 
 // Start queues a request. One caller's changes reach the primary in the order that they were

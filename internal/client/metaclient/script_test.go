@@ -30,6 +30,7 @@ type grid struct {
 	outcomes  map[uint64]bool
 	applied   []string
 	holds     []*wire.Hold
+	refusals  []error // of the next removals
 
 	pings, keepAlives int
 }
@@ -247,6 +248,10 @@ func (g *grid) apply(req *wire.Request, reply *wire.Reply) error {
 	case req.GetTakeInodes() != nil:
 		g.sessions++
 		reply.InodeRange = g.sessions
+	case req.GetRemove() != nil && len(g.refusals) > 0:
+		refusal := g.refusals[0]
+		g.refusals = g.refusals[1:]
+		return refusal
 	case req.Id < g.floor:
 		return wire.Invalid
 	case !g.outcomes[req.Id]:

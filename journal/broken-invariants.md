@@ -10,6 +10,7 @@ one stream of records, and clients retry, so what stops one server is offered to
 |---|---|---|
 | a transaction or a request | it fails, and its draft is dropped | the next primary has the same keys, and would be sent the same request |
 | the replica, the voter, the ledger's memory, the journal | the server ends as in a crash, and its supervisor starts it from the disk | its memory cannot be trusted, and the guards against an old disk already make a restart safe |
+| repair's planning, or an order to a store | that batch, file or order fails and is tried again later; a loop starts again after a second | the next primary would plan the same work from the same catalog. Repair keeps only timers and cursors, and a transaction checks each result |
 | a store's index | the update is not committed, and the index is rebuilt | the data describes itself |
 | a record from a peer | it is dropped, and the sender is told | it is input |
 
@@ -25,5 +26,5 @@ Options that were not taken:
 - *Have followers step aside on a bad record.* All three do so at once. The primary then has the newest journal, is elected again, and sends it again.
 - *Set the ledger aside after any violation that recurs.* A bug that all four share would then set aside every copy of the namespace.
 
-**Not covered.** A panic on a goroutine of its own, outside any transaction, request or step (in repair's planning, say, or in Pebble), still ends the process.
+**Not covered.** A panic on a goroutine of its own, outside any transaction, request or step (in Pebble, say), still ends the process.
 A record that is damaged and still parses is not noticed here. Only the comparison of checkpoints can find that.

@@ -52,7 +52,11 @@ func (r *Repairer) compact(ctx context.Context) {
 			}
 			group.Go(func() error {
 				defer working.drop(ino)
-				reviewed, err := r.compactFile(ctx, ino)
+				var reviewed bool
+				err := r.contain(func() (err error) {
+					reviewed, err = r.compactFile(ctx, ino)
+					return err
+				})
 				if r.note(ctx, "compacting a file", err); !reviewed {
 					queue.skip(places[i])
 				}
@@ -125,17 +129,26 @@ func (r *Repairer) compose(ctx context.Context, m *catalog.Merge, id catalog.Blo
 	receipts, errs := make([]*wire.Receipt, len(stores)), make([]error, len(stores))
 	for i, store := range stores {
 		group.Go(func() {
-			reply, err := r.command(ctx, store, 1, &wire.StoreCommand{Compose: recipe})
-			if errs[i] = err; err == nil {
-				receipts[i], errs[i] = reply.Results[0].GetReceipt(), reply.Results[0].GetFailure().Err()
-			}
-			if errs[i] == nil && receipts[i] == nil {
-				errs[i] = wire.Errorf(wire.Internal, "store %s gave no receipt", store.Name)
-			}
+			errs[i] = r.contain(func() (err error) {
+				receipts[i], err = r.composeOn(ctx, store, recipe)
+				return err
+			})
 		})
 	}
 	group.Wait()
 	return receipts, errors.Join(errs...)
+}
+
+func (r *Repairer) composeOn(ctx context.Context, store *wire.StoreInfo, recipe *wire.ComposeBlob) (*wire.Receipt, error) {
+	reply, err := r.command(ctx, store, 1, &wire.StoreCommand{Compose: recipe})
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := reply.Results[0].GetReceipt(), reply.Results[0].GetFailure().Err()
+	if err == nil && receipt == nil {
+		err = wire.Errorf(wire.Internal, "store %s gave no receipt", store.Name)
+	}
+	return receipt, err
 }
 
 // release finishes the cuts that were too large for one transaction.

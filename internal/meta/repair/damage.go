@@ -71,7 +71,7 @@ func (r *Repairer) verify(ctx context.Context) {
 			for {
 				select {
 				case s := <-r.suspects:
-					r.note(ctx, "verifying a copy", r.verifyOne(ctx, s))
+					r.note(ctx, "verifying a copy", r.contain(func() error { return r.verifyOne(ctx, s) }))
 				case <-ctx.Done():
 					return
 				}
@@ -109,24 +109,32 @@ func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urg
 	var group sync.WaitGroup
 	for id, readings := range byStore {
 		group.Go(func() {
-			cmd := &wire.StoreCommand{Urgent: urgent}
-			for _, reading := range readings {
-				cmd.Verify = append(cmd.Verify, &wire.CopyName{Ino: reading.Ino, Blob: reading.ID.Wire(), Serial: reading.Copy.Serial})
-			}
-			reply, err := r.command(ctx, sc.stores[id].Info(), len(readings), cmd)
-			r.note(ctx, "verifying copies", err)
-			mu.Lock()
-			defer mu.Unlock()
-			for i, result := range reply.GetResults() {
-				err := result.GetFailure().Err()
-				if readings[i].Intact = err == nil; err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
-					answered = append(answered, readings[i])
-				}
-			}
+			r.note(ctx, "verifying copies", r.contain(func() error {
+				outcomes, err := r.readThroughOn(ctx, sc.stores[id].Info(), readings, urgent)
+				mu.Lock()
+				defer mu.Unlock()
+				answered = append(answered, outcomes...)
+				return err
+			}))
 		})
 	}
 	group.Wait()
 	return answered
+}
+
+func (r *Repairer) readThroughOn(ctx context.Context, store *wire.StoreInfo, readings []catalog.Reading, urgent bool) (answered []catalog.Reading, err error) {
+	cmd := &wire.StoreCommand{Urgent: urgent}
+	for _, reading := range readings {
+		cmd.Verify = append(cmd.Verify, &wire.CopyName{Ino: reading.Ino, Blob: reading.ID.Wire(), Serial: reading.Copy.Serial})
+	}
+	reply, err := r.command(ctx, store, len(readings), cmd)
+	for i, result := range reply.GetResults() {
+		err := result.GetFailure().Err()
+		if readings[i].Intact = err == nil; err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
+			answered = append(answered, readings[i])
+		}
+	}
+	return answered, err
 }
 
 // record commits the outcomes of readThrough.

@@ -149,7 +149,7 @@ func (r *Repairer) payable(sc *scene, d catalog.Debt) bool {
 }
 
 func (r *Repairer) payBatch(ctx context.Context, q *debtor, batch []catalog.Debt) {
-	r.note(ctx, "making missing copies", r.pay(ctx, batch, false))
+	r.note(ctx, "making missing copies", r.contain(func() error { return r.pay(ctx, batch, false) }))
 
 	first, last := batch[0].Place, batch[len(batch)-1].Place
 	err := r.primary.View(ctx, func(rd kv.Reader) error {

@@ -49,7 +49,7 @@ func (r *Repairer) pay(ctx context.Context, debts []catalog.Debt, urgent bool) e
 	}
 	var group sync.WaitGroup
 	for _, o := range p.orders {
-		group.Go(func() { r.carryOut(ctx, p.scene, o, urgent) })
+		group.Go(func() { o.err = r.contain(func() error { return r.carryOut(ctx, p.scene, o, urgent) }) })
 	}
 	group.Wait()
 
@@ -186,7 +186,8 @@ func (sc *scene) source(b *catalog.Blob) *wire.Blob {
 	return blob
 }
 
-func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent bool) {
+// carryOut adds to the order the receipts of the copies that were made, and returns the first failure.
+func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent bool) (failure error) {
 	items := make([]*wire.InodeBlob, len(o.debts))
 	for i, d := range o.debts {
 		items[i] = &wire.InodeBlob{Ino: d.Ino, Blob: sc.source(d.Blob)}
@@ -202,8 +203,7 @@ func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent boo
 	}
 	reply, err := send(ctx, o.store, len(items), cmd)
 	if err != nil {
-		o.err = err
-		return
+		return err
 	}
 	for i, placed := range reply.Results {
 		if placed.GetReceipt() != nil {
@@ -211,10 +211,11 @@ func (r *Repairer) carryOut(ctx context.Context, sc *scene, o *order, urgent boo
 			continue
 		}
 		err := placed.GetFailure().Err()
-		if o.err = cmp.Or(o.err, err); err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
+		if failure = cmp.Or(failure, err); err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
 			r.doubt(o.debts[i].Blob)
 		}
 	}
+	return failure
 }
 
 // How long an order to settle may take, at first and at most.

@@ -12,6 +12,9 @@
 // has been dead for a grace period, whether a client may still use it, and whether
 // the blob's other copies can be read.
 //
+// A bug fails the piece of work that met it, and nothing else: every goroutine here
+// runs under contain.
+//
 // No lock here is held while another is taken, or across a call to the Primary
 // or a store.
 package repair
@@ -108,7 +111,7 @@ func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slo
 // Run works until ctx ends, and returns when all its work has stopped.
 func (r *Repairer) Run(ctx context.Context) {
 	for _, task := range []func(context.Context){r.watch, r.payDebts, r.settle, r.compact, r.release, r.verify} {
-		r.tasks.Go(func() { task(ctx) })
+		r.tasks.Go(func() { r.keepRunning(ctx, task) })
 	}
 	r.tasks.Wait()
 	r.note(context.WithoutCancel(ctx), "closing the connections to stores", r.client.Close())

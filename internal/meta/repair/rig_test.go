@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,6 +42,7 @@ type rig struct {
 	*testing.T
 	seal *auth.Seal
 	stop func()
+	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
 	mu         sync.Mutex
 	repairer   *Repairer
@@ -151,6 +153,7 @@ func (g *rig) beat(ctx context.Context, r *Repairer, id uint32) {
 func (g *rig) Epoch() uint64 { return g.epoch }
 
 func (g *rig) Sites() (sites wire.Sites) {
+	g.meetBug(nil)
 	g.locked(func() { sites = g.sites })
 	return sites
 }
@@ -244,6 +247,7 @@ func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
 }
 
 func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	g.meetBug(cmd)
 	if !wait.Sleep(ctx, g.delay(cmd)) {
 		return nil, ctx.Err()
 	}

@@ -57,7 +57,7 @@ func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
 	for fresh := false; ; fresh = true {
 		u, first := r.urgings.join(ino)
 		if first {
-			err := r.makeWhole(ctx, ino)
+			err := r.contain(func() error { return r.makeWhole(ctx, ino) })
 			r.urgings.finish(ino, err, ctx.Err() != nil)
 			return err
 		}
@@ -150,11 +150,12 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *scene, ino uint64, de
 		r.urged.take(d.BlobName)
 	}
 	done := make(chan error, 1)
+	parts := slices.Collect(slices.Chunk(debts, (len(debts)+workers-1)/workers))
 	go func() {
 		var group sync.WaitGroup
-		errs := make([]error, workers)
-		for i, part := range slices.Collect(slices.Chunk(debts, (len(debts)+workers-1)/workers)) {
-			group.Go(func() { errs[i] = r.pay(copying, part, true) })
+		errs := make([]error, len(parts))
+		for i, part := range parts {
+			group.Go(func() { errs[i] = r.contain(func() error { return r.pay(copying, part, true) }) })
 		}
 		group.Wait()
 		done <- errors.Join(errs...)

@@ -202,7 +202,7 @@ func (r *Repairer) watch(ctx context.Context) {
 			if r.verdict(s) != nil && judging.take(s.ID) {
 				r.tasks.Go(func() {
 					defer judging.drop(s.ID)
-					r.judge(ctx, s.ID)
+					r.keepRunning(ctx, func(ctx context.Context) { r.judge(ctx, s.ID) })
 				})
 			}
 		}
@@ -262,7 +262,7 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 	for id, k := range is.keepers {
 		switch {
 		case was.keepers[id] == nil:
-			r.tasks.Go(func() { k.run(ctx) })
+			r.tasks.Go(func() { r.keepRunning(ctx, k.run) })
 		case differs(is.stores[id], was.stores[id]):
 			k.wake()
 		}

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -235,7 +236,10 @@ func (m *Manager) every(ctx context.Context, period time.Duration, what string, 
 	ticker := time.NewTicker(max(period, time.Millisecond))
 	defer ticker.Stop()
 	for {
-		if err := chore(ctx); err != nil && ctx.Err() == nil {
+		var err error
+		if bug := invariant.Run(func() { err = chore(ctx) }); bug != nil {
+			invariant.Log(m.log, what+" failed", bug) // the next primary would meet it too
+		} else if err != nil && ctx.Err() == nil {
 			m.log.Warn(what+" failed, and will be tried again", "error", err)
 		}
 		select {

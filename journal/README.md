@@ -27,6 +27,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [locks-expire-before-sessions](locks-expire-before-sessions.md): a long cut takes a client's locks, but not its open files.
 - [pauses-after-a-heal](pauses-after-a-heal.md): TCP's back-off outlasted a cut, and a glimpse of the primary restarted a client's wait.
 - [slow-restarts](slow-restarts.md): a metadata server cleared its whole row cache before it answered.
+- [elections-on-slow-disks](elections-on-slow-disks.md): candidates started their own and each other's elections over, and there was never a primary.
 - [outcomes-in-buckets](outcomes-in-buckets.md): a retried change happens once, with nothing to delete afterwards.
 
 ## A fast save

@@ -29,6 +29,5 @@ The tests of clocks, with no waits, on two cores shared with four busy loops, te
 
 A restart of all servers still takes 1.6 s more before there is a primary. Each voter must wait out a promise that it may have made.
 
-## Not yet explained
-In 40 later runs on two cores with four or six busy loops, `TestOpenFilesOutliveARestartOfAllServersWithOtherClocks` failed twice in a row: all servers answered, and none had the lease
-before the client gave up. The whole machine was overloaded then, and the other tests took up to three times as long. Those runs kept no logs. In 48 starts and restarts that did, there was a primary within 2.7 s.
+## Later
+One of these tests still failed twice in 40 runs on an overloaded machine, with no primary at all. That was [another bug](elections-on-slow-disks.md).

@@ -198,7 +198,8 @@ func (r *Replica) turn(now time.Duration) time.Duration {
 			wait += stagger
 		}
 	}
-	if now < r.candidacy.restUntil {
+	// One that was named must not rest, or the primary that is trying to leave would win again.
+	if now < r.candidacy.restUntil && (!named.Has(r.Seat) || r.stillHung()) {
 		wait += 3 * stagger
 	}
 	return wait

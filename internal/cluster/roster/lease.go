@@ -114,7 +114,7 @@ func (v *Voter) stepLease(now time.Duration, from Seat, g *wire.Gossip) {
 	switch {
 	case v.backs(from, g.Asks):
 		v.promise = promise{to: from, epoch: g.Asks, ask: g.Sent, until: now + Lease}
-		v.proposal = nil
+		v.proposal, v.deferUntil = nil, 0
 		p.due = true
 	case v.backs(from, g.Released) && v.Promised(now):
 		v.promise.until = 0

@@ -21,6 +21,7 @@ type proposal struct {
 	roster   *wire.Roster
 	attempts int            // elections so far
 	retryAt  time.Duration  // when the next begins
+	askedAt  time.Duration  // when this attempt last sent a Raft message
 	boots    [Voters]uint64 // of the voters that have answered this attempt
 }
 
@@ -47,9 +48,11 @@ func (v *Voter) pursueProposal(now time.Duration) {
 		v.proposal = nil
 		return
 	}
-	if now >= m.retryAt {
-		// Rivals wait for different times, and longer each time, for a slow link.
-		m.retryAt = now + min(Lease, (2*Beat+time.Duration(v.Seat)*Beat/2)<<min(m.attempts/2, 3))
+	if m.attempts > 0 && !v.majorityReached(m.askedAt) {
+		m.retryAt = now + v.retryAfter(m.attempts-1) // the answers may be waiting for slow disks
+	}
+	if now >= m.retryAt && now >= v.deferUntil {
+		m.retryAt = now + v.retryAfter(m.attempts)
 		m.attempts++
 		m.boots = [Voters]uint64{}
 		v.raft = nil
@@ -62,6 +65,24 @@ func (v *Voter) pursueProposal(now time.Duration) {
 	if v.Committed().Version >= m.roster.Version {
 		v.proposal = nil
 	}
+}
+
+// majorityReached reports whether a majority has echoed what was sent at some time, or later. A
+// voter answers before it echoes, so any answer of theirs that has not come by then never will.
+func (v *Voter) majorityReached(sent time.Duration) bool {
+	reached := Seats(0).With(v.Seat)
+	for seat := range everyone.All() {
+		if v.peers[seat].reached >= sent {
+			reached = reached.With(seat)
+		}
+	}
+	return reached.IsMajority()
+}
+
+// retryAfter differs from seat to seat, so that rivals do not split the vote twice, and differs
+// more after each failure.
+func (v *Voter) retryAfter(failures int) time.Duration {
+	return (2*Beat + time.Duration(v.Seat)*Beat/2) << min(failures/2, 3)
 }
 
 func (v *Voter) stepRaft(now time.Duration, from Seat, g *wire.Gossip) {
@@ -82,7 +103,17 @@ func (v *Voter) stepRaft(now time.Duration, from Seat, g *wire.Gossip) {
 		}
 		if ok {
 			v.drive(func(node *raft.RawNode) error { return node.Step(m) })
+			v.deferTo(now, from, g, m.GetType())
 		}
+	}
+}
+
+// deferTo leaves a candidate that has this voter's vote the time to finish, as Raft's election
+// timer would. A pre-vote does not count, since one that can speak but not hear sends those for ever.
+func (v *Voter) deferTo(now time.Duration, from Seat, g *wire.Gossip, kind raftpb.MessageType) {
+	candidate := g.Asks == 0
+	if candidate && v.log.vote == raftID(from) && (kind == raftpb.MsgVote || kind == raftpb.MsgApp) {
+		v.deferUntil = now + Lease
 	}
 }
 

@@ -50,6 +50,8 @@ type Voter struct {
 	promise  promise   // its share of some primary's lease, which may be its own
 	ownLease ownLease  // its side of the lease, if it is the primary
 	proposal *proposal // nil unless it is proposing a roster
+	// deferUntil is when it may next start an election. Another's is under way until then.
+	deferUntil time.Duration
 }
 
 // trust is how far a voter's log can be relied on to hold all that it has ever agreed to.
@@ -241,6 +243,9 @@ func (v *Voter) advance(now time.Duration) {
 	v.pursueProposal(now)
 	for seat := range everyone.Without(v.Seat).All() {
 		if p := &v.peers[seat]; p.due && v.err == nil {
+			if len(p.raft) > 0 && v.proposal != nil {
+				v.proposal.askedAt = now
+			}
 			v.host.Send(seat, &wire.PeerMessage{From: uint32(v.Seat), Boot: v.Boot, ToBoot: p.echoBoot, Gossip: v.gossipFor(now, seat)})
 			p.due, p.raft = false, nil
 		}

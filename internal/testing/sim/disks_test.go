@@ -84,3 +84,20 @@ func TestChaosWithDisksThatFill(t *testing.T) {
 		}
 	}
 }
+
+// A server that has resigned over its disk lets others stand first for a while. If it did so when
+// it is named as the successor, the full primary would win again, resign again, and so on.
+func TestAFullPrimaryHandsOverToAServerWhoseDiskHungLately(t *testing.T) {
+	tell(t, func(s story) {
+		s.StallDisks(true, N1)
+		s.saves(south, server, wire.BothSites)
+		s.primaryIs(N2)
+		s.StallDisks(false, N1)
+		s.recovers()
+		epoch := s.Roster().Epoch
+		s.FillDisks(true, N2)
+		s.Run(server)
+		s.primaryIs(N1)
+		s.expect(s.Roster().Epoch == epoch+1, "one election")
+	})
+}

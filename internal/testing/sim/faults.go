@@ -71,6 +71,11 @@ func (w *World) HangDisks(hung bool, seats ...roster.Seat) {
 	}
 }
 
+// SlowDisks has each write of the roster take this long. It is not for use with Pause.
+func (w *World) SlowDisks(write time.Duration, seats ...roster.Seat) {
+	w.each(fmt.Sprint("set writes to ", write, " at"), seats, func(n *node) { n.rosterWrite = write })
+}
+
 // FillDisks leaves the servers' disks with only their reserve, or makes room again.
 func (w *World) FillDisks(full bool, seats ...roster.Seat) {
 	w.each(fmt.Sprint("set full=", full, " at"), seats, func(n *node) { n.disk.full = full })

@@ -23,6 +23,9 @@ type node struct {
 	hung    bool     // and a write of the roster stops its process
 	process *process // nil while it is down
 
+	rosterWrite time.Duration                // how long a write of the roster holds its process
+	lastArrival [roster.Voters]time.Duration // of what it has sent to each, while those are slow
+
 	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
 }
 
@@ -35,6 +38,7 @@ type process struct {
 
 	paused  bool
 	blocked bool // in a write of the roster: what it has sent since has yet to leave
+	writes  int  // of the roster, that it has yet to sit through
 	backlog []func()
 	syncing bool
 	waiters []waiter
@@ -178,10 +182,25 @@ func (p *process) step(m *wire.PeerMessage) {
 func (p *process) SaveRoster(log *wire.RosterLog) error {
 	if p.hung {
 		p.paused, p.blocked = true, true
+	} else if p.rosterWrite > 0 {
+		p.paused, p.blocked = true, true
+		p.writes++
+		p.world.after(time.Duration(p.writes)*p.rosterWrite, p.finishWrite)
 	}
 	p.disk.roster = log
 	p.world.referee.noteRoster(p.seat, log.Base.Roster)
 	return nil
+}
+
+func (p *process) finishWrite() {
+	if p.writes--; p.writes > 0 {
+		return
+	}
+	backlog := p.backlog
+	p.paused, p.blocked, p.backlog = false, false, nil
+	for _, do := range backlog {
+		p.run(do)
+	}
 }
 
 func (p *process) Fetch(follower roster.Seat, from uint64, _ int) {

@@ -127,6 +127,11 @@ func (w *World) carry(from, to roster.Seat, deliver func()) {
 		if w.chance(w.Weather.Straggle) {
 			delay += w.between(0, 4*time.Second)
 		}
+		if n := w.nodes[from]; n.rosterWrite > 0 {
+			// What waited for a write leaves all at once. A connection would keep it in order.
+			delay = max(delay, n.lastArrival[to]+1-w.now)
+			n.lastArrival[to] = w.now + delay
+		}
 		w.after(delay, deliver)
 	}
 }

@@ -68,8 +68,8 @@ One thing is lost: a record from separate machines could be given to two judges,
 - The judge of `twinfs check` took an absent file for an empty one, so once an overwrite could show an empty file, it could show none.
 - It excused no refusal for a record that was made without `--site`, whose empty site equalled that of "no site is spared".
 - The outside checks wanted 2,000 changes in a minute, which is a goal of speed, and failed once at a load average of 200. That was not quite reproduced: with a whole grid on one
-  processor, 2,000 changes took up to 40 s. Now no call may take
-  a minute, and no minute may pass without a change.
+  processor, 2,000 changes took up to 40 s. The limit was dropped, and then [put back](auditing-disks-and-limits.md), since nothing else notices a grid
+  that crawls. No call may take a minute either.
 
 ## What the checks found meanwhile
 

@@ -67,22 +67,17 @@ func TestThePromisesHoldForEveryKindOfClient(t *testing.T) {
 	}
 }
 
-// work waits for some more changes to be confirmed. How soon they come is for benchmarks to
-// judge, but no call may hang, and the changes may not stop.
+// work waits for some more changes to be confirmed. Its limit is far below any goal of speed.
+// It is there for a grid that a fault has left crawling, though each call ends.
 func (c *checker) work() {
 	c.t.Helper()
-	began, goal := time.Now(), c.changes.Load()+*stretch
-	for done := c.changes.Load(); done < goal; done = c.changes.Load() {
-		gridtest.Eventually(c.t, "a change to be confirmed", func() error {
-			if c.changes.Load() == done {
-				return fmt.Errorf("%d more are needed", goal-done)
-			}
-			return nil
-		})
-	}
-	if took := time.Since(began); took > gridtest.Patience/2 {
-		c.t.Logf("%d changes took %v", *stretch, took.Round(time.Second))
-	}
+	goal := c.changes.Load() + *stretch
+	gridtest.Eventually(c.t, "changes to be confirmed", func() error {
+		if short := goal - c.changes.Load(); short > 0 {
+			return fmt.Errorf("%d more are needed", short)
+		}
+		return nil
+	})
 }
 
 // awaitSafety waits for what a script would: two sites, and no single-site files.

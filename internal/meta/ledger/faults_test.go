@@ -135,7 +135,7 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 	image := func() *vfs.MemFS { return whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}) }
 	whole = image()
 
-	found := 0
+	found, compared := 0, 0
 	for _, path := range filesUnder(t, whole, "disk") {
 		data, err := durable.ReadFile(whole, path)
 		must(t, err)
@@ -146,9 +146,9 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 			flipped[at] ^= 1 << random.IntN(8)
 			harmed[fmt.Sprint("flipped at ", at)], harmed[fmt.Sprint("cut at ", at)] = flipped, data[:at]
 		}
-		// A table's footer says how to read the rest.
-		for bit := 0; bit < 3 && strings.HasSuffix(path, ".sst"); bit++ {
-			const versionFromEnd = 12
+		// A table's footer says how to read the rest. One that a compaction has just begun has none.
+		const versionFromEnd = 12
+		for bit := 0; bit < 3 && strings.HasSuffix(path, ".sst") && len(data) >= versionFromEnd; bit++ {
 			flipped := append([]byte{}, data...)
 			flipped[len(data)-versionFromEnd] ^= 1 << bit
 			harmed[fmt.Sprint("with its version flipped in bit ", bit)] = flipped
@@ -173,8 +173,10 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 						kept = dump(r)
 					}
 				})
-				if unread == nil && kept != nil && !maps.Equal(kept, checkpointed) {
-					t.Errorf("%s %s: the checkpoint has %d keys, not %d", path, how, len(kept), len(checkpointed))
+				if unread == nil && kept != nil {
+					if compared++; !maps.Equal(kept, checkpointed) {
+						t.Errorf("%s %s: the checkpoint has %d keys, not %d", path, how, len(kept), len(checkpointed))
+					}
 				}
 				err = l.Close()
 			}
@@ -187,6 +189,9 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 	}
 	if found == 0 {
 		t.Error("no damage was ever found")
+	}
+	if compared == 0 {
+		t.Error("the checkpoint never survived, even harm to other files")
 	}
 }
 

@@ -57,6 +57,8 @@ func TestASessionThatTheServerIsNotReadingStaysAlive(t *testing.T) {
 		m.Keep(1, nil)
 		end := m.Excuse(1)
 		m.Excuse(2) // which has yet to report, and so holds every file
+		time.Sleep(2 * tuning.SessionTimeout)
+		wantPenalties(t, m, noPenalty, loseLocks)
 		time.Sleep(2 * tuning.SessionAutoclose)
 		wantPenalties(t, m, noPenalty, loseSession)
 		end()

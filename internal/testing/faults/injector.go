@@ -324,6 +324,12 @@ func (n *Injector) spare(site string) {
 	n.workload.Episode(n.episode)
 }
 
+// allow widens what the present fault allows, as it goes from bad to worse.
+func (n *Injector) allow(a Allowance) {
+	n.episode.Allowance = a
+	n.workload.Episode(n.episode)
+}
+
 // undo ends every fault, but does not start the clients that were killed.
 func (n *Injector) undo(ctx context.Context) error {
 	servers := []string{n.grid.Sites[0], n.grid.Sites[1], witness}

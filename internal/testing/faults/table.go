@@ -72,7 +72,7 @@ var Table = []Fault{
 	{"sole-site-loses-meta", refusals, soleSiteLosesMeta},
 	{"sole-site-loses-store", Outage, soleSiteLosesStore},
 	{"sole-site-restarts", Outage, soleSiteRestarts},
-	{"stale-site-returns", Outage, staleSiteReturns},
+	{"stale-site-returns", singleSite, staleSiteReturns},
 	{"old-witness", Anything, oldWitness},
 	{"holder-dies-in-catch-up", Outage, holderDiesInCatchUp},
 	{"everything-dies", Outage, func(n *Injector) { n.Do(lab.Kill, n.home, n.away, witness); n.linger() }},
@@ -343,6 +343,7 @@ func soleSiteRestarts(n *Injector) {
 func staleSiteReturns(n *Injector) {
 	stale := n.anySite()
 	n.siteDown(stale, lab.Kill)
+	n.allow(Outage)
 	n.Do(lab.Kill, n.other(stale))
 	n.during(Window{ReadOnly: true}, func() {
 		n.Do(lab.Start, stale)

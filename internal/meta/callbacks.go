@@ -42,7 +42,7 @@ func (s *server) paceLease(c *caller, req *wire.LeaseRequest) error {
 // callback takes effect before the change that it was made for.
 func (s *server) handleLease(c *caller, req *wire.LeaseRequest) {
 	if o := s.office.Load(); o != nil && o.epoch == req.Epoch {
-		c.joinLeases(o.leases)
+		c.joinLeases(s.holder.Now(), o.leases)
 	}
 	h := c.leaseholder.Load()
 	if h == nil || h.table.Epoch != req.Epoch {
@@ -62,16 +62,16 @@ func (s *server) handleLease(c *caller, req *wire.LeaseRequest) {
 	h.table.Handle(now, writeLeaseEnd, h.Holder, req)
 }
 
-func (c *caller) joinLeases(table *leases.Table[*job]) {
+func (c *caller) joinLeases(now time.Duration, table *leases.Table[*job]) {
 	if h := c.leaseholder.Load(); h == nil || h.table != table {
-		c.leaveLeases()
+		c.leaveLeases(now)
 		c.leaseholder.Store(&leaseholder{table, table.Join(c.peer.Account(), c.peer.Role == auth.RoleUser, c.wake.Ring)})
 	}
 }
 
-func (c *caller) leaveLeases() {
-	if h := c.leaseholder.Swap(nil); h != nil {
-		h.table.Leave(h.Holder)
+func (c *caller) leaveLeases(now time.Duration) {
+	if h := c.leaseholder.Load(); h != nil {
+		h.table.Leave(now, h.Holder) // its jobs may still need to know which it was
 	}
 }
 
@@ -110,6 +110,21 @@ func (c *jobCallbacks) MayHold(dir uint64) bool {
 }
 
 func (c *jobCallbacks) Vacate(dir uint64) { c.office.leases.Vacate(dir) }
+
+func (c *jobCallbacks) Bind(session uint64) {
+	if h := c.job.from.leaseholder.Load(); h != nil && h.table == c.office.leases {
+		h.table.Bind(c.office.holder.Now(), h.Holder, session, c.job.from.number)
+	}
+}
+
+func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder) bool {
+	c.job.putAside = !c.office.leases.AdmitWrite(c.office.holder.Now(), c.job, ino, inTheWay)
+	return !c.job.putAside
+}
+
+func (c *jobCallbacks) Waited() bool { return c.job.resumed }
+
+func (c *jobCallbacks) EndRanges(ino, lease uint64) { c.office.leases.EndRanges(ino, lease) }
 
 func (o *office) leaseFigures(sheet monitor.Sheet) {
 	stats := o.leases.Stats()

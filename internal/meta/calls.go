@@ -172,7 +172,7 @@ func (s *server) admitStream(c *caller) error {
 }
 
 func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
-	defer c.leaveLeases()
+	defer func() { c.leaveLeases(s.holder.Now()) }()
 	defer s.unpark(c)
 	for {
 		batch, err := stream.Recv()
@@ -291,6 +291,9 @@ func (s *server) change(c call) {
 			o.change(c, maxRepairs)
 		})
 	default:
+		if wire.HearsRecalls(c.Request) && o.ctx.Err() == nil {
+			c.from.joinLeases(s.holder.Now(), o.leases)
+		}
 		o.rehearse(c)
 		o.change(c, maxRepairs)
 	}

@@ -169,11 +169,11 @@ func (l *lease) answered(reply *wire.LeaseReply) {
 	l.asked = time.Time{}
 }
 
-// Use counts as a use of the cache, and so asks for the lease if that is due.
-func (c *Cache) Use(now time.Time) {
+// Use reports whether the lease holds. It counts as a use of the cache, and so asks for the lease if that is due.
+func (c *Cache) Use(now time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.use(now)
+	return c.use(now)
 }
 
 // Renew counts as a use of the cache, for a client that has work under a Claim to finish.

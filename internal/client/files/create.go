@@ -41,6 +41,7 @@ type Creation struct {
 	attr    *wire.Attr // as it is expected to be
 	handle  *Handle    // nil unless it has been deferred
 	timer   *time.Timer
+	lease   *lease // on the whole file
 
 	mu    sync.Mutex // comes before view.mu
 	state creationState
@@ -65,11 +66,13 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	c.create = &wire.Create{
 		Dir: n.Dir, Name: n.Name, Ino: session.NewIno(), Mode: syscall.S_IFREG | n.Mode&0o7777, Umask: n.Umask, Exclusive: true,
 	}
+	c.lease = e.newFileLease(c.create.Ino)
+	c.create.RangeLease = c.lease.ID()
 	if plain != nil && plain.Write && c.tryDeferring(*plain) {
 		return c, nil
 	}
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
-	c.state = sentAlone
+	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
 	e.router.BeginCreate(c.create, c)
 	e.spawn(func() { c.decide(e.router.CreateAndHold(e.ctx, session, caller, c.create)) })
 	return c, nil
@@ -100,6 +103,8 @@ func (c *Creation) tryDeferring(f Flags) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.deferred, v.writers, v.base = c, []*Handle{c.handle}, base{attr: c.attr, adopted: c.asked}
+	c.lease.unsent = true
+	v.setLease(c.lease)
 	c.timer = time.AfterFunc(deferFor, c.Hasten)
 	return true
 }
@@ -122,8 +127,19 @@ func (c *Creation) Hasten() {
 		c.state = sentAlone
 		e := c.engine
 		e.spawn(func() {
+			c.beginTerm()
 			c.decide(e.router.Do(e.ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
 		})
+	}
+}
+
+// beginTerm comes before a deferred creation is sent, after which its lease can be recalled.
+func (c *Creation) beginTerm() {
+	v := c.handle.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if c.lease.unsent {
+		c.lease.unsent, c.lease.term = false, c.engine.router.BeginTerm()
 	}
 }
 
@@ -135,8 +151,12 @@ func (c *Creation) joinSave(body *wire.Save) *wire.Create {
 		return nil
 	}
 	c.state = sentWithSave
-	both := c.create
-	return &wire.Create{Dir: both.Dir, Name: both.Name, Ino: both.Ino, Mode: both.Mode, Umask: both.Umask, Exclusive: true, Save: body}
+	made := c.create
+	both := &wire.Create{Dir: made.Dir, Name: made.Name, Ino: made.Ino, Mode: made.Mode, Umask: made.Umask, Exclusive: true, Save: body}
+	if !body.Lease.GetLast() {
+		both.RangeLease = made.RangeLease
+	}
+	return both
 }
 
 // leaveSave follows a save that failed. The file is to exist all the same.
@@ -156,6 +176,9 @@ func (c *Creation) decide(reply *wire.Reply, err error) {
 		c.timer.Stop()
 		c.settleView(withSave)
 		defer c.engine.release(h.view)
+	} else if reply.GetLeased() == nil {
+		c.lease.ended = true // no view has it yet
+		c.lease.End()
 	}
 	c.engine.router.EndCreate(c.create, c, err)
 	close(c.done)
@@ -167,6 +190,7 @@ func (c *Creation) settleView(withSave bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.deferred = nil
+	c.lease.ended = c.lease.ended || c.reply.GetLeased() == nil
 	switch {
 	case c.err != nil:
 		if kind := wire.KindOf(c.err); kind != wire.OverQuota && kind != wire.NoSpace && kind != wire.ReadOnly {
@@ -210,15 +234,24 @@ func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
 		return c.handle, nil
 	}
 	if _, err := c.Wait(ctx); err != nil {
+		c.Abandon()
 		return nil, err
 	}
-	return c.engine.acquire(c.create.Ino, false).join(ctx, c.caller, c.reply, c.asked, f)
+	v := c.engine.acquire(c.create.Ino, false)
+	v.mu.Lock()
+	if v.lease == nil && !c.lease.Recalled() { // another opening of the file may have come first
+		v.setLease(c.lease)
+	}
+	v.mu.Unlock()
+	return v.join(ctx, c.caller, c.reply, c.asked, f)
 }
 
 // Abandon says that the file will not be opened. It is made all the same.
 func (c *Creation) Abandon() {
 	if c.handle != nil {
 		c.handle.Discard()
+	} else {
+		c.lease.End()
 	}
 }
 

@@ -16,6 +16,9 @@ type draft struct {
 	writers []*Handle
 	written time.Time // of the last edit
 
+	lease       *lease // under which it was written; nil in a private view
+	beginsLease bool   // its save does
+
 	expect *wire.Expect // the save's condition
 	// guarded makes the save fail with Changed unless the ranges that it writes are
 	// still as the view's base has them.
@@ -35,7 +38,7 @@ type draft struct {
 // draftFor returns the open draft, with the handle noted as one of its writers.
 func (v *view) draftFor(h *Handle) *draft {
 	if v.open == nil {
-		v.open = &draft{frozen: make(chan struct{}), done: make(chan struct{})}
+		v.open = &draft{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
 	}
 	if h.last != v.open {
 		h.last = v.open
@@ -73,7 +76,10 @@ func (d *draft) finish(err error) {
 			h.failed = err
 		}
 	}
-	d.layers, d.logs, d.writers, d.err = nil, nil, nil, err
+	if d.beginsLease && err != nil {
+		d.lease.failToBegin()
+	}
+	d.layers, d.logs, d.writers, d.lease, d.err = nil, nil, nil, nil, err
 	close(d.done)
 }
 
@@ -91,6 +97,10 @@ func (v *view) abandon(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.failOpen(err)
+	if l := v.lease; l != nil {
+		l.ended = true
+		l.End()
+	}
 }
 
 // failWriters is for written bytes that are lost, when there is no telling whose they were.

@@ -9,7 +9,7 @@
 //
 // To follow a save, read write.go (a write becomes an edit and a log), upload.go (the
 // log becomes a blob) and save.go (the edits are committed). A read starts in read.go.
-// pages.go is for what programs store through mappings.
+// lease.go keeps writes in order with other clients', and pages.go is for what programs store through mappings.
 //
 // Invariants:
 //   - A view's base only moves forward, and never includes a draft that is
@@ -19,6 +19,7 @@
 //     and every handle that wrote to either stays failed.
 //   - Only written bytes wait for a save. Every other change is committed before
 //     it returns, and saves the file's written bytes first, so nothing is reordered.
+//   - A shared view's unsaved edits are all under its one range lease.
 //   - Memory, spool space and the size of a save are bounded; writers wait.
 //
 // Lock order: view.writing or view.ordering, view.mu (a private view's before a

@@ -49,6 +49,7 @@ type Handle struct {
 	failed   error  // why it can never save again
 	reported bool   // a flush has returned that
 	closed   bool
+	pattern  pattern
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
@@ -114,7 +115,7 @@ func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply
 	switch {
 	case err != nil:
 	case f.Replace:
-		err = h.edit(ctx, nil, truncation(0))
+		err = h.edit(ctx, edit{record: truncation(0)})
 	case f.Truncate && !h.created:
 		err = h.Truncate(ctx, 0)
 	}

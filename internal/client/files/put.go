@@ -58,7 +58,7 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 	v.creation = &creation{Create: create, replaces: old}
 	v.mu.Unlock()
 	// Even an empty file is saved with an edit, which is what gives it a generation.
-	if err := h.edit(ctx, nil, truncation(0)); err != nil {
+	if err := h.edit(ctx, edit{record: truncation(0)}); err != nil {
 		h.Discard()
 		return nil, err
 	}
@@ -143,7 +143,7 @@ func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
 		if err := p.checkRoom(); err != nil {
 			return nil, err
 		}
-		if err := h.edit(ctx, nil, truncation(p.size)); err != nil {
+		if err := h.edit(ctx, edit{record: truncation(p.size)}); err != nil {
 			return nil, err
 		}
 	}

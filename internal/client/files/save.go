@@ -23,12 +23,18 @@ const reconfirmAfter = time.Second
 // safe, whoever's save took it along, and costs nothing if that has just been confirmed.
 // If ctx ends, the save goes on. That of a private handle is dropped if the handle
 // is released before the commit has been sent.
-func (h *Handle) Flush(ctx context.Context) error {
+func (h *Handle) Flush(ctx context.Context) error { return h.flush(ctx, true) }
+
+// flush is Flush. If the file's only writer is closing, its save also ends the lease.
+func (h *Handle) flush(ctx context.Context, closing bool) error {
 	v := h.view
 	v.mu.Lock()
 	v.forfeitLocks()
 	d, err := h.last, h.failed
 	if err == nil && d != nil {
+		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 {
+			d.lease.ended = true
+		}
 		v.want(d)
 	}
 	dated := d != nil && isClosed(d.done) && time.Since(d.confirmed) > reconfirmAfter
@@ -81,9 +87,9 @@ func (v *view) noteConfirmed(d *draft) {
 // Save is like Flush, but for the work of every handle of the view.
 func (h *Handle) Save(ctx context.Context) error {
 	if err := h.view.sync(ctx); err != nil {
-		return cmp.Or(h.Flush(ctx), err)
+		return cmp.Or(h.flush(ctx, false), err)
 	}
-	return h.Flush(ctx)
+	return h.flush(ctx, false)
 }
 
 // Sync is fsync(2). It saves, and brings the view up to date with others' saves, since
@@ -176,6 +182,8 @@ type save struct {
 	logs   []*log // that the edits use
 	// deferred is the file's creation, if that was undecided when the save began.
 	deferred *Creation
+	lease    *wire.RangeLease // nil for a private view's
+	term     metaclient.Term  // of the last request
 
 	inline  bool // the logs' bytes rode in the last request
 	refused bool // the primary had no room for them
@@ -199,6 +207,9 @@ func (v *view) freeze() *save {
 	}
 	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1], deferred: v.deferred}
 	s.edits, s.logs = d.layers.edits()
+	if l := d.lease; l != nil {
+		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.ended}
+	}
 	if d.guarded {
 		v.base.guard(s.edits)
 	}
@@ -210,6 +221,7 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.saving = nil
+	s.concludeLease(reply, err)
 	if err != nil {
 		if !errors.Is(err, wire.Changed) {
 			v.engine.log.Warn("a save failed", "ino", v.ino, "error", err)
@@ -230,6 +242,24 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 		v.adopt(sightingOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
 	s.draft.finish(err)
+}
+
+func (s *save) concludeLease(reply *wire.Reply, err error) {
+	l := s.draft.lease
+	switch {
+	case l == nil:
+		return
+	case err != nil:
+		l.ended = true
+		return
+	case s.lease.Last:
+		l.Forget()
+	case s.lease.First, reply.Leased == nil: // otherwise a request for more may have overtaken this
+		l.confirm(s.term, reply.Leased)
+	}
+	if s.lease.First {
+		close(l.begun)
+	}
 }
 
 // commit brings the logs to the stores and the edits to the primary. A round
@@ -291,6 +321,7 @@ func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	}
 	if both := s.deferred.joinSave(req.GetSave()); both != nil {
 		req.Op = &wire.Request_Create{Create: both}
+		s.deferred.beginTerm()
 		reply, err := router.Do(ctx, req)
 		if err == nil {
 			s.deferred.decide(reply, nil)
@@ -358,7 +389,8 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	d.sent = true
 	// Any other view can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
-	body := &wire.Save{Edits: s.edits, Brief: !pinned}
+	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease}
+	s.term = v.engine.router.BeginTerm()
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)
 	}

@@ -31,6 +31,10 @@ type view struct {
 	saverRuns bool // a goroutine is saving drafts
 	writers   []*Handle
 	locks     map[lockOwner]*heldLock
+
+	lease    *lease
+	leasing  chan struct{} // nil unless a call is asking for more of a lease; closed when it is done
+	recalled time.Time     // when a lease last was
 }
 
 // unsaved returns the edits that lie on the base.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -14,14 +15,16 @@ func (h *Handle) WriteAt(ctx context.Context, p []byte, off int64) error {
 	if err := checkRange(off, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
-	return h.edit(ctx, p, func(d *draft, pieces []piece) {
+	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
+	return h.editInOrder(ctx, edit{need: written, data: p, record: func(d *draft, pieces []piece) {
+		h.pattern = h.pattern.after(written.Range)
 		at := off
 		for _, p := range pieces {
 			p.off = at
 			d.top(false).put(p)
 			at = p.end()
 		}
-	})
+	}})
 }
 
 // Append writes p at the end of the file as it will be when the write is saved.
@@ -32,11 +35,11 @@ func (h *Handle) Append(ctx context.Context, p []byte) error {
 	if err := checkRange(size, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
-	return h.edit(ctx, p, func(d *draft, pieces []piece) {
+	return h.editInOrder(ctx, edit{need: need{appends: true}, data: p, record: func(d *draft, pieces []piece) {
 		for _, p := range pieces {
 			d.top(true).append(p)
 		}
-	})
+	}})
 }
 
 // Truncate sets the size, and saves. Left for a later save, it would erase what other
@@ -75,10 +78,10 @@ func truncation(size int64) func(*draft, []piece) {
 }
 
 func (h *Handle) editAndSave(ctx context.Context, record func(*draft, []piece)) error {
-	if err := h.edit(ctx, nil, record); err != nil {
+	if err := h.editInOrder(ctx, edit{need: everything, record: record}); err != nil {
 		return err
 	}
-	return h.Flush(ctx)
+	return h.flush(ctx, false)
 }
 
 func checkRange(off, length int64) error {
@@ -91,15 +94,25 @@ func checkRange(off, length int64) error {
 	return nil
 }
 
-// edit logs data, and then lets record add the edit to the open draft.
-func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []piece)) error {
+// An edit is one call's change to a file. Its data is logged, and then record adds it to the open draft.
+type edit struct {
+	need
+	data   []byte
+	record func(*draft, []piece)
+	// granted is a lease that covered the edit at some moment of this very call. The edit
+	// counts as made then, however long ago that was.
+	granted *lease
+}
+
+// edit makes an edit, or returns errNotLeased.
+func (h *Handle) edit(ctx context.Context, e edit) error {
 	if !h.flags.writes() {
 		return wire.Errorf(wire.AccessDenied, "the file is not open for writing")
 	}
 	if err := h.view.engine.router.Writable(); err != nil {
 		return err
 	}
-	if err := h.checkQuota(ctx, len(data)); err != nil {
+	if err := h.checkQuota(ctx, len(e.data)); err != nil {
 		return err
 	}
 	if err := h.awaitShare(ctx); err != nil {
@@ -109,7 +122,7 @@ func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []pi
 		if err := h.awaitRoom(ctx); err != nil {
 			return err
 		}
-		err := h.tryEdit(data, record)
+		err := h.tryEdit(e)
 		switch {
 		case err == errDraftFull:
 		case errors.Is(err, wire.NoSpace) && !emptied:
@@ -125,7 +138,7 @@ func (h *Handle) edit(ctx context.Context, data []byte, record func(*draft, []pi
 
 var errDraftFull = errors.New("other writers filled the draft first")
 
-func (h *Handle) tryEdit(data []byte, record func(*draft, []piece)) error {
+func (h *Handle) tryEdit(e edit) error {
 	v := h.view
 	v.writing.Lock()
 	defer v.writing.Unlock()
@@ -134,12 +147,16 @@ func (h *Handle) tryEdit(data []byte, record func(*draft, []piece)) error {
 	if err := h.refusal(); err != nil {
 		return err
 	}
+	if granted := e.granted != nil && !e.granted.ended; !v.private && !granted && !v.lease.allows(e.need) {
+		return errNotLeased
+	}
 	d := v.draftFor(h)
+	d.beginsLease = d.beginsLease || e.granted != nil && e.need == everything
 	if d.full(v.engine.limits) {
 		return errDraftFull
 	}
 	pieces := make([]piece, 0, 1)
-	for len(data) > 0 {
+	for data := e.data; len(data) > 0; {
 		n := min(int64(len(data)), v.engine.limits.blob)
 		l, t := v.logFor(h, d, n), v.target(h)
 		v.mu.Unlock()
@@ -154,7 +171,7 @@ func (h *Handle) tryEdit(data []byte, record func(*draft, []piece)) error {
 		}
 		pieces, data = append(pieces, p), data[n:]
 	}
-	record(d, pieces)
+	e.record(d, pieces)
 	return nil
 }
 

@@ -211,7 +211,7 @@ func (r *Router) considerHold(session *Session, caller *wire.Caller, create *wir
 	defer t.mu.Unlock()
 	h = t.dirs[dir]
 	switch {
-	case r.grantor.Load() == nil, h == nil && len(t.dirs) >= maxHolds:
+	case !r.caches, r.grantor.Load() == nil, h == nil && len(t.dirs) >= maxHolds:
 		return nil, nil, false
 	case h == nil:
 		h = &hold{used: now}

@@ -45,7 +45,7 @@ func (r *Router) followPrimary() {
 		}
 	}
 	switch {
-	case !r.caches || r.leaving:
+	case r.leaving:
 		r.setGrantor(nil)
 	case was == nil || next == nil || *was != *next:
 		r.setGrantor(next)
@@ -60,6 +60,7 @@ func (r *Router) setGrantor(next *grantor) {
 	var epoch uint64
 	if next != nil {
 		epoch = next.epoch
+		r.rangeLeases.primaryChanged()
 	}
 	// A primary that is handing over waits for this.
 	if surrender := r.cache.Reset(epoch); was != nil && surrender != nil {
@@ -82,6 +83,7 @@ func (r *Router) leaseRequests(out *outbox) (said []*wire.LeaseRequest) {
 }
 
 func (r *Router) receiveLease(out *outbox, reply *wire.LeaseReply) {
+	r.rangeLeases.recall(reply.RecalledRanges)
 	if g := r.grantor.Load(); g != nil && g.out == out {
 		r.cache.Receive(leaseclock.Now(), reply)
 	}
@@ -190,6 +192,9 @@ func (r *Router) stopCaching() {
 	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
 	defer cancel()
 	r.endOwnHolds(ctx, 0)
+	for _, ending := range r.sendEnds(ctx) {
+		_, _ = ending.Wait(ctx) // at worst the next writer waits for a recall to run out
+	}
 	r.mu.Lock()
 	g := r.grantor.Load()
 	r.leaving = true

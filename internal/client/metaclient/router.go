@@ -111,6 +111,7 @@ type Router struct {
 	caches      bool
 	grantor     atomic.Pointer[grantor] // changed under mu; nil if there is none
 	dirHolds    holds
+	rangeLeases rangeLeases
 	ctx         context.Context // of its own work; stop ends it
 	questioned  wait.Bell       // rings for a new question
 
@@ -170,6 +171,7 @@ func start(o Options, lines []*line) *Router {
 		ctx:         ctx,
 		stop:        stop,
 		dirHolds:    newHolds(),
+		rangeLeases: newRangeLeases(),
 		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
 		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
 		newest:      outage{limit: staleAfter, since: now},
@@ -188,6 +190,8 @@ func start(o Options, lines []*line) *Router {
 	r.workers.Go(func() { r.watch(ctx) })
 	r.workers.Go(func() { r.refill(ctx) })
 	r.workers.Go(func() { r.watchHolds(ctx) })
+	r.workers.Go(func() { r.reportEnds(ctx) })
+	r.workers.Go(func() { r.speakWhileSaving(ctx) })
 	r.workers.Go(func() { r.answerLockQuestions(ctx) })
 	r.workers.Go(func() { r.keepAlive(ctx, o.idleRenewal) })
 	return r

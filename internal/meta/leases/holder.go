@@ -51,6 +51,10 @@ type Holder struct {
 	leaseEnd, lastLeaseEnd time.Duration
 	barredUntil            time.Duration
 
+	sessions []uint64 // that it has been bound to, oldest first
+	stream   uint64   // rises with each that the server accepts
+	silence  silence
+
 	outbox  *wire.LeaseReply
 	unread  int         // see maxUnread
 	hasMail atomic.Bool // spares Outbox the table's lock
@@ -112,10 +116,11 @@ func (t *Table[C]) Join(accountName string, personal bool, wake func()) *Holder 
 }
 
 // Leave says that a client's stream has ended.
-func (t *Table[C]) Leave(h *Holder) {
+func (t *Table[C]) Leave(now time.Duration, h *Holder) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h.state, t.departed = departed, append(t.departed, h)
+	h.silence.expect(now)
 }
 
 func (t *Table[C]) surrender(now time.Duration, h *Holder) {
@@ -135,7 +140,7 @@ func (t *Table[C]) clearDeparted(now time.Duration) {
 	budget := clearedInTick
 	for len(t.departed) > 0 {
 		h := t.departed[0]
-		if now < h.lastLeaseEnd+holdGrace {
+		if now < h.lastLeaseEnd+holdGrace || now < h.silence.since+silentFor {
 			return
 		}
 		for s := range h.subjects {
@@ -143,6 +148,9 @@ func (t *Table[C]) clearDeparted(now time.Duration) {
 				return
 			}
 			t.forget(h, s)
+		}
+		for _, session := range h.sessions {
+			t.unbind(h, session)
 		}
 		delete(t.holders, h.id)
 		h.account.holders--

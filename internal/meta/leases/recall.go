@@ -23,6 +23,7 @@ type recall struct {
 	subject        wire.Subject
 	holder         *Holder // nil for a hold that an earlier primary may have granted
 	sent, deadline time.Duration
+	ranges         *rangeRecall // if set, it stands for the last three
 }
 
 // A Change is a transaction that is about to be numbered.
@@ -56,12 +57,16 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 		}
 	}
 	if !admitted {
-		t.waiting = append(t.waiting, c)
-		for _, s := range c.Touched {
-			t.queued[s]++
-		}
+		t.putAside(c)
 	}
 	return admitted
+}
+
+func (t *Table[C]) putAside(c Change[C]) {
+	t.waiting = append(t.waiting, c)
+	for _, s := range c.Touched {
+		t.queued[s]++
+	}
 }
 
 // recall takes back every callback on a subject. A client whose lease has ended is not
@@ -148,12 +153,16 @@ func (t *Table[C]) expireRecalls(now time.Duration) {
 		if expired && r.holder != nil && r.deadline-r.sent >= wire.CacheLease/2 {
 			t.late(now, r.holder)
 		}
-		return expired
+		return expired && r.ranges == nil
 	})
 }
 
 func (t *Table[C]) late(now time.Duration, h *Holder) {
 	h.bar(now)
+	t.countLate(h)
+}
+
+func (t *Table[C]) countLate(h *Holder) {
 	if name := h.account.name; t.stats.Late[name] > 0 || len(t.stats.Late) < maxLateAccounts {
 		t.stats.Late[name]++
 	}

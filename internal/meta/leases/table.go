@@ -14,6 +14,7 @@
 //   - A renewal never reaches a client ahead of an earlier recall: both leave by Outbox.
 //   - No cache lease outlasts the write lease under which it was granted.
 //   - Changes that share a subject are admitted in the order in which they came.
+//   - A range lease lapses only when its holder can be buffering no more under it (ranges.go).
 //
 // A table lasts for one epoch. It has one lock, under which it calls only the functions
 // that wake a goroutine.
@@ -60,6 +61,10 @@ type Table[C any] struct {
 	departed  []*Holder                  // whose streams have ended, oldest first
 	sweepAt   time.Duration              // when idle holders may next be looked for
 	queue[C]
+
+	sessions     map[uint64]*Holder      // where the recalls of range leases go
+	rangeRecalls map[uint64]*rangeRecall // by lease
+
 	stats Stats
 }
 
@@ -79,6 +84,7 @@ func New[C any](now time.Duration, c Config) *Table[C] {
 	return &Table[C]{
 		Config: c, began: now, holders: map[holderID]*Holder{}, accounts: map[string]*account{},
 		callbacks: newIndex(), history: newHistory(now, c.First), recalls: map[wire.Subject][]*recall{},
+		sessions: map[uint64]*Holder{}, rangeRecalls: map[uint64]*rangeRecall{},
 		queue: queue[C]{queued: map[wire.Subject]int{}}, stats: Stats{Late: map[string]uint64{}},
 	}
 }
@@ -158,6 +164,7 @@ func (t *Table[C]) forget(h *Holder, s wire.Subject) {
 }
 
 func (t *Table[C]) renew(now, writeLeaseEnd time.Duration, h *Holder, number uint64) {
+	h.heard(now)
 	reply := h.say()
 	reply.Renewal, reply.Term = number, 0
 	if end := min(now+wire.CacheLease, writeLeaseEnd); now < end && !t.closed && h.state == serving && !h.barred(now) {
@@ -200,6 +207,7 @@ func (t *Table[C]) Tick(now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.expireRecalls(now)
+	t.expireRangeRecalls(now)
 	t.history.age(now)
 	t.clearDeparted(now)
 	t.makeRoom(now)

@@ -132,7 +132,7 @@ func TestAClientWhoseStreamEndsKeepsItsLease(t *testing.T) {
 	s := newStory(t)
 	ada := s.mount("ada")
 	s.caches(ada, dirA)
-	s.table.Leave(ada)
+	s.table.Leave(s.now, ada)
 	s.wait(wire.CacheLease / 4)
 	s.want("a change", s.admits("save", dirA), false)
 	s.wait(wire.CacheLease * 3 / 4)

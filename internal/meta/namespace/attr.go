@@ -69,6 +69,11 @@ func (c *call) setAttr(op *wire.SetAttr) (result, error) {
 	if err := c.mayChangeAttr(n, change, c.permits(n, mayWrite)); err != nil {
 		return result{}, err
 	}
+	if n.kind() == typeFile && undoneBySave(change) {
+		if err := c.recallWriters(n); err != nil {
+			return result{}, err
+		}
+	}
 	if err := c.changeAttr(n, change); err != nil {
 		return result{}, err
 	}

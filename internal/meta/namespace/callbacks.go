@@ -23,6 +23,16 @@ type Callbacks interface {
 	MayHold(dir uint64) bool
 	// Vacate says that a directory's holder has ended the hold.
 	Vacate(dir uint64)
+
+	// Bind says that the client hears the recalls of a session's range leases.
+	Bind(session uint64)
+	// AdmitWrite is Admit for a change to a file on which others have range leases. It is
+	// true once the holders of those in the way have had their time to end them.
+	AdmitWrite(ino uint64, inTheWay []wire.RangeHolder) bool
+	// Waited reports whether the change has been put aside before.
+	Waited() bool
+	// EndRanges says that the change ends a range lease.
+	EndRanges(ino, lease uint64)
 }
 
 // subject returns what covers the inode as it is. One with no name has none.
@@ -139,6 +149,9 @@ func (c *call) recallFirst(before kv.Reader) error {
 	slices.Sort(touched)
 	if touched = slices.Compact(touched); len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
 		return wire.Recalling
+	}
+	for _, lease := range c.endedLeases {
+		c.env.Callbacks.EndRanges(lease.Ino, lease.Id)
 	}
 	return nil
 }

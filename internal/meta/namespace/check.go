@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -44,7 +45,7 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 		dir = parent
 		c.checkEntry(parent, adopted, name, value)
 	})
-	for _, table := range []byte{activityTable, aliasTable, xattrTable, orphanTable} {
+	for _, table := range []byte{activityTable, aliasTable, xattrTable, orphanTable, writers.Table} {
 		c.eachKey(table, func(ino uint64, _, _ []byte) {
 			c.require(ino, c.has(inodeKey(ino)), "its inode is gone, but has left a key in table %c", table)
 		})

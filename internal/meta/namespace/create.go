@@ -60,6 +60,11 @@ func (c *call) create(op *wire.Create) (result, error) {
 	if err := c.setFirstXattrs(n, op.Xattrs); err != nil {
 		return result{}, err
 	}
+	if op.RangeLease != 0 && kind == typeFile {
+		if err := c.leaseNewFile(n, op.RangeLease); err != nil {
+			return result{}, err
+		}
+	}
 	n.store(c.tx)
 	if op.Hold {
 		return res, c.hold(p.dir)

@@ -90,7 +90,7 @@ func (c *call) saveAgain(n *inode, op *wire.Save, writable, privileged bool) (er
 	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
 		return err
 	}
-	return c.applySave(n, op, writable, privileged)
+	return c.saveInOrder(n, op, writable, privileged)
 }
 
 // applySave edits a file and stores it. A privileged writer leaves setuid alone.

@@ -172,7 +172,7 @@ var wrappers = []any{
 	&wire.Request_Rename{}, &wire.Request_SetAttr{}, &wire.Request_SetXattr{}, &wire.Request_Save{},
 	&wire.Request_SetLock{}, &wire.Request_AccountChange{}, &wire.Request_KeepAlive{},
 	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},
-	&wire.Request_Reserve{}, &wire.Request_EndHold{},
+	&wire.Request_Reserve{}, &wire.Request_EndHold{}, &wire.Request_TakeRanges{}, &wire.Request_EndRangeLeases{},
 }
 
 func (c *client) send(req *wire.Request) (*wire.Reply, error) {

@@ -3,8 +3,8 @@ package namespace
 import "encoding/binary"
 
 // The first byte of each kind of key. Numbers in keys are big-endian and eight
-// bytes long. Package accounts owns 'a', package locks 'k' and 'l', and
-// package quota 'q'.
+// bytes long. Package accounts owns 'a', package locks 'k' and 'l',
+// package quota 'q', and package writers 'y'.
 const (
 	inodeTable    = 'i' // ino: an inode
 	entryTable    = 'd' // directory, name: the inode's number and type

@@ -117,6 +117,7 @@ type call struct {
 	ignoreHolds bool
 	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached
+	endedLeases []*wire.RangeLeaseName
 }
 
 func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
@@ -223,6 +224,10 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return result{}, c.setXattr(op.SetXattr)
 	case *wire.Request_Save:
 		return c.save(op.Save)
+	case *wire.Request_TakeRanges:
+		return c.takeRanges(op.TakeRanges)
+	case *wire.Request_EndRangeLeases:
+		return result{}, c.endRangeLeases(op.EndRangeLeases)
 	case *wire.Request_SetLock:
 		return c.setLock(op.SetLock)
 	case *wire.Request_QuotaChange:

@@ -8,6 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -79,6 +80,9 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		} else if !done {
 			n.reclaiming = true
 			return false, quota.Transact(tx, func(tx *quota.Books) error { n.store(tx); return nil })
+		}
+		if err := writers.Drop(tx, ino); err != nil {
+			return false, err
 		}
 	}
 	if n.isDir() {

@@ -90,6 +90,9 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	if err := c.checkSession(); err != nil {
 		return err
 	}
+	if c.env.Callbacks != nil && wire.HearsRecalls(req) {
+		c.env.Callbacks.Bind(c.session)
+	}
 	floorKey, bucketKey := key(floorTable, c.session, nil), key(outcomeTable, c.session, []byte{byte(req.Id)})
 	storedFloor, err := loadNumber(tx, floorKey)
 	if err != nil {
@@ -208,6 +211,9 @@ func (c *call) present(res result, req *wire.Request) error {
 	}
 	c.brief = c.brief || wire.SaveIn(req).GetBrief()
 	c.reply.Created = res.show&showCreated != 0
+	if id := wire.RangeLeaseIn(req); id != 0 && res.file != nil && !req.GetSave().GetLease().GetLast() {
+		c.showLease(res.file.ino, id)
+	}
 	return c.show(res, 0)
 }
 

@@ -136,6 +136,10 @@ func (c *call) inScope(req *wire.Request) bool {
 		return op.SetLock.GetLock().GetKind() == wire.Lock_UNLOCK || c.lockInScope(op.SetLock)
 	case *wire.Request_Save:
 		return may(op.Save.GetFile(), mayWrite)
+	case *wire.Request_TakeRanges:
+		return may(op.TakeRanges.GetFile(), mayWrite)
+	case *wire.Request_EndRangeLeases:
+		return true
 	case *wire.Request_SetAttr:
 		return may(op.SetAttr.GetFile(), mayWrite)
 	case *wire.Request_SetXattr:

@@ -54,6 +54,7 @@ const (
 	LocksExpired   // the session has lost its locks since the change's lock epoch; nothing was changed
 	Held           // another client holds the directory, and nothing was changed; send EndHold
 	Recalling      // never leaves the primary: the change has been put aside until callbacks are released
+	Overwritten    // the save's range lease has lapsed, and another client has changed the range since
 )
 
 var kinds = [...]struct {
@@ -98,6 +99,7 @@ var kinds = [...]struct {
 	Reserved:       {"another client is creating the name", syscall.EBUSY},
 	LocksExpired:   {"locks expired", syscall.EIO},
 	Held:           {"another client holds the directory", syscall.EBUSY},
+	Overwritten:    {"another client changed the same bytes while this one was out of reach", syscall.EIO},
 	Recalling:      {"the change waits for a recall", syscall.EIO},
 }
 

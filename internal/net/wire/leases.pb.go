@@ -225,15 +225,16 @@ func (x *CallbackRequest) GetOn() *Dependencies {
 // LeaseReply is the primary's word to a client about its cache. Its parts take effect in
 // the order of their fields. It has every recall that was made before its renewal.
 type LeaseReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Verdicts      []*CallbackReply       `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	Recalled      []uint64               `protobuf:"fixed64,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // to be released at once
-	Renewal       uint64                 `protobuf:"varint,4,opt,name=renewal,proto3" json:"renewal,omitempty"`           // the request that it answers, if any
-	Term          int64                  `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`                 // nanoseconds from when that was asked; zero is a refusal
-	Revoked       bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`           // the client is to surrender
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Verdicts       []*CallbackReply       `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Recalled       []uint64               `protobuf:"fixed64,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`                          // to be released at once
+	Renewal        uint64                 `protobuf:"varint,4,opt,name=renewal,proto3" json:"renewal,omitempty"`                                    // the request that it answers, if any
+	Term           int64                  `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`                                          // nanoseconds from when that was asked; zero is a refusal
+	Revoked        bool                   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`                                    // the client is to surrender
+	RecalledRanges []*RangeLeaseName      `protobuf:"bytes,7,rep,name=recalled_ranges,json=recalledRanges,proto3" json:"recalled_ranges,omitempty"` // to be ended, once what was buffered under them is saved
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaseReply) Reset() {
@@ -308,6 +309,13 @@ func (x *LeaseReply) GetRevoked() bool {
 	return false
 }
 
+func (x *LeaseReply) GetRecalledRanges() []*RangeLeaseName {
+	if x != nil {
+		return x.RecalledRanges
+	}
+	return nil
+}
+
 // CallbackReply grants all that was asked for but the refused subjects.
 type CallbackReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -361,6 +369,188 @@ func (x *CallbackReply) GetRefused() []uint64 {
 	return nil
 }
 
+// RangeLease is a change's word about the lease under which a mount buffers a file's bytes.
+type RangeLease struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`             // chosen by the client, at random
+	First         bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`        // the lease begins, in place of any that the session has on the file
+	Whole         bool                   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`        // it is to have the whole file, if nobody else seems to be writing
+	Ahead         []uint64               `protobuf:"varint,4,rep,packed,name=ahead,proto3" json:"ahead,omitempty"` // the bounds of ranges that it is to have as far as they are free
+	Last          bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // for a Save: the lease ends
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeLease) Reset() {
+	*x = RangeLease{}
+	mi := &file_leases_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLease) ProtoMessage() {}
+
+func (x *RangeLease) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLease.ProtoReflect.Descriptor instead.
+func (*RangeLease) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RangeLease) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RangeLease) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *RangeLease) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *RangeLease) GetAhead() []uint64 {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+func (x *RangeLease) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+type RangeLeaseName struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeLeaseName) Reset() {
+	*x = RangeLeaseName{}
+	mi := &file_leases_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeLeaseName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeLeaseName) ProtoMessage() {}
+
+func (x *RangeLeaseName) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeLeaseName.ProtoReflect.Descriptor instead.
+func (*RangeLeaseName) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RangeLeaseName) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *RangeLeaseName) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// LeasedRanges is all that a range lease allows.
+type LeasedRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bounds        []uint64               `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the start and end of each range
+	Appends       bool                   `protobuf:"varint,2,opt,name=appends,proto3" json:"appends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeasedRanges) Reset() {
+	*x = LeasedRanges{}
+	mi := &file_leases_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeasedRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeasedRanges) ProtoMessage() {}
+
+func (x *LeasedRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_leases_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeasedRanges.ProtoReflect.Descriptor instead.
+func (*LeasedRanges) Descriptor() ([]byte, []int) {
+	return file_leases_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LeasedRanges) GetBounds() []uint64 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+func (x *LeasedRanges) GetAppends() bool {
+	if x != nil {
+		return x.Appends
+	}
+	return false
+}
+
 var File_leases_proto protoreflect.FileDescriptor
 
 const file_leases_proto_rawDesc = "" +
@@ -379,7 +569,7 @@ const file_leases_proto_rawDesc = "" +
 	"\arenewal\x18\x05 \x01(\x04R\arenewal\"J\n" +
 	"\x0fCallbackRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\xbc\x01\n" +
+	"\x02on\x18\x02 \x01(\v2\x17.twinfs.v1.DependenciesR\x02on\"\x80\x02\n" +
 	"\n" +
 	"LeaseReply\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x124\n" +
@@ -387,10 +577,24 @@ const file_leases_proto_rawDesc = "" +
 	"\brecalled\x18\x03 \x03(\x06R\brecalled\x12\x18\n" +
 	"\arenewal\x18\x04 \x01(\x04R\arenewal\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x03R\x04term\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\bR\arevoked\"9\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\x12B\n" +
+	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\"9\n" +
 	"\rCallbackReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\x06R\arefusedB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\arefused\x18\x02 \x03(\x06R\arefused\"r\n" +
+	"\n" +
+	"RangeLease\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x14\n" +
+	"\x05ahead\x18\x04 \x03(\x04R\x05ahead\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"2\n" +
+	"\x0eRangeLeaseName\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"@\n" +
+	"\fLeasedRanges\x12\x16\n" +
+	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x18\n" +
+	"\aappends\x18\x02 \x01(\bR\aappendsB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_leases_proto_rawDescOnce sync.Once
@@ -404,25 +608,29 @@ func file_leases_proto_rawDescGZIP() []byte {
 	return file_leases_proto_rawDescData
 }
 
-var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_leases_proto_goTypes = []any{
 	(*Dependencies)(nil),    // 0: twinfs.v1.Dependencies
 	(*LeaseRequest)(nil),    // 1: twinfs.v1.LeaseRequest
 	(*CallbackRequest)(nil), // 2: twinfs.v1.CallbackRequest
 	(*LeaseReply)(nil),      // 3: twinfs.v1.LeaseReply
 	(*CallbackReply)(nil),   // 4: twinfs.v1.CallbackReply
-	(*Position)(nil),        // 5: twinfs.v1.Position
+	(*RangeLease)(nil),      // 5: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 6: twinfs.v1.RangeLeaseName
+	(*LeasedRanges)(nil),    // 7: twinfs.v1.LeasedRanges
+	(*Position)(nil),        // 8: twinfs.v1.Position
 }
 var file_leases_proto_depIdxs = []int32{
-	5, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
+	8, // 0: twinfs.v1.Dependencies.as_of:type_name -> twinfs.v1.Position
 	2, // 1: twinfs.v1.LeaseRequest.wanted:type_name -> twinfs.v1.CallbackRequest
 	0, // 2: twinfs.v1.CallbackRequest.on:type_name -> twinfs.v1.Dependencies
 	4, // 3: twinfs.v1.LeaseReply.verdicts:type_name -> twinfs.v1.CallbackReply
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: twinfs.v1.LeaseReply.recalled_ranges:type_name -> twinfs.v1.RangeLeaseName
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_leases_proto_init() }
@@ -437,7 +645,7 @@ func file_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leases_proto_rawDesc), len(file_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

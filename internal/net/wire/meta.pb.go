@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33, 0}
+	return file_meta_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34, 0}
+	return file_meta_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Requests is a batch. One with neither requests nor lease is a ping, answered with a Standing.
@@ -554,6 +554,8 @@ type Request struct {
 	//	*Request_TrashChange
 	//	*Request_Reserve
 	//	*Request_EndHold
+	//	*Request_TakeRanges
+	//	*Request_EndRangeLeases
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -942,6 +944,24 @@ func (x *Request) GetEndHold() *EndHold {
 	return nil
 }
 
+func (x *Request) GetTakeRanges() *TakeRanges {
+	if x != nil {
+		if x, ok := x.Op.(*Request_TakeRanges); ok {
+			return x.TakeRanges
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetEndRangeLeases() *EndRangeLeases {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EndRangeLeases); ok {
+			return x.EndRangeLeases
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -1136,6 +1156,14 @@ type Request_EndHold struct {
 	EndHold *EndHold `protobuf:"bytes,102,opt,name=end_hold,json=endHold,proto3,oneof"`
 }
 
+type Request_TakeRanges struct {
+	TakeRanges *TakeRanges `protobuf:"bytes,120,opt,name=take_ranges,json=takeRanges,proto3,oneof"`
+}
+
+type Request_EndRangeLeases struct {
+	EndRangeLeases *EndRangeLeases `protobuf:"bytes,121,opt,name=end_range_leases,json=endRangeLeases,proto3,oneof"`
+}
+
 type Request_KeepAlive struct {
 	// For the primary, outside any transaction.
 	KeepAlive *KeepAlive `protobuf:"bytes,70,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
@@ -1227,6 +1255,10 @@ func (*Request_TrashChange) isRequest_Op() {}
 func (*Request_Reserve) isRequest_Op() {}
 
 func (*Request_EndHold) isRequest_Op() {}
+
+func (*Request_TakeRanges) isRequest_Op() {}
+
+func (*Request_EndRangeLeases) isRequest_Op() {}
 
 func (*Request_KeepAlive) isRequest_Op() {}
 
@@ -1345,6 +1377,7 @@ type Reply struct {
 	Dependencies  *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	CachedFor     int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"` // never from a server: the nanoseconds since a cached reply was asked for
 	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
+	Leased        *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"` // for a change that names a range lease, if that is live
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1571,6 +1604,13 @@ func (x *Reply) GetCachedFor() int64 {
 func (x *Reply) GetMade() *Made {
 	if x != nil {
 		return x.Made
+	}
+	return nil
+}
+
+func (x *Reply) GetLeased() *LeasedRanges {
+	if x != nil {
+		return x.Leased
 	}
 	return nil
 }
@@ -2510,7 +2550,9 @@ type Create struct {
 	Xattrs []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // only their name, value and remove are used
 	// It asks for a hold on the directory. If that is given, the reply has dependencies, and
 	// the directory's names unless it says more.
-	Hold          bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
+	// If not zero, a new regular file is leased whole to the session, under this number.
+	RangeLease    uint64 `protobuf:"fixed64,120,opt,name=range_lease,json=rangeLease,proto3" json:"range_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2648,6 +2690,13 @@ func (x *Create) GetHold() bool {
 		return x.Hold
 	}
 	return false
+}
+
+func (x *Create) GetRangeLease() uint64 {
+	if x != nil {
+		return x.RangeLease
+	}
+	return 0
 }
 
 // EndHold ends the hold on a directory. While a session has one, it may answer plain creates
@@ -3208,13 +3257,17 @@ func (x *SetXattr) GetRemove() bool {
 // A writer's save with no edits and no change succeeds once the newest one is safe.
 // Reply: attr, layout.
 type Save struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Grant         *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"` // stands in for the write permission, as in Open
-	Uploads       []*Upload              `protobuf:"bytes,3,rep,name=uploads,proto3" json:"uploads,omitempty"`
-	Edits         []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
-	Change        *AttrChange            `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"` // applied after the edits
-	Brief         bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`  // the reply's layout is to have only its version and sites
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	File    *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Grant   *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"` // stands in for the write permission, as in Open
+	Uploads []*Upload              `protobuf:"bytes,3,rep,name=uploads,proto3" json:"uploads,omitempty"`
+	Edits   []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
+	Change  *AttrChange            `protobuf:"bytes,5,opt,name=change,proto3" json:"change,omitempty"` // applied after the edits
+	Brief   bool                   `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`  // the reply's layout is to have only its version and sites
+	// The lease under which the edits were buffered. The save fails unless that still covers
+	// them. With no lease, or a first one, the edits count as made now, so the save waits
+	// for other sessions to save whatever they have buffered for those ranges.
+	Lease         *RangeLease `protobuf:"bytes,120,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3291,6 +3344,146 @@ func (x *Save) GetBrief() bool {
 	return false
 }
 
+func (x *Save) GetLease() *RangeLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+// TakeRanges adds a range, or the right to append, to a range lease. It waits for other
+// sessions to end the leases that conflict. Reply: attr, and leased, which lacks what was asked
+// for if the lease can grow no more.
+type TakeRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Grant         *Grant                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"` // stands in for the write permission, as in Open
+	Lease         *RangeLease            `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	Append        bool                   `protobuf:"varint,6,opt,name=append,proto3" json:"append,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeRanges) Reset() {
+	*x = TakeRanges{}
+	mi := &file_meta_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeRanges) ProtoMessage() {}
+
+func (x *TakeRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
+func (*TakeRanges) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *TakeRanges) GetFile() *Ref {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *TakeRanges) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
+}
+
+func (x *TakeRanges) GetLease() *RangeLease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *TakeRanges) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *TakeRanges) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *TakeRanges) GetAppend() bool {
+	if x != nil {
+		return x.Append
+	}
+	return false
+}
+
+// EndRangeLeases says that nothing is buffered under some leases, or will be. Even with
+// none, it shows the primary where to send the session's recalls.
+type EndRangeLeases struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leases        []*RangeLeaseName      `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndRangeLeases) Reset() {
+	*x = EndRangeLeases{}
+	mi := &file_meta_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndRangeLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndRangeLeases) ProtoMessage() {}
+
+func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
+func (*EndRangeLeases) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
 // Upload is a blob that a save brings: on the stores that gave the receipts, or
 // inline.
 type Upload struct {
@@ -3306,7 +3499,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3318,7 +3511,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3331,7 +3524,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3385,7 +3578,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3590,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3603,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3472,7 +3665,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3677,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3690,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3560,7 +3753,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3765,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3778,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3615,7 +3808,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3820,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3833,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3675,7 +3868,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3880,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3893,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -3721,7 +3914,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3926,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3939,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -3766,7 +3959,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3971,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3984,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -3812,7 +4005,7 @@ type Confine struct {
 
 func (x *Confine) Reset() {
 	*x = Confine{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +4017,7 @@ func (x *Confine) String() string {
 func (*Confine) ProtoMessage() {}
 
 func (x *Confine) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +4030,7 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confine.ProtoReflect.Descriptor instead.
 func (*Confine) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Confine) GetOnlySite() uint32 {
@@ -3856,7 +4049,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3868,7 +4061,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,7 +4074,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 // Promote makes the server that is asked primary although the roster cannot
@@ -3895,7 +4088,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3907,7 +4100,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3920,7 +4113,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -3966,7 +4159,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xe0\x11\n" +
+	"\aPRIMARY\x10\x03\"\xe1\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -4015,7 +4208,10 @@ const file_meta_proto_rawDesc = "" +
 	"\fquota_change\x187 \x01(\v2\x16.twinfs.v1.QuotaChangeH\x00R\vquotaChange\x12;\n" +
 	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x12.\n" +
 	"\areserve\x189 \x01(\v2\x12.twinfs.v1.ReserveH\x00R\areserve\x12/\n" +
-	"\bend_hold\x18f \x01(\v2\x12.twinfs.v1.EndHoldH\x00R\aendHold\x125\n" +
+	"\bend_hold\x18f \x01(\v2\x12.twinfs.v1.EndHoldH\x00R\aendHold\x128\n" +
+	"\vtake_ranges\x18x \x01(\v2\x15.twinfs.v1.TakeRangesH\x00R\n" +
+	"takeRanges\x12E\n" +
+	"\x10end_range_leases\x18y \x01(\v2\x19.twinfs.v1.EndRangeLeasesH\x00R\x0eendRangeLeases\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -4036,7 +4232,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xea\a\n" +
+	"generation\"\x9b\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4069,7 +4265,8 @@ const file_meta_proto_rawDesc = "" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12\x1d\n" +
 	"\n" +
 	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
-	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04madeJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
+	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12/\n" +
+	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -4128,7 +4325,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x04R\x05until\"\xf5\x03\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\"\x96\x04\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -4145,7 +4342,9 @@ const file_meta_proto_rawDesc = "" +
 	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
 	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12\x12\n" +
-	"\x04hold\x18d \x01(\bR\x04hold\"/\n" +
+	"\x04hold\x18d \x01(\bR\x04hold\x12\x1f\n" +
+	"\vrange_lease\x18x \x01(\x06R\n" +
+	"rangeLease\"/\n" +
 	"\aReplace\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
@@ -4198,14 +4397,25 @@ const file_meta_proto_rawDesc = "" +
 	"\vmust_create\x18\x04 \x01(\bR\n" +
 	"mustCreate\x12!\n" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
-	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xeb\x01\n" +
+	"\x06remove\x18\x06 \x01(\bR\x06remove\"\x98\x02\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
 	"\auploads\x18\x03 \x03(\v2\x11.twinfs.v1.UploadR\auploads\x12%\n" +
 	"\x05edits\x18\x04 \x03(\v2\x0f.twinfs.v1.EditR\x05edits\x12-\n" +
 	"\x06change\x18\x05 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12\x14\n" +
-	"\x05brief\x18\x06 \x01(\bR\x05brief\"\xa3\x01\n" +
+	"\x05brief\x18\x06 \x01(\bR\x05brief\x12+\n" +
+	"\x05lease\x18x \x01(\v2\x15.twinfs.v1.RangeLeaseR\x05lease\"\xcd\x01\n" +
+	"\n" +
+	"TakeRanges\x12\"\n" +
+	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
+	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
+	"\x05lease\x18\x03 \x01(\v2\x15.twinfs.v1.RangeLeaseR\x05lease\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x16\n" +
+	"\x06append\x18\x06 \x01(\bR\x06append\"C\n" +
+	"\x0eEndRangeLeases\x121\n" +
+	"\x06leases\x18\x01 \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x06leases\"\xa3\x01\n" +
 	"\x06Upload\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -4278,90 +4488,95 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_meta_proto_goTypes = []any{
-	(Standing_Role)(0),    // 0: twinfs.v1.Standing.Role
-	(Create_Replace)(0),   // 1: twinfs.v1.Create.Replace
-	(Edit_Kind)(0),        // 2: twinfs.v1.Edit.Kind
-	(Lock_Kind)(0),        // 3: twinfs.v1.Lock.Kind
-	(*Requests)(nil),      // 4: twinfs.v1.Requests
-	(*Replies)(nil),       // 5: twinfs.v1.Replies
-	(*Standing)(nil),      // 6: twinfs.v1.Standing
-	(*Request)(nil),       // 7: twinfs.v1.Request
-	(*Expect)(nil),        // 8: twinfs.v1.Expect
-	(*Reply)(nil),         // 9: twinfs.v1.Reply
-	(*Made)(nil),          // 10: twinfs.v1.Made
-	(*Lookup)(nil),        // 11: twinfs.v1.Lookup
-	(*GetAttr)(nil),       // 12: twinfs.v1.GetAttr
-	(*Access)(nil),        // 13: twinfs.v1.Access
-	(*ReadDir)(nil),       // 14: twinfs.v1.ReadDir
-	(*Entry)(nil),         // 15: twinfs.v1.Entry
-	(*ReadLink)(nil),      // 16: twinfs.v1.ReadLink
-	(*Open)(nil),          // 17: twinfs.v1.Open
-	(*GetXattr)(nil),      // 18: twinfs.v1.GetXattr
-	(*ListXattr)(nil),     // 19: twinfs.v1.ListXattr
-	(*ListStores)(nil),    // 20: twinfs.v1.ListStores
-	(*OpenSession)(nil),   // 21: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),    // 22: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),  // 23: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),     // 24: twinfs.v1.KeepAlive
-	(*Hold)(nil),          // 25: twinfs.v1.Hold
-	(*Create)(nil),        // 26: twinfs.v1.Create
-	(*EndHold)(nil),       // 27: twinfs.v1.EndHold
-	(*Reserve)(nil),       // 28: twinfs.v1.Reserve
-	(*Link)(nil),          // 29: twinfs.v1.Link
-	(*Remove)(nil),        // 30: twinfs.v1.Remove
-	(*Rename)(nil),        // 31: twinfs.v1.Rename
-	(*AttrChange)(nil),    // 32: twinfs.v1.AttrChange
-	(*SetAttr)(nil),       // 33: twinfs.v1.SetAttr
-	(*SetXattr)(nil),      // 34: twinfs.v1.SetXattr
-	(*Save)(nil),          // 35: twinfs.v1.Save
-	(*Upload)(nil),        // 36: twinfs.v1.Upload
-	(*Edit)(nil),          // 37: twinfs.v1.Edit
-	(*Lock)(nil),          // 38: twinfs.v1.Lock
-	(*TestLock)(nil),      // 39: twinfs.v1.TestLock
-	(*SetLock)(nil),       // 40: twinfs.v1.SetLock
-	(*AskHolder)(nil),     // 41: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),  // 42: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),    // 43: twinfs.v1.Switchover
-	(*Confine)(nil),       // 44: twinfs.v1.Confine
-	(*GetStatus)(nil),     // 45: twinfs.v1.GetStatus
-	(*Promote)(nil),       // 46: twinfs.v1.Promote
-	(*LeaseRequest)(nil),  // 47: twinfs.v1.LeaseRequest
-	(*LeaseReply)(nil),    // 48: twinfs.v1.LeaseReply
-	(*Position)(nil),      // 49: twinfs.v1.Position
-	(*Caller)(nil),        // 50: twinfs.v1.Caller
-	(*AccountQuery)(nil),  // 51: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),    // 52: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),    // 53: twinfs.v1.TrashQuery
-	(*AccountChange)(nil), // 54: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),   // 55: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),   // 56: twinfs.v1.TrashChange
-	(*Upkeep)(nil),        // 57: twinfs.v1.Upkeep
-	(*Ref)(nil),           // 58: twinfs.v1.Ref
-	(*Failure)(nil),       // 59: twinfs.v1.Failure
-	(*Attr)(nil),          // 60: twinfs.v1.Attr
-	(*Layout)(nil),        // 61: twinfs.v1.Layout
-	(*Grant)(nil),         // 62: twinfs.v1.Grant
-	(*StoreInfo)(nil),     // 63: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),  // 64: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),   // 65: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),     // 66: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),     // 67: twinfs.v1.TrashPage
-	(*Status)(nil),        // 68: twinfs.v1.Status
-	(*Dependencies)(nil),  // 69: twinfs.v1.Dependencies
-	(*BlobID)(nil),        // 70: twinfs.v1.BlobID
-	(*Receipt)(nil),       // 71: twinfs.v1.Receipt
+	(Standing_Role)(0),     // 0: twinfs.v1.Standing.Role
+	(Create_Replace)(0),    // 1: twinfs.v1.Create.Replace
+	(Edit_Kind)(0),         // 2: twinfs.v1.Edit.Kind
+	(Lock_Kind)(0),         // 3: twinfs.v1.Lock.Kind
+	(*Requests)(nil),       // 4: twinfs.v1.Requests
+	(*Replies)(nil),        // 5: twinfs.v1.Replies
+	(*Standing)(nil),       // 6: twinfs.v1.Standing
+	(*Request)(nil),        // 7: twinfs.v1.Request
+	(*Expect)(nil),         // 8: twinfs.v1.Expect
+	(*Reply)(nil),          // 9: twinfs.v1.Reply
+	(*Made)(nil),           // 10: twinfs.v1.Made
+	(*Lookup)(nil),         // 11: twinfs.v1.Lookup
+	(*GetAttr)(nil),        // 12: twinfs.v1.GetAttr
+	(*Access)(nil),         // 13: twinfs.v1.Access
+	(*ReadDir)(nil),        // 14: twinfs.v1.ReadDir
+	(*Entry)(nil),          // 15: twinfs.v1.Entry
+	(*ReadLink)(nil),       // 16: twinfs.v1.ReadLink
+	(*Open)(nil),           // 17: twinfs.v1.Open
+	(*GetXattr)(nil),       // 18: twinfs.v1.GetXattr
+	(*ListXattr)(nil),      // 19: twinfs.v1.ListXattr
+	(*ListStores)(nil),     // 20: twinfs.v1.ListStores
+	(*OpenSession)(nil),    // 21: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),     // 22: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),   // 23: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),      // 24: twinfs.v1.KeepAlive
+	(*Hold)(nil),           // 25: twinfs.v1.Hold
+	(*Create)(nil),         // 26: twinfs.v1.Create
+	(*EndHold)(nil),        // 27: twinfs.v1.EndHold
+	(*Reserve)(nil),        // 28: twinfs.v1.Reserve
+	(*Link)(nil),           // 29: twinfs.v1.Link
+	(*Remove)(nil),         // 30: twinfs.v1.Remove
+	(*Rename)(nil),         // 31: twinfs.v1.Rename
+	(*AttrChange)(nil),     // 32: twinfs.v1.AttrChange
+	(*SetAttr)(nil),        // 33: twinfs.v1.SetAttr
+	(*SetXattr)(nil),       // 34: twinfs.v1.SetXattr
+	(*Save)(nil),           // 35: twinfs.v1.Save
+	(*TakeRanges)(nil),     // 36: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil), // 37: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),         // 38: twinfs.v1.Upload
+	(*Edit)(nil),           // 39: twinfs.v1.Edit
+	(*Lock)(nil),           // 40: twinfs.v1.Lock
+	(*TestLock)(nil),       // 41: twinfs.v1.TestLock
+	(*SetLock)(nil),        // 42: twinfs.v1.SetLock
+	(*AskHolder)(nil),      // 43: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),   // 44: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),     // 45: twinfs.v1.Switchover
+	(*Confine)(nil),        // 46: twinfs.v1.Confine
+	(*GetStatus)(nil),      // 47: twinfs.v1.GetStatus
+	(*Promote)(nil),        // 48: twinfs.v1.Promote
+	(*LeaseRequest)(nil),   // 49: twinfs.v1.LeaseRequest
+	(*LeaseReply)(nil),     // 50: twinfs.v1.LeaseReply
+	(*Position)(nil),       // 51: twinfs.v1.Position
+	(*Caller)(nil),         // 52: twinfs.v1.Caller
+	(*AccountQuery)(nil),   // 53: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),     // 54: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),     // 55: twinfs.v1.TrashQuery
+	(*AccountChange)(nil),  // 56: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),    // 57: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),    // 58: twinfs.v1.TrashChange
+	(*Upkeep)(nil),         // 59: twinfs.v1.Upkeep
+	(*Ref)(nil),            // 60: twinfs.v1.Ref
+	(*Failure)(nil),        // 61: twinfs.v1.Failure
+	(*Attr)(nil),           // 62: twinfs.v1.Attr
+	(*Layout)(nil),         // 63: twinfs.v1.Layout
+	(*Grant)(nil),          // 64: twinfs.v1.Grant
+	(*StoreInfo)(nil),      // 65: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),   // 66: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),    // 67: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),      // 68: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),      // 69: twinfs.v1.TrashPage
+	(*Status)(nil),         // 70: twinfs.v1.Status
+	(*Dependencies)(nil),   // 71: twinfs.v1.Dependencies
+	(*LeasedRanges)(nil),   // 72: twinfs.v1.LeasedRanges
+	(*RangeLease)(nil),     // 73: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil), // 74: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),         // 75: twinfs.v1.BlobID
+	(*Receipt)(nil),        // 76: twinfs.v1.Receipt
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	47,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	49,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
 	9,   // 2: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 3: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
-	48,  // 4: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	50,  // 4: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 5: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	49,  // 6: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	50,  // 7: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	51,  // 6: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	52,  // 7: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 8: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	11,  // 9: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 10: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -4371,11 +4586,11 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 14: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	18,  // 15: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	19,  // 16: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	39,  // 17: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	41,  // 17: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 18: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	51,  // 19: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	52,  // 20: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	53,  // 21: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	53,  // 19: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	54,  // 20: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	55,  // 21: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
 	21,  // 22: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	23,  // 23: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	22,  // 24: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
@@ -4386,86 +4601,94 @@ var file_meta_proto_depIdxs = []int32{
 	33,  // 29: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
 	34,  // 30: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
 	35,  // 31: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	40,  // 32: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	54,  // 33: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	55,  // 34: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	56,  // 35: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	42,  // 32: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	56,  // 33: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	57,  // 34: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	58,  // 35: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
 	28,  // 36: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
 	27,  // 37: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	24,  // 38: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	57,  // 39: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	43,  // 40: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	44,  // 41: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	41,  // 42: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	45,  // 43: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	46,  // 44: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	42,  // 45: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	58,  // 46: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	59,  // 47: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	60,  // 48: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	61,  // 49: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	62,  // 50: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 51: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	38,  // 52: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	63,  // 53: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	64,  // 54: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	65,  // 55: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	66,  // 56: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	67,  // 57: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	68,  // 58: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	69,  // 59: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	10,  // 60: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	58,  // 61: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	58,  // 62: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	58,  // 63: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	32,  // 64: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	58,  // 65: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	62,  // 66: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	60,  // 67: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	61,  // 68: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	62,  // 69: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	58,  // 70: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	58,  // 71: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	62,  // 72: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	58,  // 73: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	58,  // 74: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 75: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	58,  // 76: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	35,  // 77: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 78: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32,  // 79: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	34,  // 80: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	58,  // 81: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	58,  // 82: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	58,  // 83: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	58,  // 84: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	58,  // 85: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	58,  // 86: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	58,  // 87: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	58,  // 88: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32,  // 89: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	58,  // 90: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	58,  // 91: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	62,  // 92: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	36,  // 93: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	37,  // 94: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32,  // 95: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	70,  // 96: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	71,  // 97: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 98: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 99: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	58,  // 100: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	38,  // 101: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	58,  // 102: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	38,  // 103: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	62,  // 104: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 105: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 106: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	106, // [106:107] is the sub-list for method output_type
-	105, // [105:106] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	36,  // 38: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	37,  // 39: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	24,  // 40: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	59,  // 41: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	45,  // 42: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	46,  // 43: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	43,  // 44: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	47,  // 45: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	48,  // 46: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	44,  // 47: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	60,  // 48: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	61,  // 49: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	62,  // 50: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	63,  // 51: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	64,  // 52: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 53: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	40,  // 54: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	65,  // 55: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	66,  // 56: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	67,  // 57: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	68,  // 58: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	69,  // 59: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	70,  // 60: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	71,  // 61: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	10,  // 62: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	72,  // 63: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	60,  // 64: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	60,  // 65: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	60,  // 66: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	32,  // 67: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	60,  // 68: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	64,  // 69: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	62,  // 70: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	63,  // 71: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	64,  // 72: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	60,  // 73: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	60,  // 74: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	64,  // 75: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	60,  // 76: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	60,  // 77: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 78: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	60,  // 79: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	35,  // 80: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 81: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32,  // 82: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	34,  // 83: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	60,  // 84: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	60,  // 85: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	60,  // 86: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	60,  // 87: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	60,  // 88: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	60,  // 89: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	60,  // 90: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	60,  // 91: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32,  // 92: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	60,  // 93: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	60,  // 94: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	64,  // 95: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	38,  // 96: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	39,  // 97: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32,  // 98: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	73,  // 99: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	60,  // 100: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	64,  // 101: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	73,  // 102: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	74,  // 103: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	75,  // 104: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	76,  // 105: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 106: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 107: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	60,  // 108: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	40,  // 109: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	60,  // 110: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	40,  // 111: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	64,  // 112: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 113: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 114: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	114, // [114:115] is the sub-list for method output_type
+	113, // [113:114] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4509,6 +4732,8 @@ func file_meta_proto_init() {
 		(*Request_TrashChange)(nil),
 		(*Request_Reserve)(nil),
 		(*Request_EndHold)(nil),
+		(*Request_TakeRanges)(nil),
+		(*Request_EndRangeLeases)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
@@ -4519,14 +4744,14 @@ func file_meta_proto_init() {
 		(*Request_AnswerHolder)(nil),
 	}
 	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[33].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   43,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,6 +19,7 @@ const (
 	inodeSubject Subject = iota
 	entriesSubject
 	holdSubject
+	writersSubject
 	kindBits = 2
 )
 
@@ -33,6 +34,9 @@ func EntriesSubject(dir uint64) Subject { return Subject(dir)<<kindBits | entrie
 
 // HoldSubject covers a client's right to make files in a directory without asking.
 func HoldSubject(dir uint64) Subject { return Subject(dir)<<kindBits | holdSubject }
+
+// WritersSubject covers the range leases on a file. Changes queue on it, but it has no callbacks.
+func WritersSubject(file uint64) Subject { return Subject(file)<<kindBits | writersSubject }
 
 // AccountSubject covers one record of a user, a centre or a credential. It borrows a number
 // that no inode has.

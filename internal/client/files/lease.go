@@ -1,0 +1,254 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A shared view takes an edit only under a range lease that covers it. Another client's change
+// to those bytes has the lease recalled, and the view then saves. So the file's bytes are in
+// the order of the calls that wrote them, whoever closes last. A private view needs no lease:
+// its edits take effect together, at its save. See journal/range-leases.md.
+
+// sharedFor is how long after a recall a view does not ask for the whole file.
+const sharedFor = 10 * time.Second
+
+// A need is what an edit must have a lease on.
+type need struct {
+	ranges.Range
+	appends bool
+}
+
+// everything is needed to change the size, or to make a hole.
+var everything = need{Range: ranges.All}
+
+// A lease is a view's range lease. A view has one at a time, and all its drafts were written
+// under that one. But for view and begun, it is guarded by view.mu.
+type lease struct {
+	*metaclient.RangeLease
+	view atomic.Pointer[view] // nil until a new file has been opened
+	// begun is closed once the call that began the lease has made its edit. A recall waits for
+	// that, or writers that contend might take the lease from each other for ever.
+	begun chan struct{}
+
+	ranges  ranges.Set
+	appends bool
+	term    metaclient.Term
+	unsent  bool // its file's creation is, so nobody can want it
+	ended   bool // it takes no more edits
+}
+
+func (e *Engine) newLease(ino uint64) *lease {
+	l := &lease{begun: make(chan struct{})}
+	l.RangeLease = e.router.NewRangeLease(ino, func() { e.spawn(func() { e.answerRecall(l) }) })
+	return l
+}
+
+// newFileLease returns the lease that a file's creation is to begin.
+func (e *Engine) newFileLease(ino uint64) *lease {
+	l := e.newLease(ino)
+	l.ranges, l.appends = ranges.Set{ranges.All}, true
+	close(l.begun)
+	return l
+}
+
+func (v *view) setLease(l *lease) {
+	v.lease = l
+	l.view.Store(v)
+}
+
+// confirm takes in what a change has shown of the lease.
+func (l *lease) confirm(term metaclient.Term, leased *wire.LeasedRanges) {
+	if leased == nil {
+		l.ended = true
+	} else {
+		l.term, l.ranges, l.appends = term, ranges.FromBounds(leased.Bounds), leased.Appends
+	}
+}
+
+func (l *lease) covers(n need) bool { return l.ranges.Covers(n.Range) && (l.appends || !n.appends) }
+
+// allows reports whether an edit may be buffered just now.
+func (l *lease) allows(n need) bool {
+	return l != nil && !l.ended && l.covers(n) && (l.unsent || l.Holds(l.term))
+}
+
+var errNotLeased = errors.New("the view has no lease for the edit")
+
+// editInOrder is edit, with a lease taken first if need be.
+func (h *Handle) editInOrder(ctx context.Context, e edit) error {
+	err := h.edit(ctx, e)
+	if err != errNotLeased {
+		return err
+	}
+	v := h.view
+	if err := v.beginLeasing(ctx); err != nil {
+		return err
+	}
+	defer v.endLeasing()
+	for err = h.edit(ctx, e); err == errNotLeased; {
+		if e.need == everything {
+			err = h.beginLeaseWithSave(ctx, e)
+		} else {
+			err = h.leaseAndEdit(ctx, e)
+		}
+	}
+	return err
+}
+
+// beginLeasing waits for the view's turn to ask the primary, and for the answer to the last question.
+func (v *view) beginLeasing(ctx context.Context) error {
+	if err := v.commitCreation(ctx); err != nil {
+		return err
+	}
+	for {
+		v.mu.Lock()
+		busy := v.leasing
+		if l := v.lease; busy == nil && l != nil && !isClosed(l.begun) {
+			busy = l.begun
+		}
+		if busy == nil {
+			v.leasing = make(chan struct{})
+			v.mu.Unlock()
+			return nil
+		}
+		v.mu.Unlock()
+		if err := await(ctx, busy); err != nil {
+			return err
+		}
+	}
+}
+
+func (v *view) endLeasing() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	close(v.leasing)
+	v.leasing = nil
+}
+
+// leaseFor returns the view's lease if that may go on, and otherwise a new one, whose begun the caller must close.
+func (v *view) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, err error) {
+	v.mu.Lock()
+	l = v.lease
+	goOn = goOn && l != nil && !l.ended && !l.Recalled()
+	v.mu.Unlock()
+	if goOn {
+		return l, false, nil
+	}
+	if l != nil {
+		if err := v.endLease(ctx, l); err != nil {
+			return nil, false, err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.setLease(v.engine.newLease(v.ino))
+	return v.lease, true, nil
+}
+
+// leaseAndEdit asks for what an edit needs, and for what its handle is likely to write next.
+func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
+	v, router := h.view, h.view.engine.router
+	l, first, err := v.leaseFor(ctx, true)
+	if err != nil {
+		return err
+	}
+	if first {
+		defer close(l.begun)
+	}
+	ask := &wire.RangeLease{Id: l.ID(), First: first}
+	if !e.appends { // appenders are in nobody's way unless they have more than they need
+		v.mu.Lock()
+		ask.Whole, ask.Ahead = v.seemsAlone(), h.pattern.after(e.Range).ahead().Bounds()
+		v.mu.Unlock()
+	}
+	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: ask, Offset: e.From, Length: e.To - e.From, Append: e.appends}
+	term := router.BeginTerm()
+	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
+
+	v.mu.Lock()
+	if err == nil || first {
+		l.confirm(term, reply.GetLeased())
+		l.ended = l.ended || !l.covers(e.need)
+	}
+	v.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	e.granted = l
+	return h.edit(ctx, e)
+}
+
+// beginLeaseWithSave makes an edit that is to be saved at once. That save can wait for other
+// writers itself, which spares a round trip, as long as it has nothing that they wait for.
+func (h *Handle) beginLeaseWithSave(ctx context.Context, e edit) error {
+	v := h.view
+	l, _, err := v.leaseFor(ctx, false)
+	if err != nil {
+		return err
+	}
+	e.granted = l
+	err = h.edit(ctx, e)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if d := v.open; d != nil {
+		v.want(d) // its outcome closes begun
+	} else if v.saving == nil {
+		l.failToBegin()
+	}
+	return err
+}
+
+// failToBegin is for a lease that a save was to begin.
+func (l *lease) failToBegin() {
+	if !isClosed(l.begun) {
+		l.ended = true
+		close(l.begun)
+	}
+}
+
+func (v *view) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }
+
+// endLease saves what was written under a lease, and gives it back. Whoever wrote hears if the save fails.
+func (v *view) endLease(ctx context.Context, l *lease) error {
+	v.mu.Lock()
+	l.ended = true
+	d := v.open
+	if d == nil {
+		d = v.saving
+	}
+	if d != nil && d.lease == l {
+		v.want(d)
+	} else {
+		d = nil
+	}
+	v.mu.Unlock()
+	if d != nil {
+		if err := await(ctx, d.done); err != nil {
+			return err
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if l.Recalled() {
+		v.recalled = time.Now()
+	}
+	if l.End(); v.lease == l {
+		v.lease = nil
+	}
+	return nil
+}
+
+func (e *Engine) answerRecall(l *lease) {
+	if v := l.view.Load(); v == nil {
+		l.End()
+	} else if await(e.ctx, l.begun) == nil {
+		_ = v.endLease(e.ctx, l) // it fails only when the Engine is closing
+	}
+}

@@ -1,0 +1,203 @@
+package metaclient
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file hears the recalls of range leases, and says when one can be relied on. Package
+// files decides what to lease, and saves what is buffered. See journal/range-leases.md.
+
+const (
+	// A change that is answered shows, as a renewal does, that no recall has been missed. For
+	// so long after it was sent that is enough, and after renewTermAfter a renewal is asked for.
+	termLasts      = wire.CacheLease * 15 / 16
+	renewTermAfter = wire.CacheLease * 2 / 5
+	// endsGatherFor is how long leases that nobody waits for are kept, to be ended together.
+	endsGatherFor = 100 * time.Millisecond
+)
+
+// A RangeLease is the client's right to buffer bytes for a file.
+type RangeLease struct {
+	router   *Router
+	ino, id  uint64
+	onRecall func()
+	recalled atomic.Bool
+}
+
+// A Term is when, and to which primary, a change that names a range lease was sent.
+type Term struct {
+	grantor *grantor
+	asked   time.Time
+}
+
+// rangeLeases is those that the client has. Its lock comes after the Router's.
+type rangeLeases struct {
+	toEnd, urgent, recalled wait.Bell
+
+	mu     sync.Mutex
+	byIno  map[uint64]*RangeLease
+	saving map[*RangeLease]bool // recalled, and not yet ended
+	ended  []*wire.RangeLeaseName
+	rebind bool // the primary may not know where this session's recalls are to go
+}
+
+func newRangeLeases() rangeLeases {
+	return rangeLeases{
+		toEnd: wait.NewBell(), urgent: wait.NewBell(), recalled: wait.NewBell(),
+		byIno: map[uint64]*RangeLease{}, saving: map[*RangeLease]bool{},
+	}
+}
+
+// NewRangeLease numbers a lease, which a change is then to begin. It replaces any that the
+// client has on the file. If it is recalled, onRecall is called once, and must only start a
+// goroutine. End or Forget must follow.
+func (r *Router) NewRangeLease(ino uint64, onRecall func()) *RangeLease {
+	l, t := &RangeLease{router: r, ino: ino, id: max(rand.Uint64(), 1), onRecall: onRecall}, &r.rangeLeases
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.byIno[ino]; old != nil {
+		old.recalled.Store(true)
+	}
+	t.byIno[ino] = l
+	return l
+}
+
+// BeginTerm comes before a change that names a range lease is sent.
+func (r *Router) BeginTerm() Term { return Term{r.grantor.Load(), leaseclock.Now()} }
+
+// ID returns the lease's number.
+func (l *RangeLease) ID() uint64 { return l.id }
+
+// Recalled reports whether the lease is to be ended.
+func (l *RangeLease) Recalled() bool { return l.recalled.Load() }
+
+// Holds reports whether bytes may be buffered just now, under a lease that was live when the
+// change of the given term was answered. A recall that was sent on another stream may be lost.
+func (l *RangeLease) Holds(t Term) bool {
+	r, now := l.router, leaseclock.Now()
+	age := now.Sub(t.asked)
+	renewed := age >= renewTermAfter && t.grantor != nil && r.cache.Use(now) && r.grantor.Load() == t.grantor
+	return (renewed || age < termLasts) && !l.Recalled()
+}
+
+// End tells the primary that nothing is buffered under the lease, or will be.
+func (l *RangeLease) End() { l.finish(true) }
+
+// Forget is End for a lease that the primary is known not to have.
+func (l *RangeLease) Forget() { l.finish(false) }
+
+func (l *RangeLease) finish(tell bool) {
+	t := &l.router.rangeLeases
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.byIno[l.ino] == l {
+		delete(t.byIno, l.ino)
+		// A recall may have overtaken the save that ended it, and the answer is a sign of life.
+		if tell || t.saving[l] {
+			t.end(&wire.RangeLeaseName{Ino: l.ino, Id: l.id}, t.saving[l])
+		}
+	} else if t.saving[l] {
+		t.end(&wire.RangeLeaseName{Ino: l.ino, Id: l.id}, true)
+	}
+	delete(t.saving, l)
+}
+
+func (t *rangeLeases) end(name *wire.RangeLeaseName, urgent bool) {
+	t.ended = append(t.ended, name)
+	if t.toEnd.Ring(); urgent {
+		t.urgent.Ring()
+	}
+}
+
+// recall takes effect before anything that the primary said later.
+func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, name := range names {
+		switch l := t.byIno[name.Ino]; {
+		case l == nil || l.id != name.Id:
+			t.end(name, true)
+		case !l.recalled.Swap(true):
+			t.saving[l] = true
+			t.recalled.Ring()
+			l.onRecall()
+		}
+	}
+}
+
+// primaryChanged has a client that may sit idle on buffered bytes make itself known.
+func (t *rangeLeases) primaryChanged() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.byIno) > 0 {
+		t.rebind = true
+		t.toEnd.Ring()
+		t.urgent.Ring()
+	}
+}
+
+// reportEnds runs until ctx ends.
+func (r *Router) reportEnds(ctx context.Context) {
+	t := &r.rangeLeases
+	for {
+		select {
+		case <-t.toEnd:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case <-t.urgent:
+		case <-time.After(endsGatherFor):
+		case <-ctx.Done():
+			return
+		}
+		r.sendEnds(ctx)
+	}
+}
+
+// sendEnds does not wait for the answers. If one fails, whoever meets the lease has it recalled.
+func (r *Router) sendEnds(ctx context.Context) (calls []*Call) {
+	t := &r.rangeLeases
+	t.mu.Lock()
+	batches := slices.Collect(slices.Chunk(t.ended, wire.MaxEndedLeases))
+	if t.rebind && len(batches) == 0 {
+		batches = append(batches, nil)
+	}
+	t.ended, t.rebind = nil, false
+	t.mu.Unlock()
+	for _, names := range batches {
+		end := &wire.Request_EndRangeLeases{EndRangeLeases: &wire.EndRangeLeases{Leases: names}}
+		calls = append(calls, r.Start(ctx, &wire.Request{Op: end}))
+	}
+	return calls
+}
+
+// speakWhileSaving keeps the primary waiting for the saves that it has asked for, until ctx ends.
+func (r *Router) speakWhileSaving(ctx context.Context) {
+	t := &r.rangeLeases
+	for {
+		select {
+		case <-t.recalled:
+		case <-ctx.Done():
+			return
+		}
+		for wait.Sleep(ctx, wire.CacheLease/10) && t.isSaving() {
+			r.cache.Use(leaseclock.Now())
+		}
+	}
+}
+
+func (t *rangeLeases) isSaving() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.saving) > 0
+}

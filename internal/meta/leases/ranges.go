@@ -1,0 +1,167 @@
+package leases
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Range leases are in the journal, under their holders' sessions, so the table keeps only their
+// recalls. A holder answers one by saving what it has buffered, which can take long. It is
+// waited for as long as it keeps speaking, up to a limit.
+//
+// A client buffers new bytes only for a CacheLease after it sent something that was answered,
+// and every answer follows the recalls before it. So a holder that has been silent for longer
+// buffers no more, whether or not it has heard of the recall.
+
+const (
+	// silentFor is how long a holder may say nothing before its range leases can be made to lapse.
+	silentFor = wire.CacheLease + holdGrace
+	// longestSave is how long a holder that keeps speaking can hold up the file's other writers.
+	longestSave = time.Minute
+	// maxSessions bounds the sessions that one stream speaks for. A client has one at a time.
+	maxSessions = 4
+)
+
+// A rangeRecall is a range lease that its holder has been asked to end.
+type rangeRecall struct {
+	ino     uint64
+	session uint64
+	sent    time.Duration
+	awaited bool // changes to the file are put aside for it
+}
+
+// silence is how long a holder has been expected to speak.
+type silence struct {
+	expected bool
+	since    time.Duration
+}
+
+func (s *silence) expect(now time.Duration) {
+	if !s.expected {
+		s.expected, s.since = true, now
+	}
+}
+
+// heard ends a holder's silence. One that has left can say no more, so its next begins at once.
+func (h *Holder) heard(now time.Duration) {
+	h.silence = silence{expected: h.state == departed, since: now}
+}
+
+// Bind says that a session has proved to be a client's, in a change about a range lease. Its
+// recalls go to the newest of the streams that have done so.
+func (t *Table[C]) Bind(now time.Duration, h *Holder, session, stream uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old := t.sessions[session]; old != nil && old.stream >= stream {
+		old.heard(now)
+		return
+	}
+	if t.holders[h.id] != h {
+		return // it left long ago
+	}
+	if len(h.sessions) == maxSessions {
+		t.unbind(h, h.sessions[0])
+		h.sessions = h.sessions[1:]
+	}
+	t.sessions[session], h.sessions, h.stream = h, append(h.sessions, session), stream
+	h.heard(now)
+	for _, lease := range slices.Sorted(maps.Keys(t.rangeRecalls)) {
+		if r := t.rangeRecalls[lease]; r.session == session {
+			t.sendRecall(now, lease, r)
+		}
+	}
+}
+
+func (t *Table[C]) unbind(h *Holder, session uint64) {
+	if t.sessions[session] == h {
+		delete(t.sessions, session)
+	}
+}
+
+// AdmitWrite is Admit for a change to a file that others have range leases on, of which those
+// that are given are in its way. If it is admitted, they have lapsed. Such changes take strict
+// turns, or a truncation could wait for ever for new leases to be recalled.
+func (t *Table[C]) AdmitWrite(now time.Duration, job C, ino uint64, inTheWay []wire.RangeHolder) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := wire.WritersSubject(ino)
+	if t.queued[s] == 0 {
+		for _, held := range inTheWay {
+			t.recallRanges(now, ino, held)
+		}
+		if len(t.recalls[s]) == 0 {
+			return true
+		}
+	}
+	t.putAside(Change[C]{Job: job, Touched: []wire.Subject{s}})
+	return false
+}
+
+func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHolder) {
+	r := t.rangeRecalls[held.Lease]
+	if r == nil || r.ino != ino || r.session != held.Session {
+		r = &rangeRecall{ino: ino, session: held.Session, sent: now}
+		t.rangeRecalls[held.Lease] = r
+		t.stats.Recalled++
+		t.sendRecall(now, held.Lease, r)
+	}
+	if s := wire.WritersSubject(ino); !r.awaited && now < t.lapsesAt(r) {
+		r.awaited = true
+		t.recalls[s] = append(t.recalls[s], &recall{subject: s, ranges: r})
+	}
+}
+
+func (t *Table[C]) sendRecall(now time.Duration, lease uint64, r *rangeRecall) {
+	if h := t.sessions[r.session]; h != nil && h.state != departed {
+		h.say().RecalledRanges = append(h.say().RecalledRanges, &wire.RangeLeaseName{Ino: r.ino, Id: lease})
+		h.silence.expect(now)
+	}
+}
+
+// lapsesAt returns when a holder will have had its time, unless it speaks first.
+func (t *Table[C]) lapsesAt(r *rangeRecall) time.Duration {
+	switch h := t.sessions[r.session]; {
+	case h == nil: // it has left, or has not come since the last primary's time
+		return t.began + silentFor
+	case h.silence.expected:
+		return min(h.silence.since+silentFor, r.sent+longestSave)
+	}
+	return r.sent + longestSave
+}
+
+// EndRanges says that a change which ends a range lease has been admitted.
+func (t *Table[C]) EndRanges(ino, lease uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if r := t.rangeRecalls[lease]; r != nil && r.ino == ino {
+		delete(t.rangeRecalls, lease)
+		if h := t.sessions[r.session]; h != nil && h.state != departed {
+			h.silence.expected = false // a Tick may have come since the change was heard
+		}
+		t.endRecallsOf(wire.WritersSubject(ino), func(other *recall) bool { return other.ranges == r })
+	}
+}
+
+func (t *Table[C]) expireRangeRecalls(now time.Duration) {
+	for lease, r := range t.rangeRecalls {
+		h := t.sessions[r.session]
+		if h != nil {
+			h.silence.expect(now)
+		}
+		if now < t.lapsesAt(r) {
+			continue
+		}
+		if r.awaited {
+			r.awaited = false
+			t.endRecallsOf(wire.WritersSubject(r.ino), func(other *recall) bool { return other.ranges == r })
+			if h != nil {
+				t.countLate(h)
+			}
+		} else if now >= t.lapsesAt(r)+remembered { // the changes that waited have had their turn
+			delete(t.rangeRecalls, lease)
+		}
+	}
+}

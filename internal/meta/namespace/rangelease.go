@@ -1,0 +1,161 @@
+package namespace
+
+import (
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A mount buffers written bytes only under a range lease. Any change whose order with those
+// bytes matters first has the lease recalled, and so follows their save. Package writers keeps
+// the leases, and this file has the rules of the changes that meet them.
+
+// makeWay returns Recalling until no other session's lease conflicts with a scope.
+func (c *call) makeWay(f *writers.File, n *inode, s writers.Scope) error {
+	if f.Alone(c.session) {
+		return nil
+	}
+	inTheWay := f.InTheWay(c.session, s, n.contents.Size)
+	holders := make([]wire.RangeHolder, len(inTheWay))
+	for i, l := range inTheWay {
+		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID}
+	}
+	if c.env.Callbacks != nil && !c.env.Callbacks.AdmitWrite(n.ino, holders) {
+		return wire.Recalling
+	}
+	for _, l := range inTheWay {
+		f.Lapse(l)
+	}
+	return nil
+}
+
+// recallWriters is for a change that any later save would undo.
+func (c *call) recallWriters(n *inode) error {
+	f := writers.Load(c.r, n.ino)
+	if err := c.makeWay(f, n, writers.Whole()); err != nil {
+		return err
+	}
+	return f.Store(c.tx)
+}
+
+// undoneBySave reports whether a save would reverse a change of attributes.
+func undoneBySave(change *wire.AttrChange) bool {
+	return change.Mtime != nil || change.MtimeNow || change.GetMode()&(setuid|setgid) != 0
+}
+
+// seemsAlone reports whether the caller should be given the whole of a file.
+func (c *call) seemsAlone(f *writers.File) bool {
+	return f.Alone(c.session) && (c.env.Callbacks == nil || !c.env.Callbacks.Waited())
+}
+
+func (c *call) beginLease(f *writers.File, id uint64, whole bool) {
+	if l := f.Begin(id, c.session); whole {
+		f.Grant(l, writers.Whole(), nil, 0)
+	}
+}
+
+func (c *call) takeRanges(op *wire.TakeRanges) (result, error) {
+	n, err := c.load(op.GetFile())
+	switch ask := op.GetLease(); {
+	case err != nil:
+		return result{}, err
+	case n.kind() != typeFile || ask == nil || len(ask.Ahead) > 2*wire.MaxLeasedRanges:
+		return result{}, wire.Invalid
+	case c.held(n, op.Grant)&mayWrite == 0 && !c.permits(n, mayWrite):
+		return result{}, wire.AccessDenied
+	}
+	f := writers.Load(c.r, n.ino)
+	needed := writers.Scope{Ranges: ranges.New(ranges.Of(op.Offset, op.Length)), Appends: op.Append}
+	ask, l := op.Lease, f.Find(op.Lease.Id)
+	if !ask.First && (l == nil || l.Lapsed || l.Session != c.session || !f.HasRoom(l)) {
+		return result{file: n, show: showAttr}, nil // the reply shows that it has not grown
+	}
+	if ask.Whole && c.seemsAlone(f) {
+		needed = writers.Whole()
+	}
+	if err := c.makeWay(f, n, needed); err != nil {
+		return result{}, err
+	}
+	if ask.First {
+		l = f.Begin(ask.Id, c.session)
+	}
+	f.Grant(l, needed, ranges.FromBounds(ask.Ahead), n.contents.Size)
+	return result{file: n, show: showAttr}, f.Store(c.tx)
+}
+
+// leaseNewFile gives a file's maker the whole of it.
+func (c *call) leaseNewFile(n *inode, id uint64) error {
+	f := writers.New(n.ino)
+	c.beginLease(f, id, true)
+	return f.Store(c.tx)
+}
+
+// saveInOrder is applySave, after all earlier writes to the same bytes and before all later ones.
+func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) error {
+	if n.kind() != typeFile || !writable {
+		return c.applySave(n, op, writable, privileged)
+	}
+	f, does, size := writers.Load(c.r, n.ino), writers.ScopeOf(op.Edits), n.contents.Size
+	var err error
+	switch ask := op.Lease; {
+	case ask == nil && op.Change != nil && undoneBySave(op.Change):
+		err = c.makeWay(f, n, writers.Whole())
+	case ask == nil:
+		err = c.makeWay(f, n, does)
+	case ask.First:
+		whole := ask.Whole && c.seemsAlone(f)
+		if err = c.makeWay(f, n, does); err == nil { // the edits are done with, so the lease need not cover them
+			c.beginLease(f, ask.Id, whole)
+		}
+	case f.Find(ask.Id) == nil || !f.Scope(f.Find(ask.Id)).Covers(does):
+		err = wire.Overwritten
+	}
+	if err == nil {
+		err = c.applySave(n, op, writable, privileged)
+	}
+	if err != nil {
+		return err
+	}
+	if op.Lease.GetLast() {
+		c.endLease(f, n.ino, op.Lease.Id)
+	}
+	if len(op.Edits) > 0 {
+		f.Remove(func(l *writers.Lease) bool { return l.Lapsed && !c.sessionExists(l.Session) })
+		f.Changed(does, size, n.contents.Size, op.Lease.GetId())
+	}
+	return f.Store(c.tx)
+}
+
+func (c *call) sessionExists(id uint64) bool {
+	_, found := c.r.Get(key(sessionTable, id, nil))
+	return found
+}
+
+// endRangeLeases needs no permission, as only a lease's holder knows its number.
+func (c *call) endRangeLeases(op *wire.EndRangeLeases) error {
+	if len(op.GetLeases()) > wire.MaxEndedLeases {
+		return wire.TooLarge
+	}
+	for _, name := range op.GetLeases() {
+		f := writers.Load(c.r, name.GetIno())
+		c.endLease(f, name.GetIno(), name.GetId())
+		if err := f.Store(c.tx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *call) endLease(f *writers.File, ino, id uint64) {
+	f.Remove(func(l *writers.Lease) bool { return l.ID == id })
+	c.endedLeases = append(c.endedLeases, &wire.RangeLeaseName{Ino: ino, Id: id})
+}
+
+// showLease says what a lease allows now, unless it is no longer live.
+func (c *call) showLease(ino, id uint64) {
+	f := writers.Load(c.r, ino)
+	if l := f.Find(id); l != nil && !l.Lapsed && l.Session == c.session {
+		scope := f.Scope(l)
+		c.reply.Leased = &wire.LeasedRanges{Bounds: scope.Ranges.Bounds(), Appends: scope.Appends}
+	}
+}

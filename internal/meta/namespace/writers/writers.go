@@ -1,0 +1,310 @@
+// Package writers is the record of which clients may be buffering bytes for which parts of
+// a file: its range leases. The record is in the journal, so a new primary knows whom to
+// recall, and a save can be checked against it however late it comes.
+//
+// A lease is live until its holder ends it, or it lapses because the holder did not answer
+// a recall. One that has lapsed is in nobody's way. It is kept only to say what its holder
+// may still save, which is whatever nobody has changed since.
+//
+// Invariants:
+//   - No two live leases conflict.
+//   - A lease that has lapsed never grows, and is never live again.
+//   - A file with no lease has no key, and nothing here scans.
+//
+// See journal/range-leases.md.
+package writers
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Table is the first byte of this package's keys. With an inode's number, the key lists the file's
+// leases. With a lease's number too, it has the ranges of a lease that has some, but not all.
+const Table = 'y'
+
+const (
+	// MaxLeases is how many one file can have. One more has the oldest recalled.
+	MaxLeases = 4096
+	// A file's leases share fileRanges, though each may have minRanges. Every
+	// request for more reads them all.
+	fileRanges = 1 << 16
+	minRanges  = 16
+)
+
+// A Scope is what a lease allows, or what a change does.
+type Scope struct {
+	Ranges  ranges.Set
+	Appends bool
+}
+
+// Whole is the scope of a file's only writer.
+func Whole() Scope { return Scope{ranges.Set{ranges.All}, true} }
+
+// ScopeOf returns what some edits do. Making a file longer counts as writing its last byte.
+func ScopeOf(edits []*wire.Edit) Scope {
+	var s Scope
+	touched := make([]ranges.Range, 0, len(edits))
+	for _, e := range edits {
+		switch offset := e.GetOffset(); e.GetKind() {
+		case wire.Edit_APPEND:
+			s.Appends = true
+		case wire.Edit_TRUNCATE:
+			touched = append(touched, ranges.Of(min(offset, ranges.End-1), ranges.End))
+		case wire.Edit_EXTEND:
+			touched = append(touched, ranges.Of(max(offset, 1)-1, 1))
+		default:
+			touched = append(touched, ranges.Of(offset, e.GetLength()))
+		}
+	}
+	s.Ranges = ranges.New(touched...)
+	return s
+}
+
+// conflicts reports whether the order of two scopes' work matters, in a file of the given
+// size. That of appends is left to their saves.
+func (s Scope) conflicts(other Scope, size uint64) bool {
+	return s.Ranges.Overlaps(other.Ranges) || s.Appends && other.Ranges.Limit() > size || other.Appends && s.Ranges.Limit() > size
+}
+
+// Covers reports whether the scope includes another.
+func (s Scope) Covers(other Scope) bool {
+	return (s.Appends || !other.Appends) && len(other.Ranges.Without(s.Ranges)) == 0
+}
+
+// A Lease is one client's right to buffer bytes for a file.
+type Lease struct {
+	ID, Session uint64
+	Lapsed      bool
+
+	scope   Scope
+	hasKey  bool // its ranges are stored apart
+	loaded  bool
+	changed bool // its ranges have
+}
+
+// A File is one file's leases, oldest first, while a change works on them.
+type File struct {
+	r      kv.Reader
+	ino    uint64
+	Leases []*Lease
+
+	stored  bool
+	changed bool
+	removed []*Lease
+	err     error // the first damage that was met
+}
+
+// The flags of a lease in a file's list.
+const (
+	isLapsed = 1 << iota
+	mayAppend
+	hasAll
+	hasKey
+	endOfFlags
+)
+
+func (f *File) key() []byte { return binary.BigEndian.AppendUint64([]byte{Table}, f.ino) }
+
+func (f *File) rangesKey(l *Lease) []byte { return binary.BigEndian.AppendUint64(f.key(), l.ID) }
+
+// New returns the leases of a file that is being made.
+func New(ino uint64) *File { return &File{ino: ino} }
+
+// Load reads a file's leases. Store reports any damage.
+func Load(r kv.Reader, ino uint64) *File {
+	f := &File{r: r, ino: ino}
+	value, ok := r.Get(f.key())
+	if !ok {
+		return f
+	}
+	fields := codec.NewReader(value)
+	for fields.More() {
+		flags := fields.Uint()
+		if flags >= endOfFlags {
+			fields.Fail()
+		}
+		l := &Lease{ID: fields.Uint(), Session: fields.Uint(), Lapsed: flags&isLapsed != 0, hasKey: flags&hasKey != 0}
+		if l.scope.Appends = flags&mayAppend != 0; flags&hasAll != 0 {
+			l.scope.Ranges = ranges.Set{ranges.All}
+		}
+		f.Leases = append(f.Leases, l)
+	}
+	f.stored, f.err = true, fields.Close("list of range leases")
+	return f
+}
+
+// Scope returns what one of the file's leases allows.
+func (f *File) Scope(l *Lease) Scope {
+	if l.hasKey && !l.loaded {
+		value, _ := f.r.Get(f.rangesKey(l))
+		fields := codec.NewReader(value)
+		var bounds []uint64
+		for at := uint64(0); fields.More(); {
+			at += fields.Uint()
+			bounds = append(bounds, at)
+		}
+		l.scope.Ranges, f.err = ranges.FromBounds(bounds), cmp.Or(f.err, fields.Close("range lease"))
+	}
+	l.loaded = true
+	return l.scope
+}
+
+func (f *File) setScope(l *Lease, s Scope) {
+	if old := f.Scope(l); old.Appends != s.Appends || !slices.Equal(old.Ranges, s.Ranges) {
+		l.scope, l.changed, f.changed = s, true, true
+	}
+}
+
+// Store writes what has changed.
+func (f *File) Store(tx kv.Txn) error {
+	if f.err != nil || !f.changed {
+		return f.err
+	}
+	for _, l := range f.removed {
+		if l.hasKey {
+			tx.Delete(f.rangesKey(l))
+		}
+	}
+	list := codec.NewWriter(1 + 16*len(f.Leases))
+	for _, l := range f.Leases {
+		all := l.scope.Ranges.Covers(ranges.All)
+		if l.changed {
+			f.storeRanges(tx, l, !all && len(l.scope.Ranges) > 0)
+		}
+		flags := flag(isLapsed, l.Lapsed) | flag(mayAppend, l.scope.Appends) | flag(hasAll, all) | flag(hasKey, l.hasKey)
+		list = list.Uint(flags).Uint(l.ID).Uint(l.Session)
+	}
+	if len(f.Leases) > 0 {
+		tx.Put(f.key(), list)
+	} else if f.stored {
+		tx.Delete(f.key())
+	}
+	return nil
+}
+
+func (f *File) storeRanges(tx kv.Txn, l *Lease, needsKey bool) {
+	if needsKey {
+		value, at := codec.NewWriter(1+6*len(l.scope.Ranges)), uint64(0)
+		for _, bound := range l.scope.Ranges.Bounds() {
+			value, at = value.Uint(bound-at), bound
+		}
+		tx.Put(f.rangesKey(l), value)
+	} else if l.hasKey {
+		tx.Delete(f.rangesKey(l))
+	}
+	l.hasKey = needsKey
+}
+
+func flag(bit uint64, set bool) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// Find returns a lease, or nil.
+func (f *File) Find(id uint64) *Lease {
+	if i := slices.IndexFunc(f.Leases, func(l *Lease) bool { return l.ID == id }); i >= 0 {
+		return f.Leases[i]
+	}
+	return nil
+}
+
+// Remove ends the leases for which a function is true.
+func (f *File) Remove(ended func(*Lease) bool) {
+	f.Leases = slices.DeleteFunc(f.Leases, func(l *Lease) bool {
+		if !ended(l) {
+			return false
+		}
+		f.removed, f.changed = append(f.removed, l), true
+		return true
+	})
+}
+
+// Begin adds a lease that allows nothing yet. A client has one lease on a file at a time,
+// so this ends any that its session had.
+func (f *File) Begin(id, session uint64) *Lease {
+	f.Remove(func(l *Lease) bool { return l.Session == session || l.ID == id })
+	if i := slices.IndexFunc(f.Leases, func(l *Lease) bool { return l.Lapsed }); i >= 0 && len(f.Leases) >= MaxLeases {
+		oldest := f.Leases[i]
+		f.Remove(func(l *Lease) bool { return l == oldest })
+	}
+	l := &Lease{ID: id, Session: session}
+	f.Leases, f.changed = append(f.Leases, l), true
+	return l
+}
+
+// others returns the live leases of other sessions.
+func (f *File) others(session uint64) []*Lease {
+	return slices.DeleteFunc(slices.Clone(f.Leases), func(l *Lease) bool { return l.Lapsed || l.Session == session })
+}
+
+// Alone reports whether no other session has a live lease.
+func (f *File) Alone(session uint64) bool { return len(f.others(session)) == 0 }
+
+// InTheWay returns the leases that must end or lapse before a session can have a scope.
+func (f *File) InTheWay(session uint64, s Scope, size uint64) []*Lease {
+	others := f.others(session)
+	if len(others) >= MaxLeases {
+		return append(others[:1], slices.DeleteFunc(others[1:], func(l *Lease) bool { return !s.conflicts(f.Scope(l), size) })...)
+	}
+	return slices.DeleteFunc(others, func(l *Lease) bool { return !s.conflicts(f.Scope(l), size) })
+}
+
+// Lapse marks a lease whose holder has not answered.
+func (f *File) Lapse(l *Lease) { l.Lapsed, f.changed = true, true }
+
+// HasRoom reports whether a lease may have another range. If not, its holder must save, and begin a new one.
+func (f *File) HasRoom(l *Lease) bool { return len(f.Scope(l).Ranges) < f.maxRanges() }
+
+func (f *File) maxRanges() int {
+	return min(max(fileRanges/max(len(f.Leases), 1), minRanges), wire.MaxLeasedRanges)
+}
+
+// Grant adds a scope that nothing is in the way of, and the start of each of the further
+// ranges as far as it is free.
+func (f *File) Grant(l *Lease, s Scope, ahead ranges.Set, size uint64) {
+	had := f.Scope(l)
+	ahead = slices.Clone(ahead[:min(len(ahead), max(f.maxRanges()-len(had.Ranges)-len(s.Ranges), 0))])
+	for _, other := range f.others(l.Session) {
+		taken := f.Scope(other)
+		for i, r := range ahead {
+			if r = taken.Ranges.FreeStart(r); taken.Appends {
+				r.To = min(r.To, size)
+			}
+			ahead[i] = r
+		}
+	}
+	f.setScope(l, Scope{ranges.New(slices.Concat(had.Ranges, s.Ranges, ahead)...), had.Appends || s.Appends})
+}
+
+// Changed takes what a save has done from the leases that have lapsed, other than the one
+// that it was made under, so that their bytes cannot undo it. The file's size was before, and is now after.
+func (f *File) Changed(s Scope, before, after, under uint64) {
+	changed := s.Ranges
+	if s.Appends {
+		changed = changed.Union(ranges.Set{{From: before, To: after}})
+	}
+	for _, l := range f.Leases {
+		if l.Lapsed && l.ID != under {
+			had := f.Scope(l)
+			left := had.Ranges.Without(changed)
+			f.setScope(l, Scope{left[:min(len(left), f.maxRanges())], had.Appends && s.Ranges.Limit() <= before})
+		}
+	}
+	f.Remove(func(l *Lease) bool { return l.Lapsed && l.ID != under && len(l.scope.Ranges) == 0 && !l.scope.Appends })
+}
+
+// Drop deletes all that is kept of a file.
+func Drop(tx kv.Txn, ino uint64) error {
+	f := Load(tx, ino)
+	f.Remove(func(*Lease) bool { return true })
+	return f.Store(tx)
+}

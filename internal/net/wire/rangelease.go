@@ -1,0 +1,28 @@
+package wire
+
+const (
+	// MaxLeasedRanges is the most ranges that one range lease can have.
+	MaxLeasedRanges = 2048
+	// MaxEndedLeases is the most leases that one EndRangeLeases can name.
+	MaxEndedLeases = 256
+)
+
+// A RangeHolder is a range lease, and the session that has it.
+type RangeHolder struct{ Session, Lease uint64 }
+
+// RangeLeaseIn returns the number of the range lease that a change begins or uses, or zero.
+func RangeLeaseIn(r *Request) uint64 {
+	switch op := r.GetOp().(type) {
+	case *Request_Create:
+		return op.Create.GetRangeLease()
+	case *Request_Save:
+		return op.Save.GetLease().GetId()
+	case *Request_TakeRanges:
+		return op.TakeRanges.GetLease().GetId()
+	}
+	return 0
+}
+
+// HearsRecalls reports whether a change comes from a client that is to hear the recalls of
+// its session's range leases, on the stream that brought it.
+func HearsRecalls(r *Request) bool { return RangeLeaseIn(r) != 0 || r.GetEndRangeLeases() != nil }

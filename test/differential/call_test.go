@@ -9,16 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/testing/visibility"
 )
-
-// overlappingWrites lets a step write over, or cut off, bytes that another mount
-// has yet to save. Mounts put such changes in the order of their saves, and not of
-// their calls, until they have leases on ranges.
-const overlappingWrites = false
 
 // maxOrders bounds the orders of appends that the model must keep in mind.
 const maxOrders = 20
@@ -84,15 +80,11 @@ func (c *call) exactly(data []byte) (ok bool, err error) {
 
 // permitted reports whether the change's outcome is one that the mount promises.
 func permitted(f *file, change visibility.Change) bool {
-	overlaps := f.Overlaps(change)
-	isStore := func(c visibility.Change) bool { return c.Kind == visibility.Store }
-	switch {
-	case change.Kind == visibility.Append && f.Orders() > maxOrders:
-		return false
-	case isStore(change) && slices.ContainsFunc(overlaps, isStore):
+	if change.Kind == visibility.Append && f.Orders() > maxOrders {
 		return false
 	}
-	return overlappingWrites || len(overlaps) == 0
+	// A store through a mapping takes its place when the kernel writes it back.
+	return !slices.ContainsFunc(f.Overlaps(change), func(c visibility.Change) bool { return c.Kind == visibility.Store })
 }
 
 // change makes a call that changes a file's contents. With no file, it should fail.
@@ -114,6 +106,8 @@ func (c *call) make() (err error) {
 		return c.fork()
 	case "exit", "kill":
 		return c.run.end(c.Process, c.Op == "kill")
+	case "warm":
+		return c.warm()
 	case "stat", "lstat":
 		return c.stat()
 	case "truncate":
@@ -196,6 +190,27 @@ func (c *call) stat() error {
 		return err
 	}
 	return c.run.compareAttributes(c.actor.mount, c.local.Stat, c.remote.Stat)
+}
+
+// warm waits for Length milliseconds, since what has just changed is not cached. Each mount
+// then looks at a name and the directory often enough to have callbacks on them.
+func (c *call) warm() error {
+	time.Sleep(time.Duration(c.Length) * time.Millisecond)
+	for range 2 {
+		for slot := range c.run.mountDirs {
+			a, err := c.run.actor(slot)
+			for _, look := range []step{{Op: "lstat", Path: c.Path}, {Op: "list", Path: "."}} {
+				if err == nil {
+					err = (&call{run: c.run, actor: a, step: look}).make()
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("on mount %d, %w", slot, err)
+			}
+		}
+		time.Sleep(20 * time.Millisecond) // for the primary's answer
+	}
+	return nil
 }
 
 // publish gives a file a new name, under which all that this mount wrote must be found.

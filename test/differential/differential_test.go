@@ -65,6 +65,10 @@ func eachBench(t *testing.T, test func(*testing.T, bench)) {
 	}
 	// On a quicker link, what a mount does behind a call's back is over before the next call.
 	g := gridtest.Start(t, "--rtt=9ms", "--mounts=2", "--stores=2")
+	t.Cleanup(func() {
+		t.Logf("%v callbacks and leases were recalled, and one mount had %v answers from its cache",
+			g.Metric("northgate-meta1", "twinfs_recalls_total"), g.Metric("southmere-mount", "twinfs_mount_metadata_hits_total"))
+	})
 	t.Run("direct", func(t *testing.T) {
 		test(t, bench{scratch: t.TempDir(), mounts: []string{g.Mount(gridtest.South), g.Mount(gridtest.North), g.Mount(gridtest.South + "-2")}})
 	})

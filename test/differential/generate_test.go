@@ -39,6 +39,7 @@ type generator struct {
 	absent    map[string]bool
 	last      step
 	lockOp    string // the last call about locks
+	warmings  []int  // how long each of those that are still to come will wait
 	planned   []step // to be made before any more are drawn
 }
 
@@ -61,6 +62,11 @@ func newGenerator(seed uint64) *generator {
 	g.scale = pick(g, 16, 16, 6000, 6000, 6000, 100_000, 700_000)
 	if g.IntN(2) == 0 { // a file from an earlier run
 		g.planned = []step{{Op: "open", Path: "a", Flags: "O_WRONLY|O_CREAT|O_EXCL", Mode: 0o666}, {Op: "write", Length: g.scale}, {Op: "close"}}
+	}
+	if g.IntN(3) != 0 {
+		// No callback is given for 100 ms after a change, or for 2 s after one that needed a recall.
+		g.warmings = []int{150, 150, pick(g, 150, 2200), 150}
+		g.Shuffle(len(g.warmings), func(i, j int) { g.warmings[i], g.warmings[j] = g.warmings[j], g.warmings[i] })
 	}
 	return g
 }
@@ -119,6 +125,10 @@ func (g *generator) aim(r *run, op string) (s step) {
 func (g *generator) next(r *run) (s step) {
 	if len(g.planned) > 0 {
 		s, g.planned = g.planned[0], g.planned[1:]
+		return s
+	}
+	if len(g.warmings) > 0 && len(r.made) > 0 && r.made[len(r.made)-1].Op != "warm" && g.IntN(40) == 0 {
+		s, g.warmings = step{Op: "warm", Path: pick(g, g.paths...), Length: g.warmings[0]}, g.warmings[1:]
 		return s
 	}
 	op := pick(g, g.ops...)

@@ -179,7 +179,7 @@ func (f *File) Refresh(m Mount) { f.refreshed[m] = f.now }
 
 // Overlaps returns the unsaved changes of other mounts that c would write over or
 // cut off. Two appends never overlap. The model wants the later call to win, so a
-// test must not make c if they are both stores, which have no order.
+// test must not make c if one of them is a store, which has no place until it is saved.
 func (f *File) Overlaps(c Change) []Change {
 	c = f.place(c)
 	from, to := c.span()

@@ -49,6 +49,20 @@ func TestWhatAMountMaySee(t *testing.T) {
 			f.Save(a)
 			f.Refresh(c.Mount)
 		}, []string{"ABA"}, []string{"AAA"}},
+		{"a truncation cuts unsaved bytes", func(f *File) {
+			write(f, a, 1, "AAA")
+			add(f, a, "11")
+			f.Apply(Change{b, Truncate, 2, nil})
+			f.Save(a)
+			f.Refresh(c.Mount)
+		}, []string{"oA"}, []string{"oAAA", "oA11", "ol"}},
+		{"a write over an unsaved append", func(f *File) {
+			add(f, a, "11")
+			write(f, b, 4, "BB")
+			f.Save(b)
+			f.Save(a)
+			f.Refresh(c.Mount)
+		}, []string{"old1BB"}, []string{"old\x00BB11", "old11B"}},
 		{"a hole", func(f *File) { f.Apply(Change{c, Punch, 2, make([]byte, 5)}); f.Apply(Change{c, Extend, 2, nil}) }, []string{"ol\x00"}, []string{"old"}},
 		{"appends that are unsaved together", func(f *File) {
 			add(f, a, "11")

@@ -1,4 +1,4 @@
-// Parallel HDF5, with contiguous datasets. See job.h.
+// Parallel HDF5, with one contiguous dataset and two chunked ones. See job.h.
 #include <hdf5.h>
 
 #include "job.h"
@@ -19,7 +19,13 @@ static void write_file(int rank) {
 			file = H5Fopen("data.h5", H5F_ACC_RDWR, access);
 		}
 		REQUIRE(file >= 0);
-		hid_t set = H5Dcreate2(file, names[v], H5T_NATIVE_DOUBLE, on_disk, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT);
+		// The library fills every chunk with zeros, and does not sync before other ranks write over
+		// them. Each rank has chunks of its own in one dataset, and shares them in the other.
+		hid_t layout = H5Pcreate(H5P_DATASET_CREATE);
+		hsize_t chunk[] = {v == 1 ? ROWS : 2 * ROWS, columns / 2};
+		if (v > 0)
+			H5Pset_chunk(layout, 2, chunk);
+		hid_t set = H5Dcreate2(file, names[v], H5T_NATIVE_DOUBLE, on_disk, H5P_DEFAULT, layout, H5P_DEFAULT);
 		REQUIRE(H5Dwrite(set, H5T_NATIVE_DOUBLE, in_memory, on_disk, transfer, rows(v, rank * ROWS, ROWS)) >= 0);
 		REQUIRE(H5Dclose(set) >= 0);
 	}

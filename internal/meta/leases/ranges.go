@@ -1,8 +1,6 @@
 package leases
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -25,9 +23,12 @@ const (
 	maxSessions = 4
 )
 
+// A rangeLease names one. Clients choose the numbers, so one may come up on several files.
+type rangeLease struct{ ino, id uint64 }
+
 // A rangeRecall is a range lease that its holder has been asked to end.
 type rangeRecall struct {
-	ino     uint64
+	rangeLease
 	session uint64
 	sent    time.Duration
 	awaited bool // changes to the file are put aside for it
@@ -68,9 +69,9 @@ func (t *Table[C]) Bind(now time.Duration, h *Holder, session, stream uint64) {
 	}
 	t.sessions[session], h.sessions, h.stream = h, append(h.sessions, session), stream
 	h.heard(now)
-	for _, lease := range slices.Sorted(maps.Keys(t.rangeRecalls)) {
-		if r := t.rangeRecalls[lease]; r.session == session {
-			t.sendRecall(now, lease, r)
+	for _, r := range t.rangeRecalls {
+		if r.session == session {
+			t.sendRecall(now, r)
 		}
 	}
 }
@@ -101,12 +102,16 @@ func (t *Table[C]) AdmitWrite(now time.Duration, job C, ino uint64, inTheWay []w
 }
 
 func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHolder) {
-	r := t.rangeRecalls[held.Lease]
-	if r == nil || r.ino != ino || r.session != held.Session {
-		r = &rangeRecall{ino: ino, session: held.Session, sent: now}
-		t.rangeRecalls[held.Lease] = r
+	lease := rangeLease{ino, held.Lease}
+	r := t.rangeRecalls[lease]
+	if r == nil {
+		r = &rangeRecall{rangeLease: lease}
+		t.rangeRecalls[lease] = r
+	}
+	if r.session != held.Session {
+		r.session, r.sent = held.Session, now
 		t.stats.Recalled++
-		t.sendRecall(now, held.Lease, r)
+		t.sendRecall(now, r)
 	}
 	if s := wire.WritersSubject(ino); !r.awaited && now < t.lapsesAt(r) {
 		r.awaited = true
@@ -114,9 +119,9 @@ func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHo
 	}
 }
 
-func (t *Table[C]) sendRecall(now time.Duration, lease uint64, r *rangeRecall) {
+func (t *Table[C]) sendRecall(now time.Duration, r *rangeRecall) {
 	if h := t.sessions[r.session]; h != nil && h.state != departed {
-		h.say().RecalledRanges = append(h.say().RecalledRanges, &wire.RangeLeaseName{Ino: r.ino, Id: lease})
+		h.say().RecalledRanges = append(h.say().RecalledRanges, &wire.RangeLeaseName{Ino: r.ino, Id: r.id})
 		h.silence.expect(now)
 	}
 }
@@ -133,11 +138,11 @@ func (t *Table[C]) lapsesAt(r *rangeRecall) time.Duration {
 }
 
 // EndRanges says that a change which ends a range lease has been admitted.
-func (t *Table[C]) EndRanges(ino, lease uint64) {
+func (t *Table[C]) EndRanges(ino, id uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if r := t.rangeRecalls[lease]; r != nil && r.ino == ino {
-		delete(t.rangeRecalls, lease)
+	if r := t.rangeRecalls[rangeLease{ino, id}]; r != nil {
+		delete(t.rangeRecalls, r.rangeLease)
 		if h := t.sessions[r.session]; h != nil && h.state != departed {
 			h.silence.expected = false // a Tick may have come since the change was heard
 		}

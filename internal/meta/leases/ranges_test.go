@@ -127,3 +127,12 @@ func TestANewPrimaryWaitsForHoldersToFindIt(t *testing.T) {
 	s.table.EndRanges(file, adasLease.Lease)
 	s.resumes("write")
 }
+
+func TestANumberThatIsUsedTwiceStrandsNobody(t *testing.T) {
+	s := newStory(t)
+	s.writer(7, 1)
+	s.writes("write", file, adasLease)
+	s.writes("other", otherFile, adasLease)
+	s.wait(silentFor)
+	s.resumes("write", "other")
+}

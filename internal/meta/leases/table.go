@@ -62,8 +62,8 @@ type Table[C any] struct {
 	sweepAt   time.Duration              // when idle holders may next be looked for
 	queue[C]
 
-	sessions     map[uint64]*Holder      // where the recalls of range leases go
-	rangeRecalls map[uint64]*rangeRecall // by lease
+	sessions     map[uint64]*Holder // where the recalls of range leases go
+	rangeRecalls map[rangeLease]*rangeRecall
 
 	stats Stats
 }
@@ -84,7 +84,7 @@ func New[C any](now time.Duration, c Config) *Table[C] {
 	return &Table[C]{
 		Config: c, began: now, holders: map[holderID]*Holder{}, accounts: map[string]*account{},
 		callbacks: newIndex(), history: newHistory(now, c.First), recalls: map[wire.Subject][]*recall{},
-		sessions: map[uint64]*Holder{}, rangeRecalls: map[uint64]*rangeRecall{},
+		sessions: map[uint64]*Holder{}, rangeRecalls: map[rangeLease]*rangeRecall{},
 		queue: queue[C]{queued: map[wire.Subject]int{}}, stats: Stats{Late: map[string]uint64{}},
 	}
 }

@@ -205,3 +205,19 @@ func TestManyWritersThroughAFailover(t *testing.T) {
 		t.Errorf("the stripes are wrong: %d bytes, %v", len(got), err)
 	}
 }
+
+func TestANewOrReplacedFileCostsNoRequestForItsLease(t *testing.T) {
+	g := startAlone(t)
+	count := func(kind string) float64 {
+		return g.Metric("northgate-meta1", `twinfs_requests_total{kind="`+kind+`",outcome="ok"}`)
+	}
+	const files = 20
+	for i := range 2 * files {
+		g.save(fmt.Sprint(g.south, "/", i%files), "result")
+	}
+	time.Sleep(300 * time.Millisecond) // leases that are left over are ended in the background
+	// Only a stall of a second between two calls, or a new stream, may cost one.
+	if creates, extra := count("create"), count("take_ranges")+count("end_range_leases"); creates < files || extra > 2 {
+		t.Errorf("%v creates cost %v requests about leases", creates, extra)
+	}
+}

@@ -28,7 +28,8 @@ type fileSystem struct {
 	agent   string
 	log     *slog.Logger
 
-	protected Protected
+	protected    Protected
+	kernelCaches bool
 
 	// Set before the first request.
 	kernel     Kernel
@@ -59,6 +60,7 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		agent:         o.Agent,
 		log:           o.Log,
 		protected:     o.Protected,
+		kernelCaches:  o.KernelCaches,
 		direct:        !o.PageCache,
 		nodes:         nodeTable{grown: wait.NewBell()},
 	}

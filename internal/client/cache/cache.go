@@ -43,6 +43,8 @@ type Cache struct {
 	callbacks
 	outbox *wire.LeaseRequest
 
+	lentUntil, withheldUntil time.Time
+
 	items  map[key]*item
 	inodes map[uint64][]mention  // where each inode is described
 	pages  map[directory][]*item // of listings
@@ -102,7 +104,7 @@ func (c *Cache) Outbox() *wire.LeaseRequest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	req := c.outbox
-	c.outbox = nil
+	c.outbox, c.withheldUntil = nil, time.Time{}
 	return req
 }
 

@@ -65,7 +65,6 @@ command is stopped. A mount that was killed is cleared away first.`,
 	flags.BoolVar(&f.options.DefaultPermissions, "default-permissions", false, "have the kernel check permissions too, by this machine's groups")
 	flags.BoolVar(&f.protect, "protect-sticky", false, "refuse others' files and links in sticky directories, whatever fs.protected_* say")
 	flags.BoolVar(&f.options.PageCache, "page-cache", false, "send all reads and writes through the kernel's page cache, as before Linux 6.6")
-	flags.BoolVar(&f.options.KernelCaches, "kernel-caches", false, "let the kernel cache names and attributes (an experiment)")
 	flags.BoolVar(&f.options.Debug, "debug", false, "log every request from the kernel")
 	flags.BoolVar(&f.detach, "detach", false, "for mount(8): start a new session once mounted")
 	flags.MarkHidden("detach")

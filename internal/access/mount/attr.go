@@ -74,9 +74,6 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.status(err)
 	default:
 		fs.fillAttr(&out.Attr, n, reply.Attr)
-		if lent, term := c.lendAttr(n); lent.GetAttr().EqualVT(reply.Attr) && fs.writable.empty() {
-			out.SetTimeout(term)
-		}
 	}
 	return fuse.OK
 }

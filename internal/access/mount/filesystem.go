@@ -28,8 +28,7 @@ type fileSystem struct {
 	agent   string
 	log     *slog.Logger
 
-	protected    Protected
-	kernelCaches bool
+	protected Protected
 
 	// Set before the first request.
 	kernel     Kernel
@@ -60,7 +59,6 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		agent:         o.Agent,
 		log:           o.Log,
 		protected:     o.Protected,
-		kernelCaches:  o.KernelCaches,
 		direct:        !o.PageCache,
 		nodes:         nodeTable{grown: wait.NewBell()},
 	}

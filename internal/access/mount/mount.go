@@ -86,8 +86,6 @@ type Options struct {
 	// PageCache sends all reads and writes through the kernel's page cache, as they must go on
 	// kernels before 6.6.
 	PageCache bool
-	// KernelCaches lets the kernel cache names and attributes.
-	KernelCaches bool
 	// Debug logs every request and reply.
 	Debug bool
 	Log   *slog.Logger

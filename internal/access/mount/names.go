@@ -32,12 +32,6 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		n.foundBy(name)
 	}
 	n.trails.set(c, c.step(dir, name, attr, stale, toLink))
-	if lent, term := c.lendName(dir, name); lent.GetAttr().EqualVT(attr) && toLink == nil {
-		out.SetEntryTimeout(term)
-		if attr.Mode&unix.S_IFMT == unix.S_IFREG && n.open.empty() { // fstat must reach an open file's view
-			out.SetAttrTimeout(term)
-		}
-	}
 	return fuse.OK
 }
 

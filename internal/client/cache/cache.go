@@ -43,8 +43,6 @@ type Cache struct {
 	callbacks
 	outbox *wire.LeaseRequest
 
-	lentUntil, withheldUntil time.Time
-
 	items  map[key]*item
 	inodes map[uint64][]mention  // where each inode is described
 	pages  map[directory][]*item // of listings
@@ -104,7 +102,7 @@ func (c *Cache) Outbox() *wire.LeaseRequest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	req := c.outbox
-	c.outbox, c.withheldUntil = nil, time.Time{}
+	c.outbox = nil
 	return req
 }
 

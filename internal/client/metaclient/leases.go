@@ -75,9 +75,7 @@ func (r *Router) leaseRequests(out *outbox) (said []*wire.LeaseRequest) {
 		said, out.surrender = append(said, out.surrender), nil
 	}
 	if g := r.grantor.Load(); g != nil && g.out == out {
-		if loan := r.cache.Withheld(leaseclock.Now()); loan > 0 {
-			time.AfterFunc(loan, out.ready.Ring)
-		} else if req := r.cache.Outbox(); req != nil {
+		if req := r.cache.Outbox(); req != nil {
 			said = append(said, req)
 		}
 	}
@@ -214,9 +212,4 @@ func (r *Router) stopCaching() {
 		defer cancel()
 		_, _ = r.Ask(ctx, server, &wire.Request{Op: &wire.Request_AnswerHolder{AnswerHolder: new(wire.AnswerHolder)}})
 	}
-}
-
-// Lend returns a cached reply that may be reused for a time without asking, or nil.
-func (r *Router) Lend(req *wire.Request) (*wire.Reply, time.Duration) {
-	return r.cache.Lend(leaseclock.Now(), req)
 }

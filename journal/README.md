@@ -83,6 +83,8 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [which-flush-is-the-close](which-flush-is-the-close.md): a shell's `>` must not publish an empty file.
 - [permissions-in-the-mount](permissions-in-the-mount.md): servers check permissions, and the kernel does not.
 - [checks-that-the-kernel-skips](checks-that-the-kernel-skips.md): watches on closed directories, and what is planted in sticky ones.
+- [one-content-cache](one-content-cache.md): contents in memory, on a local disk and in the kernel's pages.
+- [the-kernels-caches](the-kernels-caches.md): caching names in the kernel halves some times, and is not sound.
 - [what-a-mount-may-reuse](what-a-mount-may-reuse.md): three shortcuts that gave wrong answers.
 - [a-mount-that-aged](a-mount-that-aged.md): saves slowed as the kernel kept every inode, so the mount asks it to forget.
 

@@ -31,7 +31,7 @@ for the directory, and break `getcwd` inside it.
 - *Planted links.* The kernel no longer caches targets, so it asks at each use, and only `readlink` is answered. The mount cannot tell
   whether a link ends the path, so it also refuses one in the middle, which Linux allows.
 - *Planted files.* FUSE drops `O_CREAT` from the open of a file that exists, so the look-up reads it from `/proc`. Where the flags cannot
-  be seen (`openat2`, `io_uring`), any open for writing is refused. A file that is planted after the look-up is refused by the server.
+  be seen (`openat2`, `io_uring`), any open for writing is refused. A file that is planted after the look-up makes the create start again, and so meets the same guard.
 
 **Not closed.** Whoever may *search* a directory, as with mode 0711, can enter it and watch `.`, and the mount hears of none of that. Nor does it
 hear of a watch on its own root. A planted FIFO is refused only to calls whose flags can be seen. `--default-permissions` closes all three.

@@ -31,3 +31,5 @@ there. Older kernels need that path anyway, and the cache and sharing tests run 
 a cached reader beside a direct writer can keep old pages on kernels that drop them
 only before a direct write, and the kernel's size check at the end of each cached
 file makes a lone reader mix two generations more often.
+
+**Later.** That has been built: see [one-content-cache](one-content-cache.md).

@@ -22,3 +22,5 @@ the file, so each 512 bytes fetched 64 KiB that was evicted before its next use.
 So there are three caches, and a 64 KiB block is fetched for scattered pieces only
 if they use a quarter of it. That is the case when several writers interleave
 their records, since each one's blob is then read in order.
+
+**Later.** The three sizes of block now share [one cache](one-content-cache.md).

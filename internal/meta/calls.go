@@ -85,12 +85,15 @@ type caller struct {
 	lockSession  uint64        // guarded by their lock
 	lockQuestion atomic.Uint64 // to be sent
 
-	wake    wait.Bell
-	mu      sync.Mutex
-	replies []*wire.Reply
-	cost    int64 // of their requests
-	pinged  bool
-	gone    bool // replies are no longer sent
+	committed atomic.Pointer[wire.Position] // to be sent
+
+	wake        wait.Bell
+	mu          sync.Mutex
+	replies     []*wire.Reply
+	provisional []*wire.Reply // bounded by the requests that are unanswered
+	cost        int64         // of their requests
+	pinged      bool
+	gone        bool // replies are no longer sent
 }
 
 func (c *caller) queue(reply *wire.Reply, cost int64) {
@@ -102,6 +105,15 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 		c.memory.Release(c.who, cost)
 	default:
 		c.replies, c.cost = append(c.replies, reply), c.cost+cost
+	}
+	c.mu.Unlock()
+	c.wake.Ring()
+}
+
+func (c *caller) queueProvisional(reply *wire.Reply) {
+	c.mu.Lock()
+	if !c.gone {
+		c.provisional = append(c.provisional, reply)
 	}
 	c.mu.Unlock()
 	c.wake.Ring()
@@ -173,6 +185,7 @@ func (s *server) admitStream(c *caller) error {
 
 func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 	defer func() { c.leaveLeases(s.holder.Now()) }()
+	defer s.commits.leave(c)
 	defer s.unpark(c)
 	for {
 		batch, err := stream.Recv()
@@ -185,12 +198,15 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		if batch.AtWork {
 			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
 		}
+		for _, record := range batch.Awaited {
+			s.commits.await(c, record)
+		}
 		if batch.Lease != nil {
 			if err := s.paceLease(c, batch.Lease); err != nil {
 				return err
 			}
 			s.handleLease(c, batch.Lease)
-		} else if len(batch.Requests) == 0 {
+		} else if len(batch.Requests) == 0 && len(batch.Awaited) == 0 {
 			c.queue(nil, 0)
 		}
 		if err := s.take(c, batch.Requests); err != nil {
@@ -313,16 +329,16 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 	told, toldLimit := s.standing.Load(), uint32(0)
 	for {
 		c.mu.Lock()
-		replies, cost, tell := c.replies, c.cost, c.pinged
-		c.replies, c.cost, c.pinged = nil, 0, false
+		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
+		c.replies, c.provisional, c.cost, c.pinged = nil, nil, 0, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Lease: c.leaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
+		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.leaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
 		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
 		}
-		err := sendSplit(stream, batch, replies)
+		err := sendSplit(stream, batch, provisional, replies)
 		if c.memory.Release(c.who, cost); err != nil {
 			return err
 		}
@@ -342,19 +358,24 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 	}
 }
 
-func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, replies []*wire.Reply) error {
-	for batch.Standing != nil || batch.Lease != nil || batch.LockQuestion != 0 || len(replies) > 0 {
-		n := 0
-		for size := 0; n < len(replies) && size < replyBatchBytes; n++ {
-			size += replies[n].SizeVT()
-		}
-		batch.Replies, replies = replies[:n], replies[n:]
+func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, replies []*wire.Reply) error {
+	for batch.Standing != nil || batch.Lease != nil || batch.LockQuestion != 0 || batch.Committed != nil || len(provisional)+len(replies) > 0 {
+		batch.Provisional, provisional = split(provisional)
+		batch.Replies, replies = split(replies)
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
 		batch = &wire.Replies{Stamp: batch.Stamp}
 	}
 	return nil
+}
+
+func split(replies []*wire.Reply) (first, rest []*wire.Reply) {
+	n := 0
+	for size := 0; n < len(replies) && size < replyBatchBytes; n++ {
+		size += replies[n].SizeVT()
+	}
+	return replies[:n], replies[n:]
 }
 
 func (s *server) describe(st *standing) *wire.Standing {

@@ -39,6 +39,7 @@ func (s *server) step(input func(*replica.Replica, time.Duration)) {
 			s.fail(err)
 		}
 		s.publish(now)
+		s.commits.advance(s.replica.AtBothSites())
 	})
 	if bug != nil {
 		s.abandonReplica(bug)

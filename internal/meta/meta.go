@@ -83,6 +83,7 @@ type server struct {
 	editions    storelist.Editions
 	audience    *audience
 	lockHolders lockHolders
+	commits     commitWatch
 	streams     atomic.Uint64 // ever opened
 
 	standing atomic.Pointer[standing]

@@ -39,9 +39,9 @@ type office struct {
 	// showed that its disk is the one that the catalog describes.
 	storeStreams sync.Map
 
-	jobs    *fairqueue.Queue[job]
-	draft   kv.Draft // the sequencer's own
-	batches chan *batch
+	jobs              *fairqueue.Queue[job]
+	draft             kv.Draft    // the sequencer's own
+	numbered, batches chan *batch // to be announced; to be confirmed
 
 	leases    *leases.Table[*job]
 	resumable wait.Bell // rings when a recall has ended
@@ -49,7 +49,7 @@ type office struct {
 }
 
 func newOffice(s *server, epoch uint64) *office {
-	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: fairqueue.New[job](), batches: make(chan *batch, batchQueue)}
+	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: fairqueue.New[job](), numbered: make(chan *batch, batchQueue), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
 	_, last := s.ledger.Last()
 	o.resumable = wait.NewBell()
@@ -63,6 +63,7 @@ func newOffice(s *server, epoch uint64) *office {
 func (o *office) run() {
 	var duties sync.WaitGroup
 	duties.Go(o.sequence)
+	duties.Go(o.announce)
 	duties.Go(o.confirm)
 	duties.Go(o.regulate)
 	duties.Go(func() { o.Manager.Run(o.ctx) })
@@ -159,9 +160,13 @@ func (o *office) change(c call, repairs int) {
 	}
 	var reply *wire.Reply
 	var sites wire.Sites
+	var provisional func(*wire.Position)
+	if c.Provisional {
+		provisional = func(record *wire.Position) { c.answerProvisionally(reply, sites, record) }
+	}
 	began := time.Now()
 	o.submit(&job{
-		from: c.from, who: c.person(), save: wire.SaveIn(c.Request),
+		from: c.from, who: c.person(), save: wire.SaveIn(c.Request), provisional: provisional,
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites

@@ -23,15 +23,11 @@ func (s *server) answerRead(c call) {
 		return
 	}
 
-	// The primary knows exactly what is committed. A follower must assume that all of
-	// its journal may be, and waits to hear.
-	horizon := ledger.Latest
-	if before.Role == wire.Standing_PRIMARY {
-		horizon = ledger.Committed
-	}
+	// All of the journal may be committed, for all that this server knows. That goes for the
+	// primary too, since the far site finds out first. So it waits to hear.
 	env := s.env(c.from.peer, before.Listed)
 	env.Committed.Epoch, env.Committed.Seq = before.Epoch, s.ledger.Committed()
-	view := s.ledger.View(horizon)
+	view := s.ledger.View(ledger.Latest)
 	reply := s.runRead(view, env, c.Request)
 	s.readsCold.observe(s.holder.Now() - began)
 	if err := view.Close(); err != nil {

@@ -40,6 +40,8 @@ type job struct {
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)
+	// provisional, if set, is called before done, once the job is part of a numbered record.
+	provisional func(record *wire.Position)
 
 	// putAside says that its last run changed nothing, and that the table of leases keeps it
 	// until a recall is over. It is then resumed.
@@ -101,7 +103,7 @@ func (o *office) rehearse(c call) {
 // sequence runs the jobs, one after another, until the office ends. It never
 // waits for the link, unless the window is full.
 func (o *office) sequence() {
-	defer close(o.batches)
+	defer close(o.numbered)
 	var last time.Time
 	for o.ctx.Err() == nil {
 		if j := o.next(o.holder.Now()); j != nil {
@@ -187,7 +189,7 @@ func (o *office) runBatch(first *job) {
 		}
 		return
 	}
-	o.batches <- b
+	o.numbered <- b
 }
 
 // runJob charges the job's person for it, whatever its outcome.

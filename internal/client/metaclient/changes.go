@@ -119,6 +119,7 @@ func (r *Router) advanceChanges(now time.Time) {
 		primary.probe(now)
 		return
 	}
+	provisional := r.farFollower(primary) != nil
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
 	q.unsent = slices.DeleteFunc(q.unsent, func(c *Call) bool {
 		if c.id >= q.floor+wire.MaxOutcomes {
@@ -126,7 +127,7 @@ func (r *Router) advanceChanges(now time.Time) {
 		}
 		if !c.finished {
 			req := c.attempt()
-			req.Floor = q.floor
+			req.Floor, req.Provisional = q.floor, provisional
 			primary.send(c, req, now)
 		}
 		return true

@@ -54,6 +54,7 @@ type line struct {
 // outbox holds what waits to be sent on one stream.
 type outbox struct {
 	requests  []*wire.Request
+	awaited   []*wire.Position // records whose commits the server is to tell of
 	ping      bool
 	atWork    bool
 	surrender *wire.LeaseRequest // of a lease that was granted on this stream
@@ -242,8 +243,12 @@ func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
 		}
 		r.mu.Lock()
 		requests, ping, atWork, leases := out.requests, out.ping, out.atWork, r.leaseRequests(out)
-		out.requests, out.ping, out.atWork = nil, false, false
+		awaited := out.awaited
+		out.requests, out.awaited, out.ping, out.atWork = nil, nil, false, false
 		r.mu.Unlock()
+		if len(awaited) > 0 && !send(&wire.Requests{Awaited: awaited}) {
+			return
+		}
 		for _, lease := range leases {
 			if !send(&wire.Requests{Lease: lease}) {
 				return
@@ -315,6 +320,10 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 			news = r.queryAnswered(c, reply, now) || news
 		}
 	}
+	if batch.Committed.Compare(r.committed) > 0 {
+		r.committed = batch.Committed
+	}
+	r.noteProvisional(l, batch.Provisional)
 	if l.role() < was {
 		r.probeAll(now)
 	}

@@ -27,6 +27,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -94,44 +95,47 @@ type Options struct {
 
 // Router routes requests. It is safe for concurrent use.
 type Router struct {
-	refuseStale bool
-	repassing   time.Duration
-	log         *slog.Logger
-	lines       []*line
-	window      *limits.Pool // the cost of the changes in flight
-	wake        wait.Bell    // tells the watcher that calls are waiting
-	runningLow  wait.Bell    // tells refill that the session needs more inode numbers
-	session     atomic.Pointer[Session]
-	reported    atomic.Pointer[report] // nil unless the last KeepAlive was answered
-	sites       atomic.Uint32
-	inlineLimit atomic.Uint32
-	stop        context.CancelFunc
-	workers     sync.WaitGroup
-	cache       *cache.Cache
-	caches      bool
-	grantor     atomic.Pointer[grantor] // changed under mu; nil if there is none
-	dirHolds    holds
-	rangeLeases rangeLeases
-	ctx         context.Context // of its own work; stop ends it
-	questioned  wait.Bell       // rings for a new question
+	refuseStale   bool
+	prefersSecond bool // of its site's two servers, for news of commits
+	repassing     time.Duration
+	log           *slog.Logger
+	lines         []*line
+	window        *limits.Pool // the cost of the changes in flight
+	wake          wait.Bell    // tells the watcher that calls are waiting
+	runningLow    wait.Bell    // tells refill that the session needs more inode numbers
+	session       atomic.Pointer[Session]
+	reported      atomic.Pointer[report] // nil unless the last KeepAlive was answered
+	sites         atomic.Uint32
+	inlineLimit   atomic.Uint32
+	stop          context.CancelFunc
+	workers       sync.WaitGroup
+	cache         *cache.Cache
+	caches        bool
+	grantor       atomic.Pointer[grantor] // changed under mu; nil if there is none
+	dirHolds      holds
+	rangeLeases   rangeLeases
+	ctx           context.Context // of its own work; stop ends it
+	questioned    wait.Bell       // rings for a new question
 
-	mu       sync.Mutex
-	closed   bool
-	leaving  bool      // it has stopped caching, and is about to close
-	listings int       // being fetched for the cache
-	worked   time.Time // when its last call began, KeepAlives aside
-	doubted  time.Time // when it last had reason to ping every server, but was idle
-	doubtDue time.Time // when it will; zero if it has
-	dozing   bool      // the watcher is on its idle timer
-	current  outage    // of servers whose answers are current
-	readable outage    // of servers that answer at all
-	newest   outage    // of a best server that does not lag its neighbour
-	writable outage    // of a primary that takes changes
-	queries  queries
-	changes  changes
-	opening  *Call             // the OpenSession in flight
-	secrets  map[uint64]uint64 // of the sessions that may still be alive
-	holds    func() []*wire.Hold
+	mu          sync.Mutex
+	closed      bool
+	leaving     bool      // it has stopped caching, and is about to close
+	listings    int       // being fetched for the cache
+	worked      time.Time // when its last call began, KeepAlives aside
+	doubted     time.Time // when it last had reason to ping every server, but was idle
+	doubtDue    time.Time // when it will; zero if it has
+	dozing      bool      // the watcher is on its idle timer
+	current     outage    // of servers whose answers are current
+	readable    outage    // of servers that answer at all
+	newest      outage    // of a best server that does not lag its neighbour
+	writable    outage    // of a primary that takes changes
+	queries     queries
+	changes     changes
+	provisional []provisional     // replies whose records are not known to be committed
+	committed   *wire.Position    // as a server at the far site last said
+	opening     *Call             // the OpenSession in flight
+	secrets     map[uint64]uint64 // of the sessions that may still be alive
+	holds       func() []*wire.Hold
 
 	abandoned []abandonedChange
 
@@ -159,22 +163,23 @@ func start(o Options, lines []*line) *Router {
 	ctx, stop := context.WithCancel(context.Background())
 	now := time.Now()
 	r := &Router{
-		refuseStale: o.RefuseStale,
-		repassing:   o.repassing,
-		log:         cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		lines:       lines,
-		window:      limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),
-		wake:        wait.NewBell(),
-		runningLow:  wait.NewBell(),
-		secrets:     map[uint64]uint64{},
-		questioned:  wait.NewBell(),
-		ctx:         ctx,
-		stop:        stop,
-		dirHolds:    newHolds(),
-		rangeLeases: newRangeLeases(),
-		current:     outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
-		readable:    outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
-		newest:      outage{limit: staleAfter, since: now},
+		refuseStale:   o.RefuseStale,
+		prefersSecond: rand.N(2) == 1,
+		repassing:     o.repassing,
+		log:           cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
+		lines:         lines,
+		window:        limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),
+		wake:          wait.NewBell(),
+		runningLow:    wait.NewBell(),
+		secrets:       map[uint64]uint64{},
+		questioned:    wait.NewBell(),
+		ctx:           ctx,
+		stop:          stop,
+		dirHolds:      newHolds(),
+		rangeLeases:   newRangeLeases(),
+		current:       outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
+		readable:      outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
+		newest:        outage{limit: staleAfter, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
 		writable: outage{limit: readOnlyAfter, hindsight: hindsight, announced: true, since: now.Add(-hindsight)},
 		changes:  changes{pending: map[uint64]*Call{}, floor: 1},

@@ -35,6 +35,9 @@ type following struct {
 	// restoring means that the host is importing a snapshot, and nothing else may write to the
 	// journal. It outlasts the epoch.
 	restoring bool
+
+	singleSiteIn uint64 // as the primary has said: the latest roster that is single-site
+	farCommits
 }
 
 // mayFollow reports whether an Append is from a primary to follow.
@@ -97,8 +100,8 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 	if !accepted {
 		return
 	}
-	// Until it has heard of a site's drop, it would take these commits to be at both.
-	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() && r.voter.Latest().Version >= m.SingleSiteIn {
+	f.singleSiteIn = max(f.singleSiteIn, m.SingleSiteIn)
+	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() && r.knowsOfDrop() {
 		r.journal.Commit(commit)
 	}
 	switch {
@@ -130,6 +133,10 @@ func (r *Replica) follow(now time.Duration, from roster.Seat, m *wire.Append) {
 		r.ackProgress(now)
 	}
 }
+
+// knowsOfDrop reports whether the follower may commit. Until it has heard that a site was
+// dropped, it would take the commits since then to be at both.
+func (r *Replica) knowsOfDrop() bool { return r.voter.Latest().Version >= r.following.singleSiteIn }
 
 // accept adds the records that follow prev, cutting any that conflict with them. It reports
 // whether it did. A record that conflicts was never committed, since every primary has all
@@ -221,7 +228,9 @@ func (r *Replica) ackProgress(now time.Duration) {
 // the journal, so that the primary can find in one round trip where the two part.
 func (r *Replica) ack(now time.Duration, refused bool) {
 	f := &r.following
-	f.acked = min(f.matched, r.journal.Synced())
+	synced := min(f.matched, r.journal.Synced())
+	news := synced > f.acked
+	f.acked = synced
 	ack := &wire.Ack{
 		Epoch: f.epoch, Round: f.round, Sent: int64(now), Synced: f.acked,
 		Last: r.last(), Whole: r.journal.Whole(), Revoked: f.revoked, Refused: refused, NearlyFull: r.journal.NearlyFull(),
@@ -231,4 +240,7 @@ func (r *Replica) ack(now time.Duration, refused bool) {
 		ack.Committed, ack.Epochs = r.journal.Committed(), r.journal.Epochs()
 	}
 	r.send(f.primary, &wire.PeerMessage{Ack: ack})
+	if news && !refused && r.atFarSite() {
+		r.send(r.Seat^1, &wire.PeerMessage{Ack: ack})
+	}
 }

@@ -53,6 +53,7 @@ type primary struct {
 	nextBeat   time.Duration
 
 	first    uint64     // the sequence of the epoch's first record
+	relayed  uint64     // the far site may have found every record up to this one to be committed
 	window   []numbered // consecutive, oldest first
 	bytes    int        // in the window
 	drafting bool       // the next record is between Begin and Propose
@@ -106,7 +107,7 @@ func (p *primary) review(now time.Duration) {
 		return
 	}
 	for seat := range p.others().All() {
-		p.peers[seat].meet(now, p.voter.BootOf(seat), p.lastSeq())
+		p.peers[seat].meet(now, p.voter.BootOf(seat), p.lastSeq(), p.relayed)
 	}
 	if p.phase == comparing {
 		p.compare(now)
@@ -222,6 +223,7 @@ func (p *primary) number(now time.Duration, changes []byte) uint64 {
 // records are committed only along with one of this epoch: until the followers have that, a
 // rival's journal could still count as newer, and replace them.
 func (p *primary) advanceCommit(now time.Duration) {
+	defer p.relay()
 	commit := p.journal.Synced()
 	for seat := range p.waitFor.Without(p.Seat).All() {
 		commit = min(commit, p.peers[seat].synced)

@@ -153,6 +153,10 @@ func (r *Replica) Step(now time.Duration, m *wire.PeerMessage) {
 		r.follow(now, from, m.Append)
 	case m.Ack != nil && r.primary != nil:
 		r.primary.acked(now, from, m.Ack)
+	case m.Ack != nil && from == r.Seat^1:
+		r.takeNeighboursAck(m.Boot, m.Ack)
+	case m.Relay != nil:
+		r.takeRelay(from, m.Relay)
 	}
 }
 
@@ -164,6 +168,7 @@ func (r *Replica) Synced(now time.Duration) {
 		r.primary.advanceCommit(now)
 	default:
 		r.ackProgress(now)
+		r.commitAtFarSite()
 	}
 }
 

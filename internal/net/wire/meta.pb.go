@@ -231,11 +231,13 @@ func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{36, 0}
 }
 
-// Requests is a batch. One with neither requests nor lease is a ping, answered with a Standing.
+// Requests is a batch. One with no requests, lease or awaited is a ping, answered with a Standing.
 type Requests struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	Lease    *LeaseRequest          `protobuf:"bytes,3,opt,name=lease,proto3" json:"lease,omitempty"`
+	// For a follower at the site that lacks the primary: send Replies.committed as each of these is.
+	Awaited []*Position `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// On a ping: the client is at work, so for 30 s it is to hear of a new standing at
 	// once. Others are told in turn, which among thousands takes up to 2 s.
 	AtWork bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
@@ -290,6 +292,13 @@ func (x *Requests) GetLease() *LeaseRequest {
 	return nil
 }
 
+func (x *Requests) GetAwaited() []*Position {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 func (x *Requests) GetAtWork() bool {
 	if x != nil {
 		return x.AtWork
@@ -305,12 +314,15 @@ func (x *Requests) GetEcho() int64 {
 }
 
 type Replies struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	Standing      *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"`                               // sent first, on every change, and for a ping
-	Lease         *LeaseReply            `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
-	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
-	LockQuestion  uint64                 `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replies  []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	Standing *Standing              `protobuf:"bytes,2,opt,name=standing,proto3" json:"standing,omitempty"` // sent first, on every change, and for a ping
+	// The primary's replies that are final once their records are committed. The ordinary ones still follow.
+	Provisional   []*Reply    `protobuf:"bytes,6,rep,name=provisional,proto3" json:"provisional,omitempty"`
+	Committed     *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
+	Lease         *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
+	Stamp         int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
+	LockQuestion  uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +367,20 @@ func (x *Replies) GetReplies() []*Reply {
 func (x *Replies) GetStanding() *Standing {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *Replies) GetProvisional() []*Reply {
+	if x != nil {
+		return x.Provisional
+	}
+	return nil
+}
+
+func (x *Replies) GetCommitted() *Position {
+	if x != nil {
+		return x.Committed
 	}
 	return nil
 }
@@ -522,6 +548,7 @@ type Request struct {
 	// had lost no lock. The change fails with LocksExpired if the epoch has moved on.
 	LockEpoch   uint64 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
 	ToCache     bool   `protobuf:"varint,100,opt,name=to_cache,json=toCache,proto3" json:"to_cache,omitempty"`             // for a read: the reply is to have its dependencies, if it can be cached
+	Provisional bool   `protobuf:"varint,103,opt,name=provisional,proto3" json:"provisional,omitempty"`                    // for a change: the client can use a provisional reply
 	IgnoreHolds bool   `protobuf:"varint,101,opt,name=ignore_holds,json=ignoreHolds,proto3" json:"ignore_holds,omitempty"` // for a read: the reply is flagged as stale, and never Held
 	// Types that are valid to be assigned to Op:
 	//
@@ -665,6 +692,13 @@ func (x *Request) GetLockEpoch() uint64 {
 func (x *Request) GetToCache() bool {
 	if x != nil {
 		return x.ToCache
+	}
+	return false
+}
+
+func (x *Request) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
 	}
 	return false
 }
@@ -1375,7 +1409,8 @@ type Reply struct {
 	Trash         *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
 	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies  *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
-	CachedFor     int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"` // never from a server: the nanoseconds since a cached reply was asked for
+	OnceCommitted *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
+	CachedFor     int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
 	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
 	Leased        *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"` // for a change that names a range lease, if that is live
 	unknownFields protoimpl.UnknownFields
@@ -1590,6 +1625,13 @@ func (x *Reply) GetStatus() *Status {
 func (x *Reply) GetDependencies() *Dependencies {
 	if x != nil {
 		return x.Dependencies
+	}
+	return nil
+}
+
+func (x *Reply) GetOnceCommitted() *Position {
+	if x != nil {
+		return x.OnceCommitted
 	}
 	return nil
 }
@@ -4128,16 +4170,19 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\x9c\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\xcb\x01\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
-	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12\x17\n" +
+	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
+	"\aawaited\x18\x04 \x03(\v2\x13.twinfs.v1.PositionR\aawaited\x12\x17\n" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
-	"\x04echo\x18\v \x01(\x03R\x04echoJ\x04\b\x02\x10\x03\"\xd4\x01\n" +
+	"\x04echo\x18\v \x01(\x03R\x04echoJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
-	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x12+\n" +
+	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x122\n" +
+	"\vprovisional\x18\x06 \x03(\v2\x10.twinfs.v1.ReplyR\vprovisional\x121\n" +
+	"\tcommitted\x18\a \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12+\n" +
 	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12#\n" +
 	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\x8f\x03\n" +
@@ -4159,7 +4204,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xe1\x12\n" +
+	"\aPRIMARY\x10\x03\"\x83\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -4172,7 +4217,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06expect\x18\t \x01(\v2\x11.twinfs.v1.ExpectR\x06expect\x12\x1d\n" +
 	"\n" +
 	"lock_epoch\x18o \x01(\x04R\tlockEpoch\x12\x19\n" +
-	"\bto_cache\x18d \x01(\bR\atoCache\x12!\n" +
+	"\bto_cache\x18d \x01(\bR\atoCache\x12 \n" +
+	"\vprovisional\x18g \x01(\bR\vprovisional\x12!\n" +
 	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
@@ -4232,7 +4278,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\x9b\b\n" +
+	"generation\"\xd7\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4262,7 +4308,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06quotas\x18\x19 \x01(\v2\x14.twinfs.v1.QuotaPageR\x06quotas\x12*\n" +
 	"\x05trash\x18\x1a \x01(\v2\x14.twinfs.v1.TrashPageR\x05trash\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
-	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12\x1d\n" +
+	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12:\n" +
+	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1d\n" +
 	"\n" +
 	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
 	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12/\n" +
@@ -4540,8 +4587,8 @@ var file_meta_proto_goTypes = []any{
 	(*GetStatus)(nil),      // 47: twinfs.v1.GetStatus
 	(*Promote)(nil),        // 48: twinfs.v1.Promote
 	(*LeaseRequest)(nil),   // 49: twinfs.v1.LeaseRequest
-	(*LeaseReply)(nil),     // 50: twinfs.v1.LeaseReply
-	(*Position)(nil),       // 51: twinfs.v1.Position
+	(*Position)(nil),       // 50: twinfs.v1.Position
+	(*LeaseReply)(nil),     // 51: twinfs.v1.LeaseReply
 	(*Caller)(nil),         // 52: twinfs.v1.Caller
 	(*AccountQuery)(nil),   // 53: twinfs.v1.AccountQuery
 	(*QuotaQuery)(nil),     // 54: twinfs.v1.QuotaQuery
@@ -4571,124 +4618,128 @@ var file_meta_proto_goTypes = []any{
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	49,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	9,   // 2: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
-	6,   // 3: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
-	50,  // 4: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
-	0,   // 5: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	51,  // 6: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	52,  // 7: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	8,   // 8: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	11,  // 9: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	12,  // 10: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	13,  // 11: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	14,  // 12: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	16,  // 13: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	17,  // 14: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	18,  // 15: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	19,  // 16: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	41,  // 17: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	20,  // 18: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	53,  // 19: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	54,  // 20: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	55,  // 21: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	21,  // 22: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23,  // 23: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22,  // 24: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26,  // 25: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29,  // 26: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	30,  // 27: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	31,  // 28: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	33,  // 29: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	34,  // 30: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	35,  // 31: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	42,  // 32: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	56,  // 33: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	57,  // 34: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	58,  // 35: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	28,  // 36: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	27,  // 37: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	36,  // 38: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	37,  // 39: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	24,  // 40: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	59,  // 41: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	45,  // 42: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	46,  // 43: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	43,  // 44: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	47,  // 45: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	48,  // 46: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	44,  // 47: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	60,  // 48: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	61,  // 49: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	62,  // 50: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	63,  // 51: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	64,  // 52: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 53: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	40,  // 54: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	65,  // 55: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	66,  // 56: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	67,  // 57: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	68,  // 58: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	69,  // 59: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	70,  // 60: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	71,  // 61: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	10,  // 62: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	72,  // 63: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	60,  // 64: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	60,  // 65: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	60,  // 66: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	32,  // 67: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	60,  // 68: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	64,  // 69: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	62,  // 70: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	63,  // 71: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	64,  // 72: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	60,  // 73: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	60,  // 74: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	64,  // 75: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	60,  // 76: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	60,  // 77: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 78: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	60,  // 79: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	35,  // 80: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 81: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32,  // 82: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	34,  // 83: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	60,  // 84: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	60,  // 85: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	60,  // 86: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	60,  // 87: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	60,  // 88: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	60,  // 89: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	60,  // 90: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	60,  // 91: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32,  // 92: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	60,  // 93: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	60,  // 94: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	64,  // 95: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	38,  // 96: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	39,  // 97: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32,  // 98: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	73,  // 99: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	60,  // 100: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	64,  // 101: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	73,  // 102: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	74,  // 103: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	75,  // 104: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	76,  // 105: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 106: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 107: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	60,  // 108: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	40,  // 109: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	60,  // 110: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	40,  // 111: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	64,  // 112: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 113: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 114: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	114, // [114:115] is the sub-list for method output_type
-	113, // [113:114] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	50,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	9,   // 3: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	6,   // 4: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
+	9,   // 5: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
+	50,  // 6: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	51,  // 7: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	0,   // 8: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
+	50,  // 9: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	52,  // 10: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	8,   // 11: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	11,  // 12: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	12,  // 13: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	13,  // 14: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	14,  // 15: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	16,  // 16: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	17,  // 17: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	18,  // 18: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	19,  // 19: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	41,  // 20: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	20,  // 21: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	53,  // 22: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	54,  // 23: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	55,  // 24: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	21,  // 25: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23,  // 26: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22,  // 27: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26,  // 28: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29,  // 29: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	30,  // 30: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	31,  // 31: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	33,  // 32: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	34,  // 33: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	35,  // 34: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	42,  // 35: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	56,  // 36: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	57,  // 37: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	58,  // 38: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	28,  // 39: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	27,  // 40: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	36,  // 41: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	37,  // 42: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	24,  // 43: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	59,  // 44: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	45,  // 45: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	46,  // 46: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	43,  // 47: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	47,  // 48: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	48,  // 49: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	44,  // 50: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	60,  // 51: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	61,  // 52: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	62,  // 53: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	63,  // 54: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	64,  // 55: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 56: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	40,  // 57: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	65,  // 58: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	66,  // 59: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	67,  // 60: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	68,  // 61: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	69,  // 62: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	70,  // 63: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	71,  // 64: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	50,  // 65: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	10,  // 66: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	72,  // 67: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	60,  // 68: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	60,  // 69: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	60,  // 70: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	32,  // 71: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	60,  // 72: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	64,  // 73: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	62,  // 74: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	63,  // 75: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	64,  // 76: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	60,  // 77: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	60,  // 78: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	64,  // 79: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	60,  // 80: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	60,  // 81: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 82: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	60,  // 83: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	35,  // 84: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 85: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32,  // 86: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	34,  // 87: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	60,  // 88: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	60,  // 89: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	60,  // 90: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	60,  // 91: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	60,  // 92: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	60,  // 93: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	60,  // 94: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	60,  // 95: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32,  // 96: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	60,  // 97: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	60,  // 98: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	64,  // 99: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	38,  // 100: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	39,  // 101: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32,  // 102: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	73,  // 103: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	60,  // 104: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	64,  // 105: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	73,  // 106: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	74,  // 107: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	75,  // 108: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	76,  // 109: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 110: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 111: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	60,  // 112: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	40,  // 113: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	60,  // 114: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	40,  // 115: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	64,  // 116: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 117: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 118: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	118, // [118:119] is the sub-list for method output_type
+	117, // [117:118] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

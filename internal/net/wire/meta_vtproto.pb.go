@@ -35,6 +35,13 @@ func (m *Requests) CloneVT() *Requests {
 		}
 		r.Requests = tmpContainer
 	}
+	if rhs := m.Awaited; rhs != nil {
+		tmpContainer := make([]*Position, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Awaited = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -52,6 +59,7 @@ func (m *Replies) CloneVT() *Replies {
 	}
 	r := new(Replies)
 	r.Standing = m.Standing.CloneVT()
+	r.Committed = m.Committed.CloneVT()
 	r.Lease = m.Lease.CloneVT()
 	r.Stamp = m.Stamp
 	r.LockQuestion = m.LockQuestion
@@ -61,6 +69,13 @@ func (m *Replies) CloneVT() *Replies {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Replies = tmpContainer
+	}
+	if rhs := m.Provisional; rhs != nil {
+		tmpContainer := make([]*Reply, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Provisional = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -115,6 +130,7 @@ func (m *Request) CloneVT() *Request {
 	r.Expect = m.Expect.CloneVT()
 	r.LockEpoch = m.LockEpoch
 	r.ToCache = m.ToCache
+	r.Provisional = m.Provisional
 	r.IgnoreHolds = m.IgnoreHolds
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
@@ -532,6 +548,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Trash = m.Trash.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.Dependencies = m.Dependencies.CloneVT()
+	r.OnceCommitted = m.OnceCommitted.CloneVT()
 	r.CachedFor = m.CachedFor
 	r.Made = m.Made.CloneVT()
 	r.Leased = m.Leased.CloneVT()
@@ -1470,6 +1487,23 @@ func (this *Requests) EqualVT(that *Requests) bool {
 	if !this.Lease.EqualVT(that.Lease) {
 		return false
 	}
+	if len(this.Awaited) != len(that.Awaited) {
+		return false
+	}
+	for i, vx := range this.Awaited {
+		vy := that.Awaited[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Position{}
+			}
+			if q == nil {
+				q = &Position{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.AtWork != that.AtWork {
 		return false
 	}
@@ -1516,6 +1550,26 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		return false
 	}
 	if !this.Lease.EqualVT(that.Lease) {
+		return false
+	}
+	if len(this.Provisional) != len(that.Provisional) {
+		return false
+	}
+	for i, vx := range this.Provisional {
+		vy := that.Provisional[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Reply{}
+			}
+			if q == nil {
+				q = &Reply{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if !this.Committed.EqualVT(that.Committed) {
 		return false
 	}
 	if this.LockQuestion != that.LockQuestion {
@@ -1624,6 +1678,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.IgnoreHolds != that.IgnoreHolds {
+		return false
+	}
+	if this.Provisional != that.Provisional {
 		return false
 	}
 	if this.LockEpoch != that.LockEpoch {
@@ -2761,6 +2818,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.CachedFor != that.CachedFor {
+		return false
+	}
+	if !this.OnceCommitted.EqualVT(that.OnceCommitted) {
 		return false
 	}
 	if this.LockEpoch != that.LockEpoch {
@@ -3922,6 +3982,18 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
+	if len(m.Awaited) > 0 {
+		for iNdEx := len(m.Awaited) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Awaited[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.Lease != nil {
 		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3983,6 +4055,28 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.Committed != nil {
+		size, err := m.Committed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.Provisional) > 0 {
+		for iNdEx := len(m.Provisional) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Provisional[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.Lease != nil {
 		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
@@ -4188,6 +4282,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.Provisional {
+		i--
+		if m.Provisional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IgnoreHolds {
 		i--
@@ -5414,6 +5520,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xf8
+	}
+	if m.OnceCommitted != nil {
+		size, err := m.OnceCommitted.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.CachedFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CachedFor))
@@ -8038,6 +8156,12 @@ func (m *Requests) SizeVT() (n int) {
 		l = m.Lease.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Awaited) > 0 {
+		for _, e := range m.Awaited {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.AtWork {
 		n += 2
 	}
@@ -8069,6 +8193,16 @@ func (m *Replies) SizeVT() (n int) {
 	}
 	if m.Lease != nil {
 		l = m.Lease.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Provisional) > 0 {
+		for _, e := range m.Provisional {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Committed != nil {
+		l = m.Committed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LockQuestion != 0 {
@@ -8162,6 +8296,9 @@ func (m *Request) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IgnoreHolds {
+		n += 3
+	}
+	if m.Provisional {
 		n += 3
 	}
 	if m.LockEpoch != 0 {
@@ -8849,6 +8986,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.CachedFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CachedFor))
+	}
+	if m.OnceCommitted != nil {
+		l = m.OnceCommitted.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LockEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
@@ -9810,6 +9951,40 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Awaited = append(m.Awaited, &Position{})
+			if err := m.Awaited[len(m.Awaited)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AtWork", wireType)
@@ -10022,6 +10197,76 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				m.Lease = &LeaseReply{}
 			}
 			if err := m.Lease.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Provisional = append(m.Provisional, &Reply{})
+			if err := m.Provisional[len(m.Provisional)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Committed == nil {
+				m.Committed = &Position{}
+			}
+			if err := m.Committed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12125,6 +12370,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_EndHold{EndHold: v}
 			}
 			iNdEx = postIndex
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Provisional = bool(v != 0)
 		case 111:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)
@@ -13197,6 +13462,42 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 102:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnceCommitted", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OnceCommitted == nil {
+				m.OnceCommitted = &Position{}
+			}
+			if err := m.OnceCommitted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 111:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockEpoch", wireType)

@@ -65,7 +65,8 @@ type PeerMessage struct {
 	ToBoot        uint64                 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the receiver's, as the sender last heard it
 	Gossip        *Gossip                `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
 	Append        *Append                `protobuf:"bytes,5,opt,name=append,proto3" json:"append,omitempty"`
-	Ack           *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"`
+	Ack           *Ack                   `protobuf:"bytes,6,opt,name=ack,proto3" json:"ack,omitempty"` // to the primary, and at the other site also to the sender's neighbour
+	Relay         *Relay                 `protobuf:"bytes,7,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +143,82 @@ func (x *PeerMessage) GetAck() *Ack {
 	return nil
 }
 
+func (x *PeerMessage) GetRelay() *Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+// Relay tells a follower at the far site what it needs in order to work out the commits.
+type Relay struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Epoch          uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Synced         uint64                 `protobuf:"varint,2,opt,name=synced,proto3" json:"synced,omitempty"` // by every awaited server at the primary's site
+	AwaitNeighbour bool                   `protobuf:"varint,3,opt,name=await_neighbour,json=awaitNeighbour,proto3" json:"await_neighbour,omitempty"`
+	NeighbourBoot  uint64                 `protobuf:"fixed64,4,opt,name=neighbour_boot,json=neighbourBoot,proto3" json:"neighbour_boot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Relay) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Relay) GetSynced() uint64 {
+	if x != nil {
+		return x.Synced
+	}
+	return 0
+}
+
+func (x *Relay) GetAwaitNeighbour() bool {
+	if x != nil {
+		return x.AwaitNeighbour
+	}
+	return false
+}
+
+func (x *Relay) GetNeighbourBoot() uint64 {
+	if x != nil {
+		return x.NeighbourBoot
+	}
+	return 0
+}
+
 // Roster says who is primary and which metadata servers have every commit.
 type Roster struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -162,7 +239,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +251,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +264,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Roster) GetVersion() uint64 {
@@ -279,7 +356,7 @@ type EpochStart struct {
 
 func (x *EpochStart) Reset() {
 	*x = EpochStart{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +368,7 @@ func (x *EpochStart) String() string {
 func (*EpochStart) ProtoMessage() {}
 
 func (x *EpochStart) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +381,7 @@ func (x *EpochStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochStart.ProtoReflect.Descriptor instead.
 func (*EpochStart) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochStart) GetEpoch() uint64 {
@@ -341,7 +418,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +430,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +443,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Choice) GetEpoch() uint64 {
@@ -404,7 +481,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +493,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +506,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *History) GetCommitted() uint64 {
@@ -478,7 +555,7 @@ type Conflict struct {
 
 func (x *Conflict) Reset() {
 	*x = Conflict{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +567,7 @@ func (x *Conflict) String() string {
 func (*Conflict) ProtoMessage() {}
 
 func (x *Conflict) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +580,7 @@ func (x *Conflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conflict.ProtoReflect.Descriptor instead.
 func (*Conflict) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Conflict) GetFromEpoch() uint64 {
@@ -532,7 +609,7 @@ type RosterEntry struct {
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +621,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +634,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RosterEntry) GetTerm() uint64 {
@@ -595,7 +672,7 @@ type RosterLog struct {
 
 func (x *RosterLog) Reset() {
 	*x = RosterLog{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +684,7 @@ func (x *RosterLog) String() string {
 func (*RosterLog) ProtoMessage() {}
 
 func (x *RosterLog) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +697,7 @@ func (x *RosterLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterLog.ProtoReflect.Descriptor instead.
 func (*RosterLog) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RosterLog) GetTerm() uint64 {
@@ -689,7 +766,7 @@ type Gossip struct {
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +778,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +791,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Gossip) GetSent() int64 {
@@ -878,7 +955,7 @@ type JournalState struct {
 
 func (x *JournalState) Reset() {
 	*x = JournalState{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +967,7 @@ func (x *JournalState) String() string {
 func (*JournalState) ProtoMessage() {}
 
 func (x *JournalState) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +980,7 @@ func (x *JournalState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JournalState.ProtoReflect.Descriptor instead.
 func (*JournalState) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JournalState) GetLast() *Position {
@@ -969,7 +1046,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1058,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1071,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Append) GetEpoch() uint64 {
@@ -1138,7 +1215,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1227,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1240,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ack) GetEpoch() uint64 {
@@ -1268,7 +1345,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1280,7 +1357,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1293,7 +1370,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportRequest) GetSince() uint64 {
@@ -1324,14 +1401,20 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"peer.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\fstatus.proto\x1a\vstate.proto\"\f\n" +
 	"\n" +
-	"PeerClosed\"\xc6\x01\n" +
+	"PeerClosed\"\xee\x01\n" +
 	"\vPeerMessage\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x17\n" +
 	"\ato_boot\x18\x03 \x01(\x06R\x06toBoot\x12)\n" +
 	"\x06gossip\x18\x04 \x01(\v2\x11.twinfs.v1.GossipR\x06gossip\x12)\n" +
 	"\x06append\x18\x05 \x01(\v2\x11.twinfs.v1.AppendR\x06append\x12 \n" +
-	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\"\xea\x02\n" +
+	"\x03ack\x18\x06 \x01(\v2\x0e.twinfs.v1.AckR\x03ack\x12&\n" +
+	"\x05relay\x18\a \x01(\v2\x10.twinfs.v1.RelayR\x05relay\"\x85\x01\n" +
+	"\x05Relay\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12'\n" +
+	"\x0fawait_neighbour\x18\x03 \x01(\bR\x0eawaitNeighbour\x12%\n" +
+	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\xea\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -1474,64 +1557,66 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
 	(*PeerClosed)(nil),    // 0: twinfs.v1.PeerClosed
 	(*PeerMessage)(nil),   // 1: twinfs.v1.PeerMessage
-	(*Roster)(nil),        // 2: twinfs.v1.Roster
-	(*EpochStart)(nil),    // 3: twinfs.v1.EpochStart
-	(*Choice)(nil),        // 4: twinfs.v1.Choice
-	(*History)(nil),       // 5: twinfs.v1.History
-	(*Conflict)(nil),      // 6: twinfs.v1.Conflict
-	(*RosterEntry)(nil),   // 7: twinfs.v1.RosterEntry
-	(*RosterLog)(nil),     // 8: twinfs.v1.RosterLog
-	(*Gossip)(nil),        // 9: twinfs.v1.Gossip
-	(*JournalState)(nil),  // 10: twinfs.v1.JournalState
-	(*Append)(nil),        // 11: twinfs.v1.Append
-	(*Ack)(nil),           // 12: twinfs.v1.Ack
-	(*ExportRequest)(nil), // 13: twinfs.v1.ExportRequest
-	(*Event)(nil),         // 14: twinfs.v1.Event
-	(*Position)(nil),      // 15: twinfs.v1.Position
-	(*Record)(nil),        // 16: twinfs.v1.Record
-	(*DiskFault)(nil),     // 17: twinfs.v1.DiskFault
-	(*StateChunk)(nil),    // 18: twinfs.v1.StateChunk
+	(*Relay)(nil),         // 2: twinfs.v1.Relay
+	(*Roster)(nil),        // 3: twinfs.v1.Roster
+	(*EpochStart)(nil),    // 4: twinfs.v1.EpochStart
+	(*Choice)(nil),        // 5: twinfs.v1.Choice
+	(*History)(nil),       // 6: twinfs.v1.History
+	(*Conflict)(nil),      // 7: twinfs.v1.Conflict
+	(*RosterEntry)(nil),   // 8: twinfs.v1.RosterEntry
+	(*RosterLog)(nil),     // 9: twinfs.v1.RosterLog
+	(*Gossip)(nil),        // 10: twinfs.v1.Gossip
+	(*JournalState)(nil),  // 11: twinfs.v1.JournalState
+	(*Append)(nil),        // 12: twinfs.v1.Append
+	(*Ack)(nil),           // 13: twinfs.v1.Ack
+	(*ExportRequest)(nil), // 14: twinfs.v1.ExportRequest
+	(*Event)(nil),         // 15: twinfs.v1.Event
+	(*Position)(nil),      // 16: twinfs.v1.Position
+	(*Record)(nil),        // 17: twinfs.v1.Record
+	(*DiskFault)(nil),     // 18: twinfs.v1.DiskFault
+	(*StateChunk)(nil),    // 19: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
-	9,  // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
-	11, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
-	12, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
-	14, // 3: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
-	3,  // 4: twinfs.v1.Roster.lineage:type_name -> twinfs.v1.EpochStart
-	4,  // 5: twinfs.v1.Roster.choice:type_name -> twinfs.v1.Choice
-	3,  // 6: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
-	2,  // 7: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
-	7,  // 8: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
-	7,  // 9: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
-	6,  // 10: twinfs.v1.RosterLog.conflict:type_name -> twinfs.v1.Conflict
-	15, // 11: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	8,  // 12: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
-	10, // 13: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
-	15, // 14: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
-	5,  // 15: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
-	6,  // 16: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
-	15, // 17: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
-	15, // 18: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
-	16, // 19: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
-	15, // 20: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
-	15, // 21: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
-	1,  // 22: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
-	17, // 23: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	13, // 24: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
-	13, // 25: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
-	0,  // 26: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
-	0,  // 27: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
-	18, // 28: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	18, // 29: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
-	26, // [26:30] is the sub-list for method output_type
-	22, // [22:26] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
+	12, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
+	13, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
+	2,  // 3: twinfs.v1.PeerMessage.relay:type_name -> twinfs.v1.Relay
+	15, // 4: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
+	4,  // 5: twinfs.v1.Roster.lineage:type_name -> twinfs.v1.EpochStart
+	5,  // 6: twinfs.v1.Roster.choice:type_name -> twinfs.v1.Choice
+	4,  // 7: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
+	3,  // 8: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
+	8,  // 9: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
+	8,  // 10: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
+	7,  // 11: twinfs.v1.RosterLog.conflict:type_name -> twinfs.v1.Conflict
+	16, // 12: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
+	9,  // 13: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
+	11, // 14: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
+	16, // 15: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
+	6,  // 16: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
+	7,  // 17: twinfs.v1.Gossip.conflict:type_name -> twinfs.v1.Conflict
+	16, // 18: twinfs.v1.JournalState.last:type_name -> twinfs.v1.Position
+	16, // 19: twinfs.v1.Append.prev:type_name -> twinfs.v1.Position
+	17, // 20: twinfs.v1.Append.records:type_name -> twinfs.v1.Record
+	16, // 21: twinfs.v1.Ack.last:type_name -> twinfs.v1.Position
+	16, // 22: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
+	1,  // 23: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
+	18, // 24: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
+	14, // 25: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
+	14, // 26: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
+	0,  // 27: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
+	0,  // 28: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
+	19, // 29: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
+	19, // 30: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
+	27, // [27:31] is the sub-list for method output_type
+	23, // [23:27] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -1548,7 +1633,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -189,7 +189,7 @@ func (c *chaos) loseDisk(one roster.Seat, site roster.Seats) {
 	switch {
 	case c.impaired.Without(one) != 0:
 		return
-	case c.Healthy() && c.chance(0.3):
+	case c.Healthy() && c.chance(0.3) && !c.mayBeLeftAlone(site):
 		seats = slices.Collect(site.All())
 	}
 	for _, seat := range seats {
@@ -203,6 +203,16 @@ func (c *chaos) loseDisk(one roster.Seat, site roster.Seats) {
 	if c.chance(0.7) {
 		c.Start(seats...)
 	}
+}
+
+// mayBeLeftAlone reports whether a roster that lists only this site has been proposed. It
+// may have been committed, so the other site could not be trusted without an operator.
+func (c *chaos) mayBeLeftAlone(site roster.Seats) bool {
+	return slices.ContainsFunc(c.nodes[:], func(n *node) bool {
+		return slices.ContainsFunc(n.disk.roster.GetTail(), func(e *wire.RosterEntry) bool {
+			return e.Roster != nil && roster.InSync(e.Roster)&^site == 0
+		})
+	})
 }
 
 func (c *chaos) mend() {

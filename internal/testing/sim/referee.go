@@ -178,6 +178,10 @@ func (r *referee) inspect(n *node) {
 		r.failf("%s has committed another record at %d", names[n.seat], d.committed)
 	}
 
+	// Clients take this for a commit, so the checks here must come to apply to it.
+	if epoch, seq := n.process.replica.AtBothSites(); seq > d.committed || seq > 0 && d.records[seq-1].Epoch != epoch {
+		r.failf("%s says that record %d of epoch %d is at both sites", names[n.seat], seq, epoch)
+	}
 	if n.process.replica.InConflict() {
 		r.failf("%s has found a conflict where there is one history", names[n.seat])
 	}

@@ -39,8 +39,6 @@ func (p *process) read(req *wire.Request, answer func(*wire.Reply)) {
 	standing := p.standing()
 	env, view := p.env(standing.Listed), p.disk.view()
 	switch current := standing.Current(p.clock()); {
-	case current && standing.Role == wire.Standing_PRIMARY:
-		answer(namespace.Read(p.disk.states[p.disk.committed], env, req))
 	case current:
 		reply := namespace.Read(view, env, req)
 		p.await(view.needs, func() {

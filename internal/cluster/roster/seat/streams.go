@@ -152,7 +152,7 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 		if err != nil {
 			return err
 		}
-		if from == roster.Witness && (m.Append != nil || m.Ack != nil) {
+		if from == roster.Witness && (m.Append != nil || m.Ack != nil || m.Relay != nil) {
 			return transport.Error(wire.Errorf(wire.Unauthorized, "the witness may only vote"))
 		}
 		m.From = uint32(from)

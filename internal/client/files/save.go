@@ -37,13 +37,15 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 		}
 		v.want(d)
 	}
+	deferred := v.deferred // read with h.failed, which is where its failure goes once it is decided
 	dated := d != nil && isClosed(d.done) && time.Since(d.confirmed) > reconfirmAfter
 	v.mu.Unlock()
 	if err == nil {
 		err = d.outcome(ctx)
 	}
-	if made := v.commitCreation(ctx); err == nil {
-		err = made
+	if deferred != nil {
+		_, made := deferred.Wait(ctx)
+		err = cmp.Or(err, made)
 	}
 	if err == nil && dated {
 		err = h.reconfirm(ctx, d)

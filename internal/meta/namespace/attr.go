@@ -70,7 +70,7 @@ func (c *call) setAttr(op *wire.SetAttr) (result, error) {
 		return result{}, err
 	}
 	if n.kind() == typeFile && undoneBySave(change) {
-		if err := c.recallWriters(n); err != nil {
+		if err := c.recallWriters(n, change); err != nil {
 			return result{}, err
 		}
 	}

@@ -30,17 +30,29 @@ func (c *call) makeWay(f *writers.File, n *inode, s writers.Scope) error {
 }
 
 // recallWriters is for a change that any later save would undo.
-func (c *call) recallWriters(n *inode) error {
+func (c *call) recallWriters(n *inode, change *wire.AttrChange) error {
 	f := writers.Load(c.r, n.ino)
-	if err := c.makeWay(f, n, writers.Whole()); err != nil {
+	if err := c.makeWayForAttrs(f, n, change); err != nil {
 		return err
 	}
 	return f.Store(c.tx)
 }
 
+// makeWayForAttrs guards a time against the saves of holders that did not answer, too. Those
+// still clear set-ID bits, which nobody gave to bytes that they could not see.
+func (c *call) makeWayForAttrs(f *writers.File, n *inode, change *wire.AttrChange) error {
+	err := c.makeWay(f, n, writers.Whole())
+	if err == nil && setsTime(change) {
+		f.TimeSet()
+	}
+	return err
+}
+
+func setsTime(change *wire.AttrChange) bool { return change.Mtime != nil || change.MtimeNow }
+
 // undoneBySave reports whether a save would reverse a change of attributes.
 func undoneBySave(change *wire.AttrChange) bool {
-	return change.Mtime != nil || change.MtimeNow || change.GetMode()&(setuid|setgid) != 0
+	return setsTime(change) || change.GetMode()&(setuid|setgid) != 0
 }
 
 // seemsAlone reports whether the caller should be given the whole of a file.
@@ -99,7 +111,7 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 	var err error
 	switch ask := op.Lease; {
 	case ask == nil && op.Change != nil && undoneBySave(op.Change):
-		err = c.makeWay(f, n, writers.Whole())
+		err = c.makeWayForAttrs(f, n, op.Change)
 	case ask == nil:
 		err = c.makeWay(f, n, does)
 	case ask.First:
@@ -110,11 +122,16 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 	case f.Find(ask.Id) == nil || !f.Scope(f.Find(ask.Id)).Covers(does):
 		err = wire.Overwritten
 	}
+	mtime := n.mtime
 	if err == nil {
 		err = c.applySave(n, op, writable, privileged)
 	}
 	if err != nil {
 		return err
+	}
+	if l := f.Find(op.Lease.GetId()); l != nil && l.KeepsTime {
+		n.mtime = mtime
+		n.store(c.tx)
 	}
 	if op.Lease.GetLast() {
 		c.endLease(f, n.ino, op.Lease.Id)

@@ -78,3 +78,28 @@ func TestOnlyAWriterMayTakeRanges(t *testing.T) {
 	file := g.root.create("f", 0o644).Attr.Ref()
 	g.root.as(1000, 1000).refused(wire.AccessDenied, &wire.TakeRanges{File: file, Lease: &wire.RangeLease{Id: 1, First: true}, Length: 1})
 }
+
+func TestALateSaveLeavesALaterTime(t *testing.T) {
+	const when = int64(1e18)
+	change := &wire.AttrChange{Mtime: new(when)}
+	for name, sets := range map[string]func(*client, *wire.Ref){
+		"alone":       func(c *client, file *wire.Ref) { c.ok(&wire.SetAttr{File: file, Change: change}) },
+		"with a save": func(c *client, file *wire.Ref) { c.ok(&wire.Save{File: file, Change: change}) },
+		"after the lease has lapsed": func(c *client, file *wire.Ref) {
+			c.ok(c.writeOf(file, nil, 9, "B"))
+			c.ok(&wire.SetAttr{File: file, Change: change})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t)
+			a, b := g.root, g.connect(auth.RoleAdmin, "admin")
+			file := a.createLeased("f", 1)
+			sets(b, file)
+			equal(t, "the time in the reply", a.ok(a.writeOf(file, &wire.RangeLease{Id: 1}, 0, "aa")).Attr.Mtime, when)
+			equal(t, "the time", b.stat("f").Mtime, when)
+
+			a.takes(file, &wire.RangeLease{Id: 2, First: true}, 0, 2)
+			equal(t, "the time of a later write", a.ok(a.writeOf(file, &wire.RangeLease{Id: 2}, 0, "aa")).Attr.Mtime, g.env.Now)
+		})
+	}
+}

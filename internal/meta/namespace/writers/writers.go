@@ -82,6 +82,9 @@ func (s Scope) Covers(other Scope) bool {
 type Lease struct {
 	ID, Session uint64
 	Lapsed      bool
+	// KeepsTime says that the file's mtime has been set since the lease lapsed, and so
+	// after all that was written under it.
+	KeepsTime bool
 
 	scope   Scope
 	hasKey  bool // its ranges are stored apart
@@ -107,6 +110,7 @@ const (
 	mayAppend
 	hasAll
 	hasKey
+	keepsTime
 	endOfFlags
 )
 
@@ -131,6 +135,7 @@ func Load(r kv.Reader, ino uint64) *File {
 			fields.Fail()
 		}
 		l := &Lease{ID: fields.Uint(), Session: fields.Uint(), Lapsed: flags&isLapsed != 0, hasKey: flags&hasKey != 0}
+		l.KeepsTime = flags&keepsTime != 0
 		if l.scope.Appends = flags&mayAppend != 0; flags&hasAll != 0 {
 			l.scope.Ranges = ranges.Set{ranges.All}
 		}
@@ -178,7 +183,7 @@ func (f *File) Store(tx kv.Txn) error {
 		if l.changed {
 			f.storeRanges(tx, l, !all && len(l.scope.Ranges) > 0)
 		}
-		flags := flag(isLapsed, l.Lapsed) | flag(mayAppend, l.scope.Appends) | flag(hasAll, all) | flag(hasKey, l.hasKey)
+		flags := flag(isLapsed, l.Lapsed) | flag(mayAppend, l.scope.Appends) | flag(hasAll, all) | flag(hasKey, l.hasKey) | flag(keepsTime, l.KeepsTime)
 		list = list.Uint(flags).Uint(l.ID).Uint(l.Session)
 	}
 	if len(f.Leases) > 0 {
@@ -260,6 +265,15 @@ func (f *File) InTheWay(session uint64, s Scope, size uint64) []*Lease {
 
 // Lapse marks a lease whose holder has not answered.
 func (f *File) Lapse(l *Lease) { l.Lapsed, f.changed = true, true }
+
+// TimeSet notes that the file's mtime has been set, so that late saves leave it alone.
+func (f *File) TimeSet() {
+	for _, l := range f.Leases {
+		if l.Lapsed && !l.KeepsTime {
+			l.KeepsTime, f.changed = true, true
+		}
+	}
+}
 
 // HasRoom reports whether a lease may have another range. If not, its holder must save, and begin a new one.
 func (f *File) HasRoom(l *Lease) bool { return len(f.Scope(l).Ranges) < f.maxRanges() }

@@ -35,6 +35,7 @@ var cacheTests = []twinTest{
 	{"a reader at the end follows a synced file", readerFollowsSyncedFile},
 	{"kept pages follow a close", keptPagesFollowClose},
 	{"a reader of kept pages is brought up to date", keptPagesCatchUp},
+	{"a reader of kept pages does not wait for the kernel to drop them", keptPagesCatchUpBesideOpens},
 	{"a reader of kept pages sees its own mount's writes", keptPagesFollowWrites},
 	{"a reader of kept pages follows a growing file", keptPagesFollowGrowth},
 	{"state attributes are shown but not listed", stateAttributes},

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
@@ -84,6 +85,26 @@ func keptPagesCatchUp(t *testing.T, dir twins) {
 				t.Fatalf("after %s the end is at %d, and not %d: %v", name, end, size, err)
 			}
 		}
+	}
+}
+
+// The kernel drops the pages for an open to write only once it has the reply. A reader that is
+// brought up to date before that must not count on it.
+func keptPagesCatchUpBesideOpens(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, filled('0', keptSize))
+	reader, writer := open(t, file.here, os.O_RDONLY), open(t, file.there, os.O_WRONLY)
+	for round := range 200 {
+		text := filled('a'+byte(round%26), 4096)
+		_, err := writer.WriteAt([]byte(text), 0)
+		must(t, errors.Join(err, writer.Sync()))
+		var both errgroup.Group
+		both.Go(func() error { return closeOpened(unix.Open(file.here, unix.O_WRONLY|unix.O_CLOEXEC, 0)) })
+		time.Sleep(rand.N(500 * time.Microsecond))
+		must(t, reader.Sync())
+		wantRead(t, reader, "fsync", text)
+		must(t, both.Wait())
+		wantRead(t, reader, "the other open", text)
 	}
 }
 

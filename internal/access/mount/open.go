@@ -76,7 +76,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 	}
 	moves := handle.Moves()
 	f.keeps = !f.writable && kernelFlags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && c.keepPages(f)
-	n.pagesAsOf.Store(moves)
+	n.opensAsOf(moves, f.keeps)
 	n.open.add(f)
 	if f.writable {
 		fs.writable.add(f)

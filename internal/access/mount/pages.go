@@ -1,6 +1,11 @@
 package mount
 
-import "github.com/twinfs/twinfs/internal/net/wire"
+import (
+	"math"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
 
 // This file keeps the kernel's pages of a file in step with its view. There are pages only
 // if the file is mapped, or read through the page cache.
@@ -49,6 +54,17 @@ func (c *call) dropOldPages(f *openFile) {
 	}
 }
 
+// opensAsOf notes the Moves of a view that is being opened, and whether the pages are known to
+// be of that. If not, the kernel drops them, but only once it has the reply. That is soon enough
+// for this open, and may be too late for another that is brought up to date meanwhile.
+func (n *node) opensAsOf(moves uint64, current bool) {
+	if current || n.open.empty() {
+		n.pagesAsOf.Store(moves)
+	} else if n.pagesAsOf.Load() != moves {
+		n.pagesAsOf.Store(math.MaxUint64) // its old count may be an earlier view's, which this one could reach
+	}
+}
+
 // growTo tells the kernel of a size that it has not asked for. Without a question to the
 // mount, it gives SIGBUS beyond the end that it knows, and puts an appender's offset there.
 func (c *call) growTo(n *node, size uint64) {
@@ -60,7 +76,8 @@ func (c *call) growTo(n *node, size uint64) {
 // followStat brings a node's pages up to the generation that stat is about to show.
 // Other reads need no such help, since they ask the view.
 func (c *call) followStat(n *node, shown *wire.Attr) error {
-	open := n.open.list()
+	// A file that has been released may have a view that later opens do not share.
+	open := slices.DeleteFunc(n.open.list(), func(f *openFile) bool { return f.releasing.Load() })
 	if !n.paged.Load() || len(open) == 0 {
 		return nil
 	}

@@ -16,11 +16,11 @@ const CacheLease = time.Second
 type Subject uint64
 
 const (
-	inodeSubject Subject = iota
-	entriesSubject
-	holdSubject
-	writersSubject
-	kindBits = 2
+	inodeSubject   Subject = 0
+	entriesSubject Subject = 1
+	holdSubject    Subject = 2
+	writersSubject Subject = 3
+	kindBits               = 2
 )
 
 // InodeSubject covers the owner, mode, ACLs and place of a directory, and all that can be

@@ -25,7 +25,7 @@ Tokens, mappings, power cuts and clocks were not tried, nor were the marks on si
 
 - A primary with a full disk handed over to itself again and again, and writes stalled until it had room. Its standby had lately resigned over a hung disk, and was
   still letting others go first. Fixed: *sim* `TestAFullPrimaryHandsOverToAServerWhoseDiskHungLately`.
-- **Not fixed:** when a store's disk hangs and its process does not, reads that have gone to it wait 21 s, though the other copy is sound, and `status` says
+- [Since fixed](hung-stores-and-slow-links.md#a-disk-that-hangs-under-a-live-store): when a store's disk hangs and its process does not, reads that have gone to it wait 21 s, though the other copy is sound, and `status` says
   that all is safe for 20 s. A failing or read-only disk showed within 1.3 s.
 - Not explained: after the primary and a store were restarted with rot, some calls took 5.2 s, of which the failover was 1.9.
 - A slip in the recorder left the centre's mount paused for 12 minutes. Two of its reads then failed, and two of six open, deleted files were gone. That fits

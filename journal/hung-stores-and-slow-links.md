@@ -16,6 +16,20 @@ small uploads, so a second ping goes after 0.5 s on a connection that carries no
 When the far hop fails, the near one finishes, and another far store then fetches the blob from it. Switching the far hop
 in mid-stream would be quicker for a large file, but fetching is needed anyway, for repair and for a change of mode.
 
+## A disk that hangs under a live store
+
+An audit hung one store's disk under load. Reads that had gone to it waited 21 s beside a sound copy, and `status` said that all was
+safe for 20 s. The first two options were only reasoned about.
+
+- **Hedging every read that is slow** sends a busy site's reads across the link, where they compete with saves.
+- **A limit of a second or two on the disk** gives up on every disk that is busy.
+- **Chosen: the store says in its pings that its disk has kept something waiting for 1 s.** Only then is a read that stands still
+  hedged: another copy is asked for the next 256 KiB, and the first to answer carries on. The slow copy is kept as a last resort. Such a
+  store is also the last choice for new copies. And a disk that finishes no write for 5 s while something waits is hung, since a busy one finishes some.
+
+In the audit's story the longest read now took 1.1 s and the longest save 6.5 s, and `status` told after 6.2 s (one run). Uploads are not
+hedged. The first try had 0.5 s for 1 s, and a starved machine then sent a read across the link from a disk in memory.
+
 ## A wrong first guess about memory
 
 A stream may have 8 MiB waiting in the store, so the first version allowed a credential 32 uploads of files that were still

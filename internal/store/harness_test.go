@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
@@ -54,17 +55,18 @@ type rig struct {
 }
 
 type node struct {
-	rig      *rig
-	info     *wire.StoreInfo
-	fs       *vfs.MemFS
-	capacity int64
-	timeout  time.Duration
-	stop     func()
-	life     atomic.Uint64
-	stamp    atomic.Uint64 // of its last registration
-	forget   atomic.Bool   // the next heartbeat is told to register again
-	frozen   atomic.Bool
-	received atomic.Int64
+	rig       *rig
+	info      *wire.StoreInfo
+	fs        *vfs.MemFS
+	capacity  int64
+	timeout   time.Duration
+	stop      func()
+	life      atomic.Uint64
+	stamp     atomic.Uint64 // of its last registration
+	forget    atomic.Bool   // the next heartbeat is told to register again
+	frozen    atomic.Bool
+	readsHang atomic.Bool // on its disk
+	received  atomic.Int64
 }
 
 // newRig starts a store at each of the given sites.
@@ -170,7 +172,7 @@ func (n *node) listen() net.Listener {
 func (n *node) serve(l net.Listener) {
 	r := n.rig
 	ctx, cancel := context.WithCancel(context.Background())
-	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: n.fs, Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
+	o := Options{Dialer: r.grid.Dialer(n.info.Name), Meta: n, FS: errorfs.Wrap(n.fs, errorfs.InjectorFunc(n.holdRead)), Dir: "/data", Capacity: n.capacity, PeerTimeout: n.timeout, Pacer: r}
 	if b, ok := r.t.(*testing.B); ok {
 		o.FS, o.Dir = nil, b.TempDir()
 	}
@@ -178,6 +180,7 @@ func (n *node) serve(l net.Listener) {
 	go func() { done <- Serve(ctx, listener{l, n}, o) }()
 	n.stop = sync.OnceFunc(func() {
 		n.frozen.Store(false)
+		n.readsHang.Store(false)
 		cancel()
 		if err := <-done; err != nil {
 			r.t.Error(err)
@@ -191,6 +194,13 @@ func (n *node) serve(l net.Listener) {
 		}
 		return r.metaDown.Load() || reply.Results[0].Receipt != nil
 	})
+}
+
+func (n *node) holdRead(op errorfs.Op) error {
+	for op.Kind == errorfs.OpFileReadAt && n.readsHang.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return nil
 }
 
 // powerCycle restarts the store with only what it had synced.

@@ -11,8 +11,12 @@ import (
 	"github.com/twinfs/twinfs/internal/store/disk"
 )
 
-// auditEvery is the pause between comparisons of the disk's index with its files.
-const auditEvery = 5 * time.Second
+const (
+	// auditEvery is the pause between comparisons of the disk's index with its files.
+	auditEvery = 5 * time.Second
+	// stallLimit is how long the disk may keep an operation waiting before clients are told.
+	stallLimit = time.Second
+)
 
 // watchDisk keeps the disk's Fault, and so the heartbeat, as fresh as a real write and read.
 func (s *server) watchDisk(ctx context.Context) {

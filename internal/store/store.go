@@ -177,7 +177,8 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 // Ping implements wire.StoreServer.
 func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error) {
-	return &wire.StorePing{Uploads: uint32(s.crowd.open.Load())}, transport.Error(s.checkDisk())
+	reply := &wire.StorePing{Uploads: uint32(s.crowd.open.Load()), Stalled: s.disk.Stalled() > stallLimit}
+	return reply, transport.Error(s.checkDisk())
 }
 
 func blobOf(ino uint64, id *wire.BlobID) disk.Blob {

@@ -6,6 +6,7 @@
 //   - No byte is returned before its checksum has been verified.
 //   - No operation has a time limit. It is given up only when its store stops
 //     answering pings, so a slow link or a long queue never looks like a fault.
+//     A read that waits for a stalled disk also asks for another copy.
 //   - A limit makes an upload wait. It never makes one fail.
 //   - Small requests have a connection to themselves, apart from bulk data.
 //

@@ -21,7 +21,7 @@ const (
 	tick        = 100 * time.Millisecond
 	quietTicks  = 2   // of silence from a store that is in use, before it is pinged
 	spareTicks  = 5   // of silence, before it is also pinged on a connection with no data
-	checkTicks  = 20  // between pings in any case, since a store's disk can hang alone
+	checkTicks  = 5   // between pings in any case, since a store's disk can hang alone
 	silentTicks = 15  // of silence, before it is given up
 	shunTicks   = 20  // for which a store that refused a copy is the last choice
 	dozeTicks   = 100 // between looks at peers that are all at rest
@@ -62,6 +62,7 @@ type peer struct {
 	alive   lifetime // ends, and is replaced, when the store is given up
 	lanes   [2]*lane // on quick, and on bulk
 	failing bool     // until it answers a ping
+	stalled bool     // as its last answer to a ping said of its disk
 	pinging [2]bool  // on quick, and on spare
 	closed  bool
 
@@ -159,7 +160,7 @@ func (p *peer) forUpload() wire.StoreClient {
 func (p *peer) atRest() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.load.Load() == 0 && !p.failing
+	return p.load.Load() == 0 && !p.failing && !p.stalled
 }
 
 func (p *peer) close() {
@@ -173,8 +174,8 @@ func (p *peer) close() {
 }
 
 type health struct {
-	failing, shunned bool
-	load             int
+	failing, stalled, shunned bool
+	load                      int
 }
 
 func (c *Client) health(store *wire.StoreInfo) health {
@@ -186,7 +187,7 @@ func (c *Client) health(store *wire.StoreInfo) health {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return health{p.failing, p.shunned > 0, int(p.load.Load())}
+	return health{p.failing, p.stalled, p.shunned > 0, int(p.load.Load())}
 }
 
 // shun makes a store the last choice for new copies for a while.
@@ -276,13 +277,14 @@ func (p *peer) tick(dozed int) (idle int, settled bool) {
 	if p.silent >= silentTicks {
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
 	}
-	if p.silent >= quietTicks || busy && p.sincePing >= checkTicks || p.failing && p.sincePing >= quietTicks {
+	suspect := p.failing || p.stalled
+	if p.silent >= quietTicks || busy && p.sincePing >= checkTicks || suspect && p.sincePing >= quietTicks {
 		p.startPingLocked(p.quick, &p.pinging[0])
 	}
 	if p.silent >= spareTicks {
 		p.startPingLocked(p.spare, &p.pinging[1])
 	}
-	return p.idle, !busy && !p.failing && p.shunned == 0
+	return p.idle, !busy && !suspect && p.shunned == 0
 }
 
 func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
@@ -296,7 +298,7 @@ func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
 // ping has no deadline of its own. It ends when the store is given up, or when the
 // transport closes a silent connection.
 func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) {
-	_, err := via.Ping(alive, &wire.StorePing{})
+	reply, err := via.Ping(alive, &wire.StorePing{})
 	err = transport.FromError(err)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -304,7 +306,7 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 	switch {
 	case alive.Err() != nil:
 	case err == nil:
-		p.failing = false
+		p.failing, p.stalled = false, reply.Stalled
 		p.heard.Store(true)
 	case wire.KindOf(err) == wire.Damaged: // the store's own word that its disk hangs
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s: %v", p.name, err))

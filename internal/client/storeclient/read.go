@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -63,8 +64,9 @@ type reading struct {
 	Range
 	client  *Client
 	take    func([]byte) error
-	hopeful bool // a store that failed is still listed as up, or one is not listed yet
-	allBad  bool // every copy was damaged or missing
+	taken   atomic.Int64 // bytes, for a hedge to watch
+	hopeful bool         // a store that failed is still listed as up, or one is not listed yet
+	allBad  bool         // every copy was damaged or missing
 }
 
 // round tries each copy. If all are damaged, it may be in different blocks, so it
@@ -108,8 +110,10 @@ func (r *reading) tryEach(ctx context.Context) error {
 	failure := wire.Errorf(wire.Unreachable, "no known store holds the contents of inode %d", r.Ino)
 	bad := 0
 	r.hopeful = len(holders) < len(r.Blob.Copies)
-	for _, h := range holders {
-		err := r.from(ctx, h)
+	for len(holders) > 0 {
+		h := holders[0]
+		holders = holders[1:]
+		err := r.hedged(ctx, h, holders)
 		if final, ok := err.(finalError); ok {
 			return final.error
 		}
@@ -118,6 +122,8 @@ func (r *reading) tryEach(ctx context.Context) error {
 			return nil
 		case ctx.Err() != nil:
 			return ended(ctx)
+		case err == errOvertaken:
+			holders = append(holders, h)
 		case errors.Is(err, wire.Damaged), errors.Is(err, wire.NotFound):
 			r.client.reports.add(&wire.ReportCopy{Ino: r.Ino, Blob: r.Blob.Id, Copy: h.copy})
 			if bad++; bad == len(r.Blob.Copies) {
@@ -142,7 +148,7 @@ type holder struct {
 
 // holders returns the blob's copies in the order that they should be tried.
 func (r *reading) holders(ctx context.Context) ([]holder, error) {
-	const far, down, failing = 1 << 20, 1 << 21, 1 << 22
+	const stalled, far, down, failing = 1 << 19, 1 << 20, 1 << 21, 1 << 22
 	c := r.client
 	ids := make([]uint32, len(r.Blob.Copies))
 	for i, held := range r.Blob.Copies {
@@ -160,6 +166,9 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		}
 		health := c.health(store)
 		h := holder{r.Blob.Copies[i], store, health.load}
+		if health.stalled {
+			h.cost += stalled
+		}
 		if int(store.Site) != c.site {
 			h.cost += far
 		}
@@ -175,22 +184,14 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 	return holders, nil
 }
 
+// from takes what is left of the range from one copy.
 func (r *reading) from(ctx context.Context, h holder) error {
-	req := &wire.ReadCopy{
-		Grant:  r.Grant,
-		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
-		Offset: uint64(r.Offset), Length: uint64(r.Length),
-		Repair: r.Repair, Far: int(h.store.Site) != r.client.site,
-	}
 	if r.Length <= SmallBlob {
-		reply, err := r.client.call(ctx, h.store, &wire.StoreRequest{Read: req})
-		if err = cmp.Or(err, reply.GetFailure().Err()); err != nil {
+		data, err := r.client.readSmall(ctx, h, r.Range)
+		if err != nil {
 			return err
 		}
-		if int64(len(reply.Chunk.GetData())) != r.Length {
-			return wire.Errorf(wire.Damaged, "a reply of the wrong length")
-		}
-		return r.accept(reply.Chunk)
+		return r.accept(data)
 	}
 
 	op, err := r.client.begin(ctx, h.store)
@@ -198,13 +199,16 @@ func (r *reading) from(ctx context.Context, h holder) error {
 		return err
 	}
 	defer op.end()
-	chunks, err := op.peer.forRead().Read(op, req)
+	chunks, err := op.peer.forRead().Read(op, r.client.readRequest(h, r.Range))
 	var chunk reusedChunk
 	defer chunk.release()
 	for err == nil {
 		if err = chunks.RecvMsg(&chunk); err == nil {
 			op.peer.heard.Store(true)
-			if err := r.accept(&chunk.Chunk); err != nil {
+			if err := r.verify(&chunk.Chunk); err != nil {
+				return err
+			}
+			if err := r.accept(chunk.Data); err != nil {
 				return err
 			}
 		}
@@ -215,15 +219,43 @@ func (r *reading) from(ctx context.Context, h holder) error {
 	return op.outcome(err)
 }
 
-func (r *reading) accept(chunk *wire.Chunk) error {
+func (r *reading) accept(data []byte) error {
+	if err := r.take(data); err != nil {
+		return finalError{err}
+	}
+	n := int64(len(data))
+	r.Offset, r.Length = r.Offset+n, r.Length-n
+	r.taken.Add(n)
+	return nil
+}
+
+// readSmall returns the verified bytes of a range that fits in one request.
+func (c *Client) readSmall(ctx context.Context, h holder, r Range) ([]byte, error) {
+	reply, err := c.call(ctx, h.store, &wire.StoreRequest{Read: c.readRequest(h, r)})
+	if err = cmp.Or(err, reply.GetFailure().Err()); err != nil {
+		return nil, err
+	}
+	if int64(len(reply.Chunk.GetData())) != r.Length {
+		return nil, wire.Errorf(wire.Damaged, "a reply of the wrong length")
+	}
+	return reply.Chunk.Data, r.verify(reply.Chunk)
+}
+
+func (c *Client) readRequest(h holder, r Range) *wire.ReadCopy {
+	return &wire.ReadCopy{
+		Grant:  r.Grant,
+		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
+		Offset: uint64(r.Offset), Length: uint64(r.Length),
+		Repair: r.Repair, Far: int(h.store.Site) != c.site,
+	}
+}
+
+// verify checks a chunk that is to be the start of the range.
+func (r Range) verify(chunk *wire.Chunk) error {
 	n := int64(len(chunk.Data))
 	whole := n == int64(r.Blob.Size)
 	if n > r.Length || wire.Checksum(0, chunk.Data) != chunk.Checksum || whole && chunk.Checksum != r.Blob.Checksum {
 		return wire.Errorf(wire.Damaged, "a reply fails its checksum")
 	}
-	if err := r.take(chunk.Data); err != nil {
-		return finalError{err}
-	}
-	r.Offset, r.Length = r.Offset+n, r.Length-n
 	return nil
 }

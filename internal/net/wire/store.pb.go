@@ -24,6 +24,7 @@ const (
 type StorePing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Uploads       uint32                 `protobuf:"varint,1,opt,name=uploads,proto3" json:"uploads,omitempty"` // in the reply: the large ones that the store has in hand
+	Stalled       bool                   `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"` // in the reply: the disk is keeping something waiting, though it may only be busy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +64,13 @@ func (x *StorePing) GetUploads() uint32 {
 		return x.Uploads
 	}
 	return 0
+}
+
+func (x *StorePing) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // CopyName names one copy on the store that is asked.
@@ -1321,9 +1329,10 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"%\n" +
+	"\vstore.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"?\n" +
 	"\tStorePing\x12\x18\n" +
-	"\auploads\x18\x01 \x01(\rR\auploads\"[\n" +
+	"\auploads\x18\x01 \x01(\rR\auploads\x12\x18\n" +
+	"\astalled\x18\x02 \x01(\bR\astalled\"[\n" +
 	"\bCopyName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +

@@ -26,6 +26,7 @@ func (m *StorePing) CloneVT() *StorePing {
 	}
 	r := new(StorePing)
 	r.Uploads = m.Uploads
+	r.Stalled = m.Stalled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -487,6 +488,9 @@ func (this *StorePing) EqualVT(that *StorePing) bool {
 		return false
 	}
 	if this.Uploads != that.Uploads {
+		return false
+	}
+	if this.Stalled != that.Stalled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1176,6 +1180,16 @@ func (m *StorePing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stalled {
+		i--
+		if m.Stalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Uploads != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Uploads))
@@ -2409,6 +2423,9 @@ func (m *StorePing) SizeVT() (n int) {
 	if m.Uploads != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Uploads))
 	}
+	if m.Stalled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2913,6 +2930,26 @@ func (m *StorePing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,6 +98,9 @@ func (a *appender) writeBehind(offset int64) error {
 		wait := a.waits.begin()
 		_, err := a.direct.WriteAt(segment, offset)
 		a.waits.end(wait)
+		if err == nil {
+			a.waits.wrote()
+		}
 		a.segments.release(segment)
 		done <- err
 	}()

@@ -17,6 +17,8 @@ import (
 const (
 	// hangLimit is how long the disk may keep one operation waiting.
 	hangLimit = 20 * time.Second
+	// standstillLimit is how long, if it finishes no write meanwhile. A busy disk finishes some.
+	standstillLimit = 5 * time.Second
 
 	// A disk whose index cannot be written is opened again no more often than this, since
 	// each time interrupts its reads, and only once it has this much room.
@@ -28,7 +30,7 @@ var errRebuilding = errors.New("its index is being rebuilt from its data")
 
 // Fault returns what is wrong with the disk, or nil. It never waits for the disk.
 func (d *Disk) Fault() *wire.DiskFault {
-	if stalled := d.Stalled(); stalled > hangLimit {
+	if stalled := d.Stalled(); stalled > hangLimit || min(stalled, d.device.waits.sinceWrite()) > standstillLimit {
 		return wire.NewDiskFault(wire.DiskFault_HUNG, "it has not answered for "+human.Duration(stalled))
 	}
 	return d.fault.Load()

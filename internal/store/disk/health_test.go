@@ -178,6 +178,24 @@ func TestAHungDiskIsNoticed(t *testing.T) {
 	})
 }
 
+func TestOnlyADiskThatFinishesNoWriteIsSoonTakenForHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		defer f.device.waits.end(f.device.waits.begin())
+		for range 2 * standstillLimit / time.Second {
+			f.Check(t.Context())
+			time.Sleep(time.Second)
+			if fault := f.Fault(); fault != nil {
+				t.Fatalf("a disk that takes writes has the fault %v", fault)
+			}
+		}
+		time.Sleep(standstillLimit)
+		if fault := f.Fault(); fault.GetKind() != wire.DiskFault_HUNG {
+			t.Errorf("the fault is %v", fault)
+		}
+	})
+}
+
 // Renaming real folders does to paths and open files what mounting does.
 func TestMountsComeAndGoUnderARunningStore(t *testing.T) {
 	root := t.TempDir()

@@ -154,6 +154,7 @@ func (l *packLog) append(frame *record, jobs []*job) error {
 		err = pack.SyncData()
 	}
 	if err == nil {
+		l.folder.waits.wrote()
 		err = l.index.update(func(u *update) error {
 			u.advance(pack.pack, end)
 			return applyFrame(u, pack.pack, frame, jobs)

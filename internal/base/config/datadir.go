@@ -113,11 +113,14 @@ func CheckDataDir(disk vfs.FS, dir, gridID, nodeName string) error {
 // If it has neither, mayStamp decides.
 func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) error {
 	var lacking []string
-	var damage error
+	var damage, unreadable error
 	for _, name := range []string{StampFile, stampCopy} {
 		text, err := durable.ReadFile(disk, disk.PathJoin(dir, name))
 		if errors.Is(err, fs.ErrNotExist) {
 			lacking = append(lacking, name)
+			continue
+		} else if errors.Is(err, syscall.EIO) { // a bad sector, if the other stamp can be read
+			lacking, unreadable = append(lacking, name), err
 			continue
 		} else if err != nil {
 			return err
@@ -130,6 +133,9 @@ func checkStamp(disk vfs.FS, dir string, want stamp, mayStamp func() error) erro
 		}
 	}
 	if len(lacking) == 2 {
+		if unreadable != nil {
+			return unreadable
+		}
 		if damage != nil {
 			return fmt.Errorf("%w: %w", ErrForeignDisk, damage)
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -26,10 +27,13 @@ func (h *Holder) LoadRoster() (*wire.RosterLog, error) {
 	data, err := durable.ReadFile(h.FS, h.rosterPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
+	}
+	var log *wire.RosterLog
+	if err == nil {
+		log, err = decodeRoster(data)
+	} else if !h.isBadSector(err) {
 		return nil, err
 	}
-	log, err := decodeRoster(data)
 	if err != nil {
 		h.Log.Error("the roster's file is damaged; it will be learned again from the other voters", "path", h.rosterPath(), "error", err)
 	}
@@ -67,4 +71,14 @@ func decodeRoster(data []byte) (*wire.RosterLog, error) {
 		return nil, err
 	}
 	return log, nil
+}
+
+// isBadSector reports whether the roster's file stays unreadable on a disk that otherwise works.
+func (h *Holder) isBadSector(err error) bool {
+	if !errors.Is(err, syscall.EIO) || h.Disk.Check() != nil {
+		return false
+	}
+	// The whole disk may have failed for a moment, or may have failed again since.
+	_, err = durable.ReadFile(h.FS, h.rosterPath())
+	return errors.Is(err, syscall.EIO) && h.Disk.Check() == nil
 }

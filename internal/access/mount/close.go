@@ -95,16 +95,24 @@ func (c *call) saveBeforeRename(dir *node, name string, toDir *node, moves *[]fu
 	seen := map[*node]bool{}
 	for _, f := range c.fs.writable.list() {
 		n := f.node
-		concerned := n.ino == found.Ino || found.Mode&unix.S_IFMT == unix.S_IFDIR && c.fs.mayBeBelow(n, found.Ino)
-		if concerned && !seen[n] {
-			seen[n] = true
+		isDir := found.Mode&unix.S_IFMT == unix.S_IFDIR
+		switch {
+		case seen[n]:
+		case n.ino == found.Ino, isDir && c.fs.isBelow(n, found.Ino):
 			if n.ino == found.Ino {
 				*moves = append(*moves, func() { n.parent.Store(toDir) })
 			}
 			if err := c.saveBeforeChange(n); err != nil {
 				return err
 			}
+		case isDir && n.attr.Load().Nlink > 1:
+			// Another of its names may be there. But it may as well be a stranger's, so its
+			// failure is for its own close to report, and must not stop this rename.
+			if c.savePages(n) == nil {
+				_ = c.fs.engine.SaveBeforeChange(c, n.ino)
+			}
 		}
+		seen[n] = true
 	}
 	return nil
 }

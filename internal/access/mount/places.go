@@ -129,11 +129,8 @@ func (fs *fileSystem) Forget(id, lookups uint64) {
 // maxDepth bounds a walk up the tree, which others' renames could have made circular here.
 const maxDepth = 4096
 
-// mayBeBelow reports whether a file may have a name below a directory.
-func (fs *fileSystem) mayBeBelow(file *node, dir uint64) bool {
-	if file.attr.Load().Nlink > 1 {
-		return true
-	}
+// isBelow reports whether the name by which a file was last found is below a directory.
+func (fs *fileSystem) isBelow(file *node, dir uint64) bool {
 	above := file.parent.Load()
 	for depth := 0; above != nil && above.ino != dir && depth < maxDepth; depth++ {
 		above = above.parent.Load()

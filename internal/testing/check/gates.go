@@ -27,14 +27,16 @@ var gateModes = [...]fs.FileMode{gateOpen: 0o755, gateShut: 0o600}
 
 type gatekeeper struct {
 	caller
-	gate    string
-	passers []caller
-	random  *rand.Rand
+	gate        string
+	passers     []caller
+	random      *rand.Rand
+	longestRest time.Duration
 }
 
 // newGatekeeper returns nil if no mount of the load can tell an open gate from a shut one.
 func (l *Load) newGatekeeper(keeper caller, stream uint64) (*gatekeeper, error) {
 	g := &gatekeeper{caller: keeper, gate: "gates/" + keeper.Name, random: rand.New(rand.NewPCG(l.Seed, stream))}
+	g.longestRest = max(400*time.Millisecond, 8*l.StepGap)
 	for _, dir := range []string{g.gate, g.gate + "/inner"} {
 		if err := errors.Join(keeper.Mkdir(dir), keeper.Files.Chmod(dir, gateModes[gateOpen])); err != nil {
 			return nil, err
@@ -48,7 +50,7 @@ func (l *Load) newGatekeeper(keeper caller, stream uint64) (*gatekeeper, error) 
 }
 
 func (g *gatekeeper) run(ctx context.Context) {
-	for state := uint64(gateOpen); wait.Sleep(ctx, time.Duration(g.random.Int64N(int64(400*time.Millisecond)))); {
+	for state := uint64(gateOpen); wait.Sleep(ctx, time.Duration(g.random.Int64N(int64(g.longestRest)))); {
 		passer := g.passers[g.random.IntN(len(g.passers))]
 		passer.pass(g.gate)
 		changed := g.do(Call{Op: Chmod, Path: g.gate, Value: 1 - state}, func(c *Call) error {

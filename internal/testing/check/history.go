@@ -134,6 +134,9 @@ func clock(t int64) string { return time.Unix(0, t).Format("15:04:05.000") }
 
 // History is all that was recorded.
 type History struct {
+	// SearchSteps, unless zero, bounds the search for each file's order. In virtual time no time-out would.
+	SearchSteps int
+
 	Calls    []*Call
 	Episodes []faults.Episode
 	Windows  []faults.Window

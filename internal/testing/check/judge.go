@@ -189,6 +189,7 @@ func (j *judge) window(w faults.Window) {
 	for _, c := range j.History.Calls {
 		switch {
 		case c.Start-j.skew < w.Start || w.End < c.End+j.skew:
+		case c.Op == Empty && isOwnName(c.Path): // a plain create in a held directory, which only the close makes safe
 		case c.confirmed() && w.ReadOnly:
 			j.broke(Durable, "confirmed with nowhere safe to put it: %v", c)
 		case c.confirmed():

@@ -223,19 +223,44 @@ func (j *judge) linearizable(calls []*Call, promise Promise) {
 		case c.Op == Save && !seen[c.Value] && !removed:
 			continue // it explains nothing, and would double the search
 		default:
-			end = math.MaxInt64
+			end = j.supersededBy(c, calls)
 		}
 		operations = append(operations, porcupine.Operation{Input: c, Call: c.Start, Return: end})
 	}
 	if len(operations) < 2 && !slices.ContainsFunc(calls, func(c *Call) bool { return c.Op != Save }) {
 		return
 	}
-	switch porcupine.CheckOperationsTimeout(j.register(), operations, patience) {
+	model, steps := j.register(), 0
+	step := model.Step
+	spent := func() bool { return j.SearchSteps > 0 && steps > j.SearchSteps }
+	model.Step = func(state, input, output any) (bool, any) {
+		if steps++; spent() {
+			return false, state
+		}
+		return step(state, input, output)
+	}
+	result := porcupine.CheckOperationsTimeout(model, operations, patience)
+	if spent() {
+		result = porcupine.Unknown
+	}
+	switch result {
 	case porcupine.Illegal:
 		j.broke(promise, "no order explains the %d calls on %s; the trouble is near %v", len(operations), calls[0].Path, j.stuckAt(operations))
 	case porcupine.Unknown:
 		j.broke(promise, "the %d calls on %s overlap too much to be judged; use fewer workers", len(operations), calls[0].Path)
 	}
+}
+
+// supersededBy returns the time by which a change whose outcome is unknown can no longer take
+// effect. The register says the same, but without this the search would try each later place.
+func (j *judge) supersededBy(c *Call, calls []*Call) int64 {
+	end := int64(math.MaxInt64)
+	for _, later := range calls {
+		if later.current() && later.confirmed() && j.orderedBy(c) < later.Start {
+			end = min(end, later.End+j.skew)
+		}
+	}
+	return end
 }
 
 // stuckAt returns the first call to end, of those that the best order left out.

@@ -17,12 +17,12 @@ import (
 )
 
 type options struct {
-	seed     uint64
-	seeds    int
-	lasting  time.Duration
-	jobs     int
-	failures int
-	twice    bool
+	seed           uint64
+	seeds          int
+	lasting        time.Duration
+	jobs           int
+	failures       int
+	twice, verbose bool
 
 	faults    string
 	faultTime time.Duration
@@ -39,6 +39,7 @@ func main() {
 	flag.IntVar(&o.jobs, "jobs", runtime.NumCPU(), "how many seeds run at once")
 	flag.IntVar(&o.failures, "failures", 20, "stop after this many seeds have failed")
 	flag.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail it if the runs differ")
+	flag.BoolVar(&o.verbose, "v", false, "print what each seed cost")
 	flag.StringVar(&o.faults, "faults", "", "inflict just these faults, separated by commas")
 	flag.DurationVar(&o.faultTime, "fault-time", 2*time.Minute, "the virtual time for which each seed draws faults")
 	flag.StringVar(&o.keep, "keep", "", "keep the traces of failed seeds in this `folder`")

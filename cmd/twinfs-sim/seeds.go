@@ -19,12 +19,18 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/gridsim"
 )
 
-// hangLimit only ends a seed that will never finish.
-const hangLimit = 10 * time.Minute
+// These only end a seed that has run away.
+const (
+	hangLimit   = 3 * time.Minute
+	memoryLimit = 4 << 30
+)
 
 // runChild runs one seed in the working directory. Its trace goes to standard error,
 // where a panic would follow it, and its result to standard output.
 func runChild(o options) error {
+	if err := syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: memoryLimit, Max: memoryLimit}); err != nil {
+		return err
+	}
 	if o.profile != "" {
 		profile, err := os.Create(o.profile)
 		if err != nil {
@@ -72,7 +78,8 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 		"-fault-time", o.faultTime.String(), "-cpuprofile", o.profile)
 	var trace bytes.Buffer
 	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, io.MultiWriter(&trace, live), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=200", "TZ=UTC", "GOCOVERDIR=" + o.cover}
+	// One processor is a must. The rest only makes a seed cheaper.
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1GiB", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1", "TZ=UTC", "GOCOVERDIR=" + o.cover}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	result, err := cmd.Output()
 	if out.trace = trace.Bytes(); cmd.ProcessState != nil {
@@ -134,7 +141,9 @@ func runSeeds(o options) error {
 					out.Failures = append(out.Failures, "a second run went differently")
 				}
 				mu.Lock()
-				total.add(out, o.keep)
+				if total.add(out, o.keep); o.verbose {
+					fmt.Printf("ran %d: %d calls in %v, for %v\n", seed, out.Calls, out.Simulated.Round(time.Second), out.processor.Round(time.Second/10))
+				}
 				mu.Unlock()
 			}
 		})

@@ -20,10 +20,11 @@ type Options struct {
 	Workers     int
 	StepGap     time.Duration
 	LargestFile int
-	// Faults are inflicted in order. If there are none, they are drawn for Duration.
-	Faults   []faults.Fault
-	Duration time.Duration
-	Out      io.Writer // hears of each fault
+	// Faults are inflicted in order. If there are none, they are drawn for Duration,
+	// from Deck or else the whole table.
+	Faults, Deck []faults.Fault
+	Duration     time.Duration
+	Out          io.Writer // hears of each fault
 }
 
 // A Target is a running grid, real or simulated. Its clients all have the same folder,
@@ -81,7 +82,7 @@ func (r *run) inflictAll(o Options) {
 	deck := o.Faults
 	for began := time.Now(); r.Err() == nil; deck = deck[1:] {
 		if len(o.Faults) == 0 && len(deck) == 0 {
-			deck = r.Shuffled()
+			deck = r.Shuffled(o.Deck)
 		}
 		if len(deck) == 0 || len(o.Faults) == 0 && time.Since(began) >= o.Duration {
 			return

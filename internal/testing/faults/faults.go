@@ -30,14 +30,15 @@ type Strike struct {
 	Rounds int           // for a switchover
 }
 
-// Named looks faults up in the table.
+// Named looks faults up in Table and Simulated.
 func Named(names ...string) (found []Fault, err error) {
+	all := slices.Concat(Table, Simulated)
 	for _, name := range names {
-		i := slices.IndexFunc(Table, func(f Fault) bool { return f.Name == name })
+		i := slices.IndexFunc(all, func(f Fault) bool { return f.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault called %q", name)
 		}
-		found = append(found, Table[i])
+		found = append(found, all[i])
 	}
 	return found, nil
 }

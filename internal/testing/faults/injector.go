@@ -84,9 +84,12 @@ func NewInjector(ctx context.Context, g Grid, w Workload, seed uint64, out io.Wr
 // Err returns the first step that failed, or the first wait that was in vain.
 func (n *Injector) Err() error { return n.err }
 
-// Shuffled returns the table in an order that the seed decides.
-func (n *Injector) Shuffled() []Fault {
-	deck := slices.Clone(Table)
+// Shuffled returns some faults, or if there are none the table, in an order that the seed decides.
+func (n *Injector) Shuffled(deck []Fault) []Fault {
+	if len(deck) == 0 {
+		deck = Table
+	}
+	deck = slices.Clone(deck)
 	n.random.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 	return deck
 }

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"path"
 	"sync"
-	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -25,8 +24,8 @@ import (
 // addMount adds a machine whose program is `twinfs mount`, run by the administrator.
 func (c *cluster) addMount(name, site string) *machine {
 	m := c.addMachine(name, site, nil)
+	m.mounts = true
 	m.program = func(ctx context.Context, l *life) error {
-		l.kernel = kernel.New(l.process)
 		defer context.AfterFunc(ctx, l.kernel.Abort)()
 		grid, err := config.Load(c.grid.Path())
 		if err != nil {
@@ -61,12 +60,12 @@ func (c *cluster) addMount(name, site string) *machine {
 
 // dialLibrary starts a Go client on a machine of its own. No fault may kill or pause it,
 // since its callers' goroutines run its code.
-func (c *cluster) dialLibrary(name, site, credential string) (*client.Client, error) {
+func (c *cluster) dialLibrary(name, site string) (*client.Client, error) {
 	var dialed *client.Client
 	result := make(chan error)
 	m := c.addMachine(name, site, nil)
 	m.program = func(ctx context.Context, _ *life) (err error) {
-		dialed, err = client.Dial(ctx, c.grid.Path(), client.Options{Credential: c.grid.Credential(credential), Site: site, Log: m.log})
+		dialed, err = client.Dial(ctx, c.grid.Path(), client.Options{Credential: c.grid.Credential(config.Admin), Site: site, Log: m.log})
 		result <- err
 		<-ctx.Done()
 		return nil
@@ -129,9 +128,6 @@ func newSyscalls(m *machine, dir string) *syscalls {
 func (s *syscalls) path(name string) string { return path.Join(s.dir, name) }
 
 func (s *syscalls) on(k *kernel.Kernel, call func(*kernel.Thread) error) error {
-	if k == nil {
-		return syscall.ENOTCONN
-	}
 	if len(s.idle[k]) == 0 {
 		s.idle[k] = append(s.idle[k], k.NewThread(0, 0))
 	}

@@ -1,6 +1,7 @@
 package gridsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/lab/link"
 )
 
-// A cluster is the simulated machines of one grid. It is a faults.Cluster.
+// A cluster is the simulated machines of one grid. It is a faults.Simulator.
 type cluster struct {
 	grid      *config.Grid
 	authority *auth.Authority
@@ -31,6 +32,13 @@ type cluster struct {
 	machines  []*machine
 	trace     *trace
 	admin     *transport.Dialer // is never cut off
+	backups   []backup
+
+	lastFault             time.Time // when one last began or ended
+	lastHarm              time.Time // when one last destroyed something
+	outages               []int64
+	rotted                bool
+	beforeHarm, afterHarm func()
 }
 
 // newCluster writes a grid's configuration and credentials to a real folder. It starts nothing.
@@ -108,6 +116,7 @@ func (c *cluster) State(context.Context) (*lab.State, error) {
 }
 
 func (c *cluster) Do(ctx context.Context, action lab.Action, targets ...string) error {
+	c.noteFault(action != lab.Start && action != lab.Resume)
 	switch action {
 	case lab.Start:
 		return c.start(ctx, targets)
@@ -122,7 +131,7 @@ func (c *cluster) Do(ctx context.Context, action lab.Action, targets ...string) 
 	case lab.Resume:
 		return c.each(targets, func(m *machine) { m.setPaused(false) })
 	case lab.Wipe:
-		return c.eachServer(targets, func(m *machine) { m.changeDisk(c.newDisk()) })
+		return c.harm(targets, func(m *machine) { m.changeDisk(simdisk.New()) })
 	}
 	return fmt.Errorf("the simulation cannot %s", action)
 }
@@ -168,6 +177,7 @@ func (c *cluster) stop(targets []string) (err error) {
 }
 
 func (c *cluster) Cut(_ context.Context, from, to string, oneWay bool) error {
+	c.noteFault(false)
 	if c.network.Cut(from, to); !oneWay {
 		c.network.Cut(to, from)
 	}
@@ -175,17 +185,15 @@ func (c *cluster) Cut(_ context.Context, from, to string, oneWay bool) error {
 }
 
 func (c *cluster) Heal(context.Context) error {
+	c.noteFault(false)
 	c.network.Heal()
 	return nil
 }
 
 func (c *cluster) SetLink(_ context.Context, conditions link.Conditions) error {
+	c.noteFault(c.network.Link != conditions)
 	c.network.Link = conditions
 	return conditions.Validate()
-}
-
-func (c *cluster) newDisk() *simdisk.Disk {
-	return simdisk.New(func() time.Duration { return c.world.SyncTime/2 + rand.N(c.world.SyncTime) })
 }
 
 func (c *cluster) SaveDisk(_ context.Context, target, label string) error {
@@ -193,45 +201,40 @@ func (c *cluster) SaveDisk(_ context.Context, target, label string) error {
 }
 
 func (c *cluster) Rollback(_ context.Context, target, label string) error {
-	return c.eachServer([]string{target}, func(m *machine) { m.changeDisk(m.saved[label].Copy()) })
+	return c.harm([]string{target}, func(m *machine) { m.changeDisk(m.saved[label].Copy()) })
 }
 
 func (c *cluster) BreakDisk(_ context.Context, fault faultfs.Fault, targets ...string) error {
+	c.noteFault(fault != faultfs.None)
 	return c.eachServer(targets, func(m *machine) { m.faults.Set(fault) })
 }
 
 func (c *cluster) FillDisk(_ context.Context, leave int64, targets ...string) error {
+	c.noteFault(true)
 	return c.eachServer(targets, func(m *machine) { m.faults.Fill(m.disk, dataDir, leave) })
 }
 
-// SwapDisk exchanges two servers' disks, or one server's with its spare.
+// SwapDisk exchanges a server's disk with its spare.
 func (c *cluster) SwapDisk(_ context.Context, nodes ...string) error {
-	one := c.machine(nodes[0])
-	taken := one.disk
-	if len(nodes) == 2 {
-		other := c.machine(nodes[1])
-		one.changeDisk(other.disk)
-		other.changeDisk(taken)
-		return nil
-	}
-	if one.spare == nil {
-		one.spare = c.newDisk()
-	}
-	one.changeDisk(one.spare)
-	one.spare = taken
-	return nil
+	return c.harm(nodes, func(m *machine) {
+		taken := m.disk
+		m.changeDisk(cmp.Or(m.spare, simdisk.New()))
+		m.spare = taken
+	})
 }
 
 func (c *cluster) RotContents(_ context.Context, store string, random *rand.Rand) error {
-	// Small files would seldom be hit at the lab's one byte in 300 KB.
-	stride, disk := 1+random.Int64N(300_000), c.machine(store).disk
-	for _, name := range slices.Concat(disk.Files(path.Join(dataDir, "packs")), disk.Files(path.Join(dataDir, "blobs"))) {
-		info, _ := disk.Stat(name) // it has just been listed
-		for at := random.Int64N(stride); at < info.Size(); at += stride + 1000 {
-			damage(disk, name, at, random)
+	c.rotted = true
+	return c.harm([]string{store}, func(m *machine) {
+		// Small files would seldom be hit at the lab's one byte in 300 KB.
+		stride := 1000 + random.Int64N(300_000)
+		for _, name := range slices.Concat(m.disk.Files(path.Join(dataDir, "packs")), m.disk.Files(path.Join(dataDir, "blobs"))) {
+			info, _ := m.disk.Stat(name) // it has just been listed
+			for at := random.Int64N(stride); at < info.Size(); at += stride {
+				damage(m.disk, name, at, random)
+			}
 		}
-	}
-	return nil
+	})
 }
 
 func (c *cluster) RotBit(_ context.Context, node string, random *rand.Rand) (string, int64, error) {
@@ -243,8 +246,8 @@ func (c *cluster) RotBit(_ context.Context, node string, random *rand.Rand) (str
 	name := names[random.IntN(len(names))]
 	info, _ := disk.Stat(name) // it has just been listed
 	offset := random.Int64N(info.Size())
-	damage(disk, name, offset, random)
-	return strings.TrimPrefix(name, dataDir+"/"), offset, nil
+	c.rotted = true
+	return strings.TrimPrefix(name, dataDir+"/"), offset, c.harm([]string{node}, func(*machine) { damage(disk, name, offset, random) })
 }
 
 // damage flips a bit or, less often, makes a page unreadable.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,12 +32,14 @@ type machine struct {
 	program func(ctx context.Context, l *life) error
 	life    *life // the present or last run of it; nil before the first
 	clock   time.Duration
+	mounts  bool
 
 	// Of a server:
 	node        config.Node
 	disk, spare *simdisk.Disk
 	saved       map[string]*simdisk.Disk
 	faults      faultfs.Switch
+	syncDelay   time.Duration
 }
 
 // A life is one run of a machine's program.
@@ -60,17 +63,17 @@ var servers = map[string]func(context.Context, *config.Grid, string, vfs.FS, *sl
 	config.RoleMeta: meta.Run, config.RoleStore: store.Run, config.RoleWitness: witness.Run,
 }
 
-func (c *cluster) addServer(node config.Node) *machine {
+func (c *cluster) addServer(node config.Node) {
 	m := c.addMachine(node.Name, node.Site, nil)
-	m.node, m.disk, m.saved = node, c.newDisk(), map[string]*simdisk.Disk{}
+	m.node, m.disk, m.saved = node, simdisk.New(), map[string]*simdisk.Disk{}
 	m.program = func(ctx context.Context, _ *life) error {
 		grid, err := config.Load(c.grid.Path())
 		if err != nil {
 			return err
 		}
+		m.disk.SyncTime = func() time.Duration { return c.world.SyncTime/2 + rand.N(c.world.SyncTime) + m.syncDelay }
 		return servers[node.Role](ctx, grid, node.Name, faultfs.Wrap(m.disk, dataDir, &m.faults), m.log)
 	}
-	return m
 }
 
 func (m *machine) isServer() bool { return m.disk != nil }
@@ -93,6 +96,9 @@ func (m *machine) start() {
 	l.process, m.life = sched.NewProcess(l), l
 	l.process.SetClock(m.clock)
 	m.PowerOn()
+	if m.mounts {
+		l.kernel = kernel.New(l.process)
+	}
 	l.process.Go(func() {
 		if err := m.program(ctx, l); ctx.Err() == nil {
 			l.err = errors.Join(errors.New("it ended by itself"), err)
@@ -105,7 +111,7 @@ func (m *machine) start() {
 // answers reports whether the program is ready for work.
 func (m *machine) answers(ctx context.Context) bool {
 	if !m.isServer() {
-		return m.life.kernel != nil && m.life.kernel.Attached()
+		return m.life.kernel.Attached()
 	}
 	channel, err := m.cluster.admin.Dial(m.node)
 	if err != nil {

@@ -10,15 +10,21 @@
 package gridsim
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
+	"runtime/pprof"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/fsck"
+	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -62,21 +68,39 @@ func Run(o Options, exit func(Result)) {
 	})
 }
 
-// checkDir is the folder of package check's work.
-const checkDir = "check"
+// The folders of package check's work, and of the work that is judged here.
+const checkDir, sideDir = "check", "side"
+
+// A run is one seed's grid, and the work on it.
+type run struct {
+	*cluster
+	router   *metaclient.Router // is never cut off
+	mounts   []*machine
+	library  *client.Client
+	clients  []*adapter.Client // of sideDir
+	canaries *canaries
+
+	side     sync.WaitGroup
+	stopSide context.CancelFunc
+
+	suspicions []suspicion
+	pauses     []pause
+	lockTurns  int
+}
 
 func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
-	w := drawWorld()
-	t.printf("seed %d: %+v", o.Seed, w)
-	options := check.Options{Seed: o.Seed, Workers: w.Workers, StepGap: w.StepGap, LargestFile: w.LargestFile, Duration: o.Duration, Out: t.out}
+	options := check.Options{Seed: o.Seed, Deck: drawDeck(), Duration: o.Duration, Out: t.out}
 	if options.Faults, err = faults.Named(o.Faults...); err != nil {
 		return 0, err
 	}
-	c, err := newCluster(o.Dir, w, t)
-	if err != nil {
+	w := drawWorld(slices.Concat(options.Deck, options.Faults))
+	options.Workers, options.StepGap, options.LargestFile = w.Workers, w.StepGap, w.LargestFile
+	t.printf("seed %d: %+v", o.Seed, w)
+	r := &run{}
+	if r.cluster, err = newCluster(o.Dir, w, t); err != nil {
 		return 0, err
 	}
-	target, err := c.boot(ctx)
+	target, err := r.boot(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -85,45 +109,120 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 		return 0, err
 	}
 	history, err := recorder.Flush()
-	for _, v := range check.Judge(history, 0).Violations {
-		t.failf("%s: %s", v.Promise, v.Text)
-	}
+	r.judge(history)
 	return len(history.Calls), err
 }
 
 // boot starts the servers, and a mount and a Go client at each site.
-func (c *cluster) boot(ctx context.Context) (check.Target, error) {
-	target := check.Target{Grid: faults.Grid{Config: c.grid, Cluster: c}, Examine: func() error { return c.examine(ctx) }}
-	if err := c.Do(ctx, lab.Start, c.grid.Sites[0], c.grid.Sites[1], config.WitnessSite); err != nil {
+func (r *run) boot(ctx context.Context) (check.Target, error) {
+	r.canaries = &canaries{run: r}
+	r.beforeHarm, r.afterHarm = func() { r.canaries.checkKept() }, r.canaries.excuseLosses
+	r.router = metaclient.New(metaclient.Options{Dialer: r.admin, Log: r.trace.logger("operator")})
+	target := check.Target{
+		Grid:    faults.Grid{Config: r.grid, Cluster: r.cluster, Router: r.router},
+		Prepare: func() error { return r.startSideWork(ctx) },
+		Examine: func() error { return r.endSideWork(ctx) },
+		Dial: func(name, site string) (*adapter.Client, error) {
+			library, err := r.dialLibrary(name, site)
+			r.library = cmp.Or(r.library, library)
+			if len(r.clients) < 2*len(r.grid.Sites) {
+				r.clients = append(r.clients, adapter.Library(ctx, name, site, library, "/"+sideDir))
+			}
+			return adapter.Library(ctx, name, site, library, "/"+checkDir), err
+		},
+	}
+	if err := r.Do(ctx, lab.Start, r.grid.Sites[0], r.grid.Sites[1], config.WitnessSite); err != nil {
 		return target, err
 	}
-	target.Router = metaclient.New(metaclient.Options{Dialer: c.admin, Log: c.trace.logger("operator")})
-	var operator *client.Client
-	target.Dial = func(name, site string) (_ *adapter.Client, err error) {
-		operator, err = c.dialLibrary(name, site, config.Admin)
-		return adapter.Library(ctx, name, site, operator, "/"+checkDir), err
-	}
-	for _, site := range c.grid.Sites {
-		m := c.addMount(site+"-mount", site)
-		if err := c.Do(ctx, lab.Start, m.Name); err != nil {
+	for _, site := range r.grid.Sites {
+		m := r.addMount(site+"-mount", site)
+		if err := r.Do(ctx, lab.Start, m.Name); err != nil {
 			return target, err
 		}
+		r.mounts, r.clients = append(r.mounts, m), append(r.clients, adapter.Mount(m.Name, site, newSyscalls(m, sideDir)))
 		library, err := target.Dial(site+"-client", site)
 		if err != nil {
 			return target, err
 		}
 		target.Clients = append(target.Clients, adapter.Mount(m.Name, site, newSyscalls(m, checkDir)), library)
 	}
-	// The project's count begins while its files are changing.
-	target.Prepare = func() error {
-		return operator.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))})
-	}
+	go r.takeBackups()
 	return target, nil
 }
 
+// startSideWork starts all that goes on beside package check's load.
+func (r *run) startSideWork(ctx context.Context) error {
+	liar, err := r.enrolLiar(ctx)
+	err = errors.Join(err, r.library.Mkdir(ctx, sideDir, 0o755), r.library.Mkdir(ctx, wanderDir, 0o777),
+		// The project's count begins while its files are changing.
+		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}))
+	if err != nil {
+		return err
+	}
+	ctx, r.stopSide = context.WithCancel(ctx)
+	r.side.Go(func() { r.canaries.lay(ctx) })
+	r.side.Go(func() { r.canaries.watch(ctx) })
+	r.side.Go(func() { r.share(ctx) })
+	for _, c := range r.clients {
+		r.side.Go(func() { r.probe(ctx, c) })
+		if c.Kind == adapter.KindMount {
+			r.side.Go(func() { r.guardWithLock(ctx, c) })
+		}
+	}
+	for _, m := range r.mounts {
+		r.side.Go(func() { r.wanderOn(ctx, m) })
+	}
+	r.side.Go(func() { r.wanderWith(ctx, r.library) })
+	r.side.Go(func() { oneOf(r.administer, func(ctx context.Context) { r.lie(ctx, liar) })(ctx) })
+	return nil
+}
+
+func (r *run) endSideWork(ctx context.Context) error {
+	r.stopSide()
+	ended := make(chan struct{})
+	go func() { r.side.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(2 * faults.Patience):
+		pprof.Lookup("goroutine").WriteTo(r.trace.out, 1)
+		return errors.New("a call has not ended, long after the last fault")
+	}
+	r.canaries.checkKept()
+	r.canaries.readBack(oneOf(r.clients...))
+	return r.examine(ctx)
+}
+
+func (r *run) status(ctx context.Context) *status.Report {
+	return status.Collect(ctx, r.grid, r.router)
+}
+
+// A suspicion is a failure, unless a fault at that time excuses it. Faults are known only once they have ended.
+type suspicion struct {
+	from, to int64
+	excuses  func(faults.Episode) bool
+	text     string
+}
+
+func (r *run) suspect(since time.Time, excuses func(faults.Episode) bool, format string, args ...any) {
+	r.suspicions = append(r.suspicions, suspicion{since.UnixNano(), time.Now().UnixNano(), excuses, r.trace.now() + " " + fmt.Sprintf(format, args...)})
+}
+
+func (r *run) judge(history *check.History) {
+	history.SearchSteps = 5_000_000
+	for _, v := range check.Judge(history, 0).Violations {
+		r.trace.failf("%s: %s", v.Promise, v.Text)
+	}
+	for _, s := range r.suspicions {
+		if !slices.ContainsFunc(history.Episodes, func(e faults.Episode) bool { return e.Start <= s.to && s.from <= e.End && s.excuses(e) }) {
+			r.trace.failf("%s", s.text)
+		}
+	}
+	r.judgePauses(history.Episodes)
+}
+
 // examine compares the servers, counts every quota's usage afresh, and looks for each copy.
-func (c *cluster) examine(ctx context.Context) error {
-	report, err := fsck.Run(ctx, c.admin, fsck.Options{Limit: 5})
+func (r *run) examine(ctx context.Context) error {
+	report, err := fsck.Run(ctx, r.admin, fsck.Options{Limit: 5, Verify: !r.rotted})
 	if err != nil || !report.Damaged && report.Complete {
 		return err
 	}

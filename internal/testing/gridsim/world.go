@@ -2,9 +2,11 @@ package gridsim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/testing/faults"
 	"github.com/twinfs/twinfs/internal/testing/lab/link"
 )
 
@@ -24,11 +26,12 @@ type world struct {
 	Workers     int // on each client
 	StepGap     time.Duration
 	LargestFile int
+	WanderGap   time.Duration
 }
 
 func oneOf[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
 
-func drawWorld() world {
+func drawWorld(deck []faults.Fault) world {
 	t := config.DefaultTuning()
 	t.OpenRoot = true
 	t.CacheBytes = oneOf[int64](1<<20, 8<<20, 8<<20)
@@ -36,6 +39,7 @@ func drawWorld() world {
 	t.InlineBytes = oneOf[int64](0, 1<<10, 64<<10)
 	t.Grace = oneOf(5*time.Second, t.Grace)
 	t.StoreGoneAfter = oneOf(20*time.Second, t.StoreGoneAfter)
+	t.SessionTimeout = oneOf(15*time.Second, t.SessionTimeout)
 	t.SessionAutoclose = oneOf(2*time.Minute, t.SessionAutoclose)
 	t.ScrubRest = oneOf(20*time.Second, t.ScrubRest)
 	w := world{
@@ -49,10 +53,20 @@ func drawWorld() world {
 		MetadataCache: oneOf[int64](16<<10, 192<<20, 192<<20),
 		Workers:       1,
 		StepGap:       oneOf(150*time.Millisecond, 250*time.Millisecond),
+		WanderGap:     oneOf(200*time.Millisecond, time.Second, time.Second),
 		LargestFile:   oneOf(4<<10, 100<<10, 600<<10),
 	}
-	if rand.IntN(20) == 0 { // a busy grid costs five times as much to simulate
-		w.Workers, w.StepGap = 3, 60*time.Millisecond
+	// A busy grid costs several times as much to simulate. But one fault waits for removals, which are rare.
+	if rand.IntN(30) == 0 || slices.ContainsFunc(deck, func(f faults.Fault) bool { return f.Name == "site-fills" }) {
+		w.Workers, w.StepGap = 2, 100*time.Millisecond
 	}
 	return w
+}
+
+// drawDeck picks the faults that one seed draws from. Seeds with few kinds meet each again and again.
+func drawDeck() []faults.Fault {
+	open, _ := faults.Named("chaos", "chaos", "chaos", "disaster") // those with no script
+	all := slices.Concat(faults.Table, faults.Simulated, faults.Simulated)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return append(all[:oneOf(2, 6, 20)], open[rand.IntN(len(open)):]...)
 }

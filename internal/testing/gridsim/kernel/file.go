@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"path"
+	"slices"
 	"syscall"
 	"time"
 
@@ -92,6 +93,8 @@ func (t *Thread) open(n *inode, flags uint32) (*File, error) {
 		return nil, syscall.EISDIR
 	case n.is(syscall.S_IFDIR):
 		open = fuse.RawFileSystem.OpenDir
+	case flags&unix.O_DIRECTORY != 0:
+		return nil, syscall.ENOTDIR
 	case !n.is(syscall.S_IFREG):
 		return nil, syscall.ENXIO
 	case flags&unix.O_TRUNC != 0:
@@ -126,8 +129,11 @@ func (k *Kernel) resize(n *inode, size uint64) {
 
 // use runs a system call on an open file.
 func (f *File) use(t *Thread, number int, body func() error) error {
-	if f.closed {
+	switch {
+	case f.closed:
 		return syscall.EBADF
+	case f.inode.is(syscall.S_IFDIR) && !slices.Contains([]int{unix.SYS_CLOSE, unix.SYS_FSYNC, unix.SYS_FSTAT, unix.SYS_FGETXATTR}, number):
+		return syscall.EISDIR // or Linux answers by itself, as for a lock
 	}
 	return t.call(number, [6]uint64{}, body)
 }
@@ -215,8 +221,6 @@ func (f *File) Truncate(t *Thread, size int64) error {
 func (f *File) ReadAt(t *Thread, p []byte, offset int64) (read int, err error) {
 	err = f.use(t, unix.SYS_PREAD64, func() (err error) {
 		switch {
-		case f.inode.is(syscall.S_IFDIR):
-			return syscall.EISDIR
 		case f.flags&unix.O_ACCMODE == unix.O_WRONLY:
 			return syscall.EBADF
 		case !f.direct:

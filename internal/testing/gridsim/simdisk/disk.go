@@ -13,8 +13,10 @@
 package simdisk
 
 import (
+	"bytes"
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -56,7 +58,7 @@ func (e dirEntry) applyTo(entries map[string]*inode) {
 }
 
 // New returns an empty disk.
-func New(syncTime func() time.Duration) *Disk { return &Disk{SyncTime: syncTime, root: newDir()} }
+func New() *Disk { return &Disk{SyncTime: func() time.Duration { return 0 }, root: newDir()} }
 
 // AfterPowerLoss returns what would be left if the power failed now.
 func (d *Disk) AfterPowerLoss() *Disk {
@@ -141,6 +143,29 @@ func (d *Disk) Files(dir string) (paths []string) {
 		paths = []string{dir}
 	}
 	return paths
+}
+
+// Search yields, for each place where a marker lies within one page of a file, the bytes
+// of that file from a little before it.
+func (d *Disk) Search(marker []byte, before, length int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for _, name := range d.Files("/") {
+			n, _ := d.find("", name)
+			for i, p := range n.pages {
+				for at := 0; p != nil; at++ {
+					found := bytes.Index(p[at:], marker)
+					if found < 0 {
+						break
+					}
+					at += found
+					data, start := make([]byte, length), int64(i*pageSize+at-before)
+					if _, err := (&file{inode: n}).ReadAt(data, max(start, 0)); err == nil && !yield(data) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // Flip inverts one bit of a file, on the disk itself.

@@ -64,6 +64,9 @@ func (n *Network) Heal() {
 	}
 }
 
+// Whole reports whether there is no cut.
+func (n *Network) Whole() bool { return len(n.cuts) == 0 }
+
 func (n *Network) isCut(from, to *Machine) bool {
 	return len(n.cuts) > 0 && (n.cuts[path{from.Site, to.Site}] || n.cuts[path{from.Name, to.Name}] ||
 		n.cuts[path{from.Site, to.Name}] || n.cuts[path{from.Name, to.Site}])

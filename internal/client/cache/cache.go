@@ -80,7 +80,7 @@ func (c *Cache) clear() {
 func (c *Cache) Reset(epoch uint64) (surrender *wire.LeaseRequest) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.lease.everAsked || len(c.bySubject) > 0 {
+	if c.lease.everAsked || len(c.bySubject) > 0 || c.outbox.GetSurrender() {
 		surrender = &wire.LeaseRequest{Epoch: c.epoch, Surrender: true}
 	}
 	c.clear()

@@ -64,7 +64,7 @@ func (r *Router) setGrantor(next *grantor) {
 	}
 	// A primary that is handing over waits for this.
 	if surrender := r.cache.Reset(epoch); was != nil && surrender != nil {
-		was.out.surrender = surrender
+		was.out.surrender, was.out.surrendered = surrender, true
 		was.out.ready.Ring()
 	}
 }

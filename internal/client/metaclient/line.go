@@ -18,6 +18,9 @@ const (
 	// arrives. A larger request travels alone.
 	batchBytes = 128 << 10
 
+	// surrenderTime is how long a stream is left open for the surrender of its lease to be read.
+	surrenderTime = 50 * time.Millisecond
+
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 500 * time.Millisecond
 	// redialledAfter covers this back-off, the transport's, and a handshake. Until a read is that
@@ -53,14 +56,15 @@ type line struct {
 
 // outbox holds what waits to be sent on one stream.
 type outbox struct {
-	requests  []*wire.Request
-	awaited   []*wire.Position // records whose commits the server is to tell of
-	ping      bool
-	atWork    bool
-	surrender *wire.LeaseRequest // of a lease that was granted on this stream
-	echo      atomic.Int64       // read as late as can be, so not under Router.mu
-	ready     wait.Bell
-	cancel    context.CancelFunc
+	requests    []*wire.Request
+	awaited     []*wire.Position // records whose commits the server is to tell of
+	ping        bool
+	atWork      bool
+	surrender   *wire.LeaseRequest // of a lease that was granted on this stream
+	surrendered bool               // ever
+	echo        atomic.Int64       // read as late as can be, so not under Router.mu
+	ready       wait.Bell
+	cancel      context.CancelFunc
 }
 
 func newLine(name string, near bool, s server) *line {
@@ -335,7 +339,14 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 // hangUp ends the line's stream and takes back its calls. With a nil cause the
 // server is not at fault, and is waited for while a new stream opens.
 func (r *Router) hangUp(l *line, cause error) {
-	if l.out != nil {
+	switch g := r.grantor.Load(); {
+	case l.out == nil:
+	case cause == nil && !l.refused.IsZero() && (l.out.surrendered || g != nil && g.out == l.out):
+		// A primary that refuses changes is probably handing over, and would wait out a lease
+		// whose surrender it never read. It takes no more changes from this stream.
+		l.out.requests = nil
+		time.AfterFunc(surrenderTime, l.out.cancel)
+	default:
 		l.out.cancel()
 	}
 	for _, c := range l.calls {

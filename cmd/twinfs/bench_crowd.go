@@ -29,6 +29,7 @@ A client takes four descriptors and a store seven, so run several for a large cr
 	flags := cmd.Flags()
 	flags.IntVar(&c.Clients, "clients", 1000, "clients, each with a session")
 	flags.IntVar(&c.Holding, "holding", 0, "how many of them have a file open")
+	flags.IntVar(&c.Caching, "caching", 0, "directories that each keeps cached, and in use; at most 1024")
 	flags.IntVar(&c.Users, "users", 40000, "users to make known")
 	flags.IntVar(&c.Stores, "stores", 0, "stores, which are full and so take no copies")
 	flags.StringVar(&c.Name, "name", "crowd", "what the stores' names start with")
@@ -48,7 +49,7 @@ A client takes four descriptors and a store seven, so run several for a large cr
 			return err
 		}
 		admin := metaclient.New(metaclient.Options{Dialer: dialer})
-		if err := errors.Join(c.Enrol(cmd.Context(), admin), admin.Close()); err != nil {
+		if err := errors.Join(c.Enrol(cmd.Context(), admin), c.Plant(cmd.Context(), admin), admin.Close()); err != nil {
 			return err
 		}
 		var reporter sync.WaitGroup

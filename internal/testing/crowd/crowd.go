@@ -47,6 +47,8 @@ type Crowd struct {
 	Users   int // of those that Enrol made, whom the clients act for
 	Clients int
 	Holding int // how many of the clients have a file open
+	// Caching is how many directories each client keeps in its cache, and in use. Plant makes them.
+	Caching int
 	// Stores are named for Name, and listen on loopback. They stay in the grid's
 	// table for good.
 	Stores int
@@ -112,7 +114,7 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	router := metaclient.New(metaclient.Options{Dialer: dialer})
+	router := metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: int64(c.Caching) * cacheForEach})
 	defer router.Close()
 	for {
 		session, err := router.Session(ctx)
@@ -123,6 +125,7 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 				router.SetHolds(func() []*wire.Hold { return holds })
 			}
 			c.connected.Add(1)
+			c.useCache(ctx, router)
 			<-ctx.Done()
 			return nil
 		case errors.Is(err, wire.Unauthorized):

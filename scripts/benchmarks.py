@@ -67,8 +67,8 @@ class Grid:
 
     def late_acks(self):
         """Returns how many of the far servers' acknowledgements have taken over 50 ms."""
-        url = self.process("northgate-meta1")[-1]
-        if not url.startswith("http"):
+        url = next((word for word in self.process("northgate-meta1") if word.startswith("http")), None)
+        if not url:
             return math.nan
         text = urllib.request.urlopen(url + "/metrics").read().decode()
         count = lambda le: sum(map(float, re.findall(rf'journal_ack_seconds_bucket{{follower="south.*le="{le}"}} (\S+)', text)))

@@ -48,11 +48,13 @@ func benchCommand(a *app) *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&o.On, "on", nil, "`mounts` to write through")
 	flags.StringSliceVar(&o.From, "from", nil, "`mounts` to read back through (default: those of --on)")
+	flags.StringSliceVar(&o.Metrics, "metrics", nil, "the mounts' metrics `addresses`, to show where the time of saves went (default: a lab's)")
 	flags.IntVar(&o.Files, "files", 2000, "files to save; for append, records to add")
 	size := flags.String("size", "4KiB", "the size of a file")
 	flags.BoolVar(&o.Census, "census", false, "draw sizes up to --size from a real file system's census")
 	flags.IntVar(&o.Dirs, "dirs", 64, "directories that share the files")
 	flags.BoolVar(&o.Zipf, "zipf", false, "put most files in a few of the directories")
+	flags.BoolVar(&o.Own, "own", false, "for save: make and fill each directory through one mount only")
 	flags.IntVar(&o.Workers, "workers", 64, "parallel callers")
 	flags.Float64Var(&o.Rate, "rate", 0, "files offered a second, each timed from when it is due (default: flat out)")
 	flags.DurationVar(&o.Limit, "limit", 30*time.Second, "start no new work after this long")
@@ -75,6 +77,9 @@ func benchCommand(a *app) *cobra.Command {
 		ownGrid := len(o.On) == 0
 		if err := a.chooseMounts(&o); err != nil {
 			return err
+		}
+		if ownGrid && len(o.Metrics) == 0 {
+			o.Metrics, _ = a.labMounts(cmd.Context()) // it may be no lab
 		}
 		result, err := bench.Run(cmd.Context(), o)
 		switch {

@@ -334,6 +334,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.mu.Unlock()
 
 		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.leaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
+		batch.LastSync = int64(s.ledger.LastSync())
 		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
@@ -365,7 +366,7 @@ func sendSplit(stream wire.Meta_CallsServer, batch *wire.Replies, provisional, r
 		if err := stream.Send(batch); err != nil {
 			return err
 		}
-		batch = &wire.Replies{Stamp: batch.Stamp}
+		batch = &wire.Replies{Stamp: batch.Stamp, LastSync: batch.LastSync}
 	}
 	return nil
 }

@@ -170,6 +170,7 @@ func (o *office) change(c call, repairs int) {
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
+			reply.SequencedIn = int64(time.Since(c.arrived))
 			if c.GetSetLock() != nil && reply.Failure == nil {
 				o.Heard(c.Session) // so that a lock is good for the whole of session_timeout
 			}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -161,7 +162,9 @@ func (s *server) put(ctx context.Context, put *wire.PutBlob) (r *wire.Receipt, f
 	}
 	var local sync.WaitGroup
 	local.Go(keep)
-	forwarded = placed(s.others.ForwardPut(ctx, put))
+	var clock stages.Clock
+	forwarded = placed(s.others.ForwardPut(stages.With(ctx, &clock), put))
+	forwarded.PermitWait = int64(clock.Get(stages.Permit))
 	local.Wait()
 	return r, forwarded, err
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -98,6 +99,7 @@ func personOf(h *wire.UploadHeader) limits.Person { return limits.Of(h.Grant.Get
 // client can have the copy fetched from here afterwards.
 type relay struct {
 	stream *storeclient.Stream
+	clock  stages.Clock
 	err    error
 }
 
@@ -112,7 +114,9 @@ func (r *relay) outcome() *wire.Placed {
 	case r.err != nil:
 		return placed(nil, r.err)
 	case r.stream != nil:
-		return placed(r.stream.Receipt())
+		p := placed(r.stream.Receipt())
+		p.PermitWait = int64(r.clock.Get(stages.Permit))
+		return p
 	}
 	return nil
 }
@@ -120,7 +124,7 @@ func (r *relay) outcome() *wire.Placed {
 func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.UploadReply, error) {
 	var onward relay
 	if h.Forward != nil {
-		if onward.stream, onward.err = s.others.ForwardStream(ctx, h); onward.err == nil {
+		if onward.stream, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h); onward.err == nil {
 			defer onward.stream.Close()
 		}
 	}

@@ -22,7 +22,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		began := time.Now()
 		err = f.node.pages.Load().Save(c)
 		err = cmp.Or(f.Flush(c), err)
-		timeSave(began)
+		fs.timeSave(f, began)
 	}
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
@@ -37,8 +37,8 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	defer timeSave(time.Now())
 	f := fs.files.get(in.Fh)
+	defer fs.timeSave(f, time.Now())
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		c.dropOldPages(f)

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -25,6 +26,8 @@ type newFile struct {
 	name   string
 	call   systemCall
 	caller *wire.Caller
+
+	began, answered time.Time
 }
 
 // makeRegular is the first half of an open that creates, or else mknod(2).
@@ -35,7 +38,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	if status := c.retraceToCreate(dir, name); !status.Ok() {
 		return status
 	}
-	made := &newFile{thread: in.Pid, name: name, call: c.systemCall()}
+	made := &newFile{thread: in.Pid, name: name, began: time.Now(), call: c.systemCall()}
 	flags, opens := made.call.openFlags()
 	if fs.retries.end(in.Pid) || !opens || in.Mode&unix.S_ISGID != 0 || groupsMatter(dir.attr.Load(), in.Uid) {
 		made.caller = c.caller()
@@ -62,6 +65,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	}
 	n := fs.fillEntry(out, dir, name, attr, false)
 	if made.call.number != unix.SYS_MKNODAT { // whose thread must not get a maker's rights in a later open
+		made.answered = time.Now()
 		n.made.Store(made)
 	}
 	return fuse.OK
@@ -78,12 +82,15 @@ func (n *node) takeMade(thread uint32) *newFile {
 
 // openMade is the second half of an open that creates.
 func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	inKernel := time.Since(made.answered)
 	handle, err := made.Open(c, openFlags(in.Flags))
 	if err != nil {
 		return c.fs.creationStatus(made, err)
 	}
 	n.attr.Store(handle.Attr())
-	c.fillOpen(out, n, handle, in.Flags)
+	f := c.fillOpen(out, n, handle, in.Flags)
+	f.clock.Add(stages.Kernel, inKernel)
+	f.clock.Add(stages.Open, time.Since(made.began)-inKernel)
 	return fuse.OK
 }
 

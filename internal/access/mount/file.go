@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"time"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -34,6 +37,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if made != nil {
 		return c.openMade(n, made, in, out)
 	}
+	began := time.Now()
 	fs.retries.end(in.Pid)
 	if flags.Write && n.plantedFor.has(in.Uid) { // the kernel does not pass O_CREAT on
 		return fs.status(wire.AccessDenied)
@@ -63,7 +67,7 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	} else if size := handle.Attr().Size; size > n.size.Load() { // it has grown since the look-up
 		c.growTo(n, size)
 	}
-	c.fillOpen(out, n, handle, in.Flags)
+	c.fillOpen(out, n, handle, in.Flags).clock.Since(stages.Open, began)
 	return fuse.OK
 }
 
@@ -121,6 +125,7 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
+	defer f.clock.Since(stages.Write, time.Now())
 	var err error
 	if pages := f.node.pages.Load(); pages != nil && in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		err = pages.WriteBack(c, f.Handle, data, int64(in.Offset))

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/idmap"
@@ -43,6 +44,7 @@ type fileSystem struct {
 	locked    fileSet // through which a lock has been asked for
 	retries   retries
 	following trails // to the name after a symbolic link
+	saves     stages.Log
 
 	calls    atomic.Int64 // in progress
 	stopping atomic.Bool  // they are to give up

@@ -1,12 +1,15 @@
 package mount
 
 import (
+	"encoding/json"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
@@ -18,6 +21,10 @@ var (
 		Name: "twinfs_mount_save_seconds", Help: "How long programs waited in close and fsync for files open for writing.",
 		Buckets: monitor.LatencyBuckets,
 	})
+	stageSeconds = monitor.New.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "twinfs_mount_save_stage_seconds", Help: "How long saves spent in each stage that they went through.",
+		Buckets: monitor.LatencyBuckets,
+	}, []string{"stage"})
 	deferredCreates = monitor.New.NewCounter(prometheus.CounterOpts{
 		Name: "twinfs_mount_deferred_creates_total", Help: "Files that were opened before they were committed, in a directory that the mount held.",
 	})
@@ -26,12 +33,45 @@ var (
 	}, []string{"errno"})
 )
 
-func timeSave(began time.Time) { saveSeconds.Observe(time.Since(began).Seconds()) }
+var stageObservers = func() (observers [stages.Count]prometheus.Observer) {
+	for s := range stages.Count {
+		observers[s] = stageSeconds.WithLabelValues(s.String())
+	}
+	return observers
+}()
+
+// timeSave ends a close or an fsync. A save is put in the log once, by the first call that waits for it.
+func (fs *fileSystem) timeSave(f *openFile, began time.Time) {
+	now, work := time.Now(), f.LastSave()
+	saveSeconds.Observe(now.Sub(began).Seconds())
+	if f.logged.Swap(work) == work {
+		return
+	}
+	f.clock.Explain(now.Sub(began), work)
+	times := f.clock.Take()
+	for s, took := range times {
+		if took > 0 {
+			stageObservers[s].Observe(took.Seconds())
+		}
+	}
+	fs.saves.Note(stages.Save{Ino: f.node.ino, Size: f.node.size.Load(), Ended: now, Times: times})
+}
 
 // watched is the mount as its operator sees it.
 type watched struct {
 	router *metaclient.Router
 	nodes  *nodeTable
+	saves  *stages.Log
+}
+
+// ServeHTTP serves the page that says where the time of saves went.
+func (w watched) ServeHTTP(out http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != stages.Path {
+		http.NotFound(out, r)
+		return
+	}
+	out.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(out).Encode(w.saves.Report())
 }
 
 // Ready implements monitor.Subject.

@@ -122,7 +122,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 	if o.Mounted != nil {
 		o.Mounted()
 	}
-	defer monitor.Watch(watched{o.Router, &fs.nodes})()
+	defer monitor.Watch(watched{o.Router, &fs.nodes, &fs.saves})()
 	select {
 	case <-served:
 		return nil

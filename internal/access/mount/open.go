@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
 )
 
@@ -24,6 +25,9 @@ type openFile struct {
 	locked    atomic.Bool   // a lock has been asked for through it
 	releasing atomic.Bool   // the kernel has let go of it
 	released  chan struct{} // closed once its locks have gone too
+
+	clock  stages.Clock                 // of its calls since the last save
+	logged atomic.Pointer[stages.Clock] // that save's
 }
 
 // fileSet is some of the open files.
@@ -68,7 +72,7 @@ func (s *fileSet) list() []*openFile {
 // Without FOPEN_KEEP_CACHE the kernel drops the inode's pages and
 // mappings when the reply arrives, which is after the view has moved. A page
 // being read is locked, and the kernel waits for it and drops it too.
-func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) {
+func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
 	fs, access := c.fs, kernelFlags&unix.O_ACCMODE
 	f := &openFile{
 		Handle: handle, node: n, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
@@ -94,6 +98,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 	case fs.direct || kernelFlags&unix.O_APPEND != 0:
 		out.OpenFlags = fuse.FOPEN_DIRECT_IO
 	}
+	return f
 }
 
 // forgetOpen undoes fillOpen, for a file that has been saved and unlocked.

@@ -76,6 +76,7 @@ func handler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", Metrics(registry))
+	mux.HandleFunc("/", subjectsPage)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := ready(); err != nil {
@@ -92,6 +93,17 @@ func handler() http.Handler {
 		profiles.ServeHTTP(w, r)
 	})
 	return mux
+}
+
+// subjectsPage serves the pages of a Subject that is also an http.Handler.
+func subjectsPage(w http.ResponseWriter, r *http.Request) {
+	watching.RLock()
+	pages, has := subject.(http.Handler)
+	watching.RUnlock()
+	if !has {
+		pages = http.NotFoundHandler()
+	}
+	pages.ServeHTTP(w, r)
 }
 
 // Local reports whether a request was made on this machine and meant for it. The

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -32,7 +33,8 @@ type draft struct {
 	made   *wire.Made    // what it saved, if the answer showed something later
 	err    error
 
-	confirmed time.Time // when the file was last known to be at both sites with this work
+	confirmed time.Time    // when the file was last known to be at both sites with this work
+	clock     stages.Clock // of its save
 }
 
 // draftFor returns the open draft, with the handle noted as one of its writers.

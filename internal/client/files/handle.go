@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -232,4 +233,14 @@ func (h *Handle) Discard() {
 		h.startUnlock(held, owner.everything(), false)
 	}
 	v.engine.release(v)
+}
+
+// LastSave returns the clock of the save that has this handle's latest work, or nil if it has done none.
+func (h *Handle) LastSave() *stages.Clock {
+	h.view.mu.Lock()
+	defer h.view.mu.Unlock()
+	if h.last == nil {
+		return nil
+	}
+	return &h.last.clock
 }

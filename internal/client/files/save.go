@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -170,7 +171,7 @@ func (v *view) want(d *draft) {
 func (v *view) saveDrafts() {
 	defer v.engine.release(v)
 	for s := v.freeze(); s != nil; s = v.freeze() {
-		reply, err := s.commit(v.engine.ctx)
+		reply, err := s.commit(stages.With(v.engine.ctx, &s.draft.clock))
 		v.conclude(s, reply, err)
 	}
 }

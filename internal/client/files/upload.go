@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -30,6 +31,7 @@ type upload struct {
 	// of that request and the next one then cannot both be committed.
 	offered *wire.BlobID
 	cancel  context.CancelFunc
+	clock   stages.Clock
 	done    chan struct{}
 
 	session *metaclient.Session
@@ -78,6 +80,7 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 	}
 	ctx, cancel := context.WithCancel(e.ctx)
 	u := &upload{ino: t.ino, offered: l.offered, cancel: cancel, done: make(chan struct{})}
+	ctx = stages.With(ctx, &u.clock)
 	l.upload, l.offered = u, nil
 	var source *log
 	if !l.freed {
@@ -172,9 +175,14 @@ func (e *Engine) awaitStores(ctx context.Context, progress <-chan struct{}) erro
 // finished waits for an upload's outcome.
 func (e *Engine) finished(ctx context.Context, u *upload) error {
 	if !isClosed(u.done) {
+		began := time.Now()
 		if err := e.awaitStores(ctx, u.done); err != nil {
 			return err
 		}
+		waited, clock := time.Since(began), stages.Of(ctx)
+		permit := min(u.clock.Get(stages.Permit), waited)
+		clock.Add(stages.Permit, permit)
+		clock.Add(stages.Store, waited-permit)
 	}
 	if u.err != nil {
 		if err := e.router.Writable(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -22,12 +23,13 @@ type Call struct {
 	done      chan struct{}
 
 	// Guarded by Router.mu, and constant once done is closed.
-	id       uint64
-	at       *line // where an attempt is in flight
-	doubt    bool  // an earlier attempt may have taken effect
-	finished bool
-	reply    *wire.Reply
-	err      error
+	id           uint64
+	at           *line // where an attempt is in flight
+	doubt        bool  // an earlier attempt may have taken effect
+	finished     bool
+	reply        *wire.Reply
+	err          error
+	took, synced time.Duration // of a change: all its time, and the part that a sync explains
 }
 
 func (r *Router) newCall(req *wire.Request) *Call {
@@ -41,6 +43,7 @@ func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()
 func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 	select {
 	case <-c.done:
+		c.explain(stages.Of(ctx))
 		return c.reply, c.err
 	case <-ctx.Done():
 	}
@@ -55,6 +58,15 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 		r.finish(c, nil, gaveUp(ctx))
 	}
 	return c.reply, c.err
+}
+
+// explain shares out the time of a change that has ended.
+func (c *Call) explain(clock *stages.Clock) {
+	sequenced := min(time.Duration(c.reply.GetSequencedIn()), c.took)
+	synced := min(c.synced, c.took-sequenced)
+	clock.Add(stages.Sequencer, sequenced)
+	clock.Add(stages.Sync, synced)
+	clock.Add(stages.Link, c.took-sequenced-synced)
 }
 
 func gaveUp(ctx context.Context) error {
@@ -88,6 +100,7 @@ func (r *Router) finish(c *Call, reply *wire.Reply, err error) {
 		c.at.release(c)
 	}
 	if c.class == wire.Change {
+		c.took, c.synced = time.Since(c.started), r.changes.lastSync
 		r.changes.retire(c)
 		if c == r.opening {
 			r.opened(reply, err)

@@ -21,6 +21,8 @@ type changes struct {
 	floor   uint64 // the lowest id that is pending, or last+1
 	pending map[uint64]*Call
 	unsent  []*Call // those of pending that are on no stream
+
+	lastSync time.Duration // of the server that was last heard from
 }
 
 func (q *changes) retire(c *Call) {

@@ -307,6 +307,7 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	}
 	l.heard, l.asked, l.suspect, l.err = now, time.Time{}, false, nil
 	l.answered.Store(true)
+	r.changes.lastSync = time.Duration(batch.LastSync)
 	if batch.Standing != nil {
 		l.standing = batch.Standing
 		r.followPrimary()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/pace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -49,6 +50,7 @@ func (s *Stream) sendPaced(part *wire.UploadPart) error {
 // awaitPermit may wait for hours, so it keeps showing the far store that the upload
 // is not abandoned.
 func (s *Stream) awaitPermit(pacer Pacer, bytes int) error {
+	defer s.clock.Since(stages.Permit, time.Now())
 	flow := s.flow
 	if s.sent < briefBytes {
 		flow.Turn = 0
@@ -72,6 +74,7 @@ func (c *Client) pacePut(ctx context.Context, to *wire.StoreInfo, put *wire.PutB
 	if int(to.Site) == c.site {
 		return nil
 	}
+	defer stages.Of(ctx).Since(stages.Permit, time.Now())
 	if c.opts.Pacer.Wait(ctx, pace.Flow{Class: pace.Small, User: put.Header.User}, len(put.Chunk.GetData())) != nil {
 		return ended(ctx)
 	}

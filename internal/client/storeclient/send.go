@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/pace"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -110,6 +111,7 @@ func sourceFailure(ctx context.Context, err error) error {
 type Stream struct {
 	op    *operation
 	flow  pace.Flow
+	clock *stages.Clock
 	parts wire.Store_UploadClient
 
 	sent, allowed uint64
@@ -120,7 +122,7 @@ func (c *Client) openStream(ctx context.Context, to *wire.StoreInfo, header *wir
 	if err != nil {
 		return nil, err
 	}
-	s := &Stream{op: op, flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
+	s := &Stream{op: op, clock: stages.Of(ctx), flow: pace.Flow{Class: pace.Large, User: header.User, Turn: c.nextTurn()}}
 	if s.parts, err = op.peer.forUpload().Upload(op); err != nil {
 		err = op.outcome(err)
 	} else {

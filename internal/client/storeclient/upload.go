@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -279,6 +280,7 @@ func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) erro
 	}
 	err = u.note(first, reply.GetReceipt(), err)
 	if forwarded := reply.GetForwarded(); forwarded != nil && second != nil {
+		stages.Of(ctx).Add(stages.Permit, time.Duration(forwarded.PermitWait))
 		if err := u.note(second, forwarded.Receipt, forwarded.Failure.Err()); errors.As(err, new(finalError)) {
 			return err
 		}

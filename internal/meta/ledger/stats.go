@@ -9,6 +9,7 @@ type counters struct {
 	syncs, syncNanos                     atomic.Uint64
 	exportKeys, exportBytes, importBytes atomic.Uint64
 	viewKeys                             atomic.Uint64
+	lastSyncNanos                        atomic.Uint64
 	scrubs, tables                       atomic.Uint64
 }
 
@@ -32,6 +33,9 @@ type Stats struct {
 	ImportBytes     uint64
 	Scrubs          uint64 // passes that found nothing
 }
+
+// LastSync returns how long the latest records took to write and sync.
+func (l *Ledger) LastSync() time.Duration { return time.Duration(l.counters.lastSyncNanos.Load()) }
 
 // Stats returns the figures. It is too slow for a hot path.
 func (l *Ledger) Stats() Stats {

@@ -100,7 +100,9 @@ func (l *Ledger) write() (more bool, err error) {
 		return false, l.stop(err)
 	}
 	l.counters.syncs.Add(1)
-	l.counters.syncNanos.Add(uint64(time.Since(start)))
+	took := uint64(time.Since(start))
+	l.counters.syncNanos.Add(took)
+	l.counters.lastSyncNanos.Store(took)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -13,6 +13,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/twinfs/twinfs/internal/base/stages"
 )
 
 // Options describes a run.
@@ -20,6 +22,7 @@ type Options struct {
 	Workload string   // "save", "mix" or "append"
 	On       []string // the mounts to write through; workers are dealt out among them
 	From     []string // the mounts to read back through
+	Metrics  []string // the addresses at which twinfs mounts say where the time of saves went
 
 	Files     int  // files to save; for append, records to add
 	Size      int  // bytes in a file
@@ -27,6 +30,7 @@ type Options struct {
 	Census    bool // draw sizes up to Size from a real file system's census
 	Dirs      int  // directories that share the files
 	Zipf      bool // a few directories get most of the files
+	Own       bool // for save, each directory is made and filled through one mount only
 	Workers   int  // parallel callers
 
 	Rate   float64       // for save, files offered a second; 0 is flat out
@@ -57,10 +61,20 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	before, err := stages.Fetch(ctx, o.Metrics)
+	if err != nil {
+		return nil, err
+	}
 	if err := workloads[o.Workload](r, ctx); err != nil {
 		return nil, fmt.Errorf("%s with seed %d: %w", o.Workload, o.Seed, err)
 	}
 	r.result.Latencies = summarize(r.workers)
+	if len(o.Metrics) > 0 {
+		if r.result.Stages, err = stages.Fetch(ctx, o.Metrics); err != nil {
+			return nil, err
+		}
+		r.result.Stages.Subtract(before)
+	}
 	return &r.result, nil
 }
 
@@ -98,9 +112,17 @@ func (r *run) makeDirs() error {
 		return err
 	}
 	for d := range r.Dirs {
-		if err := os.Mkdir(filepath.Join(r.result.Folder, dirName(d)), 0o755); err != nil {
+		if err := os.Mkdir(filepath.Join(r.owner(d, r.result.Folder), dirName(d)), 0o755); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// owner returns the run's folder under the mount that is to make and fill a directory, if only one may.
+func (r *run) owner(dir int, otherwise string) string {
+	if !r.Own {
+		return otherwise
+	}
+	return filepath.Join(r.On[dir%len(r.On)], r.Folder())
 }

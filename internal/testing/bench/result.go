@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/stages"
 )
 
 // Result is what a run measured.
@@ -27,6 +28,8 @@ type Result struct {
 	Phases []Phase `json:"phases"`
 	// Latencies is by kind of call. A "save" runs from open to the end of close.
 	Latencies map[string]Latency `json:"ms"`
+	// Stages is what the mounts saw of the saves. It leaves out the look-ups before an open, and the caller's own delays.
+	Stages *stages.Report `json:"stages,omitempty"`
 }
 
 // Phase is the work done in one part of a run.
@@ -97,5 +100,9 @@ func (r *Result) WriteTable(out io.Writer) error {
 		l := r.Latencies[kind]
 		fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.2f\t%.2f\t\n", kind, l.P50, l.P90, l.P99, l.Max)
 	}
-	return w.Flush()
+	if err := w.Flush(); err != nil || r.Stages == nil {
+		return err
+	}
+	fmt.Fprint(out, "\nwhere the saves' time went, as the mounts saw it\n")
+	return r.Stages.WriteTable(out, 3)
 }

@@ -65,7 +65,7 @@ func (r *run) save(ctx context.Context) error {
 			}
 		}
 		defer w.since("save", due)
-		return w.write(r.path(w.on, n), n)
+		return w.write(r.path(r.owner(r.dirOf(n), w.on), n), n)
 	})
 	if err != nil {
 		return err

@@ -87,7 +87,7 @@ func (p *process) alive() *life {
 func (p *process) state() ProcessState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics}
+	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics, MountPoint: p.mountPoint}
 	if p.isServer() {
 		s.Disk = p.disk.String()
 	}

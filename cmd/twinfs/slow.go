@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+)
+
+func init() { register(groupGrid, slowCommand) }
+
+func slowCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "slow [HOST:PORT...]",
+		Short: "Show where the time of saves went, and the slowest of them",
+		Long: `Show where the time of saves went, stage by stage: for typical and slow ones since
+the mounts began, and for the slowest of the last minute or two.
+
+Name the mounts by their --metrics addresses. In a lab, the default is all of them.`,
+		Example: "  twinfs slow\n  twinfs slow login1:9400 login2:9400 --count 3",
+	}
+	count := cmd.Flags().Uint("count", 10, "how many of the slowest saves to list")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, addresses []string) (err error) {
+		if len(addresses) == 0 {
+			if addresses, err = a.labMounts(cmd.Context()); err != nil {
+				return fmt.Errorf("%w; outside a lab, name the mounts' --metrics addresses", err)
+			}
+		}
+		report, err := stages.Fetch(cmd.Context(), addresses)
+		switch {
+		case err != nil:
+			return err
+		case *asJSON:
+			return writeJSON(cmd.OutOrStdout(), report)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s on %s\n", human.Count(int(report.Saves()), "save"), human.Count(len(addresses), "mount"))
+		return report.WriteTable(cmd.OutOrStdout(), int(*count))
+	}
+	return cmd
+}
+
+// labMounts returns the metrics addresses of a lab's running mounts.
+func (a *app) labMounts(ctx context.Context) (addresses []string, err error) {
+	grid, err := a.grid()
+	if err != nil {
+		return nil, err
+	}
+	state, err := lab.Control(grid.Dir).State(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range state.Processes {
+		if p.MountPoint != "" && p.State == "running" {
+			addresses = append(addresses, p.Metrics)
+		}
+	}
+	return addresses, nil
+}

@@ -108,6 +108,64 @@ def main_number(under=None, rates=(2000, 4000, 6000, 8000, 10000, 14000), second
             yield f"{rate}:{saved:.0f}/s,{ms['p50']:.1f},{ms['p99']:.1f},{cpu * 1e6:.0f}us,{written / 1e3:.0f}KB"
 
 
+def explain(g):
+    """Returns the largest stages of the saves at p99, as the mounts saw them. An older binary has none."""
+    rows = [line.split() for line in subprocess.run(g.command("slow"), capture_output=True, text=True).stdout.splitlines()]
+    if not rows:
+        return ""
+    names, times = (next(row[2:] for row in rows if row[0] == label) for label in ("ms", "p99"))
+    largest = sorted(zip(map(float, times), names), reverse=True)[:3]
+    return "(" + " ".join(f"{name} {ms:.0f}" for ms, name in largest) + ")"
+
+
+def both_sites(own, cases, *flags):
+    """The number, at each rate for so many seconds. Gives the rate, p50, p99, and a file's processor time with reading it back."""
+    for rate, seconds in cases:
+        with grid(*flags) as g:
+            near, far = g.all_near.split(","), g.all_far.split(",")
+            before, _ = g.spent()
+            phases, ms = load(
+                "save", ",".join(near[:2] + far[:2]), f"{far[2]},{near[2]}", own=own, workers=512, dirs=64,
+                files=rate * seconds, rate=rate, limit=f"{seconds + 2}s", **CENSUS,
+            )
+            cpu = (g.spent()[0] - before) / ms["save"]["count"]
+            yield f"{rate}:{phases[0][0]:.0f}/s,{ms['save']['p50']:.1f},{ms['save']['p99']:.1f},{cpu * 1e6:.0f}us{explain(g)}"
+
+
+def own_directories():
+    return both_sites("true", [(2000, 5), (5000, 5), (10000, 5), (20000, 30)])
+
+
+def shared_directories():
+    return both_sites("false", [(1000, 5), (4000, 5), (10000, 60)])
+
+
+def median_ms(call, count=40):
+    times = []
+    for n in range(count):
+        began = time.monotonic()
+        call(n)
+        times.append(1000 * (time.monotonic() - began))
+    return f"{sorted(times)[count // 2]:.1f}"
+
+
+def each_place():
+    """One writer's p50 at each site and at a centre: saves of census files, 64 KiB and 256 KiB; mkdir, rename, unlink; append."""
+    has_centres = "--centres" in run(twinfs, "up", "--help")
+    with grid(*["--centres", "1"] * has_centres) as g:
+        for on in [g.near, g.far] + [f"{g.folder}/mnt/centre"] * has_centres:
+            other = g.far if on == g.near else g.near
+            sizes = CENSUS, {"size": 64 << 10}, {"size": 256 << 10}
+            times = [f"{load('save', on, other, workers=1, dirs=1, files=40, **size)[1]['save']['p50']:.1f}" for size in sizes]
+            root = tempfile.mkdtemp(dir=on)
+            make_tree(root, 1, 40)
+            times.append(median_ms(lambda n: os.mkdir(f"{root}/m{n}")))
+            times.append(median_ms(lambda n: os.rename(f"{root}/d0/f{n}", f"{root}/d0/g{n}")))
+            times.append(median_ms(lambda n: os.unlink(f"{root}/d0/g{n}")))
+            times.append(f"{load('append', on, other, workers=1, dirs=1, files=40, size=1 << 20)[1]['append']['p50']:.1f}")
+            yield ",".join(times)
+
+
 def in_memory():
     return main_number("/dev/shm", (10000,))
 
@@ -243,8 +301,8 @@ def faults(rate=10000):
 
 
 ROWS = [
-    main_number, in_memory, with_quotas, one_writer, burst, one_directory, append, large_file,
-    unix_tools, own_tools, metadata, faults,
+    own_directories, shared_directories, each_place, main_number, in_memory, with_quotas, one_writer, burst,
+    one_directory, append, large_file, unix_tools, own_tools, metadata, faults,
 ]
 
 

@@ -322,6 +322,7 @@ type Replies struct {
 	Committed     *Position   `protobuf:"bytes,7,opt,name=committed,proto3" json:"committed,omitempty"`                             // a record that is at both sites
 	Lease         *LeaseReply `protobuf:"bytes,5,opt,name=lease,proto3" json:"lease,omitempty"`                                     // takes effect before the replies
 	Stamp         int64       `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`                                    // the server's own steady clock, for Requests.echo
+	LastSync      int64       `protobuf:"varint,14,opt,name=last_sync,json=lastSync,proto3" json:"last_sync,omitempty"`             // the nanoseconds that the latest sync of its journal took
 	LockQuestion  uint64      `protobuf:"varint,20,opt,name=lock_question,json=lockQuestion,proto3" json:"lock_question,omitempty"` // if not zero, see AskHolder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -395,6 +396,13 @@ func (x *Replies) GetLease() *LeaseReply {
 func (x *Replies) GetStamp() int64 {
 	if x != nil {
 		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Replies) GetLastSync() int64 {
+	if x != nil {
+		return x.LastSync
 	}
 	return 0
 }
@@ -1412,7 +1420,8 @@ type Reply struct {
 	OnceCommitted *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
 	CachedFor     int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
 	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
-	Leased        *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"` // for a change that names a range lease, if that is live
+	SequencedIn   int64                  `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"` // for a change: the nanoseconds from its arrival until it had been run
+	Leased        *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                               // for a change that names a range lease, if that is live
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1648,6 +1657,13 @@ func (x *Reply) GetMade() *Made {
 		return x.Made
 	}
 	return nil
+}
+
+func (x *Reply) GetSequencedIn() int64 {
+	if x != nil {
+		return x.SequencedIn
+	}
+	return 0
 }
 
 func (x *Reply) GetLeased() *LeasedRanges {
@@ -4177,14 +4193,15 @@ const file_meta_proto_rawDesc = "" +
 	"\aawaited\x18\x04 \x03(\v2\x13.twinfs.v1.PositionR\aawaited\x12\x17\n" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
-	"\x04echo\x18\v \x01(\x03R\x04echoJ\x04\b\x02\x10\x03\"\xbb\x02\n" +
+	"\x04echo\x18\v \x01(\x03R\x04echoJ\x04\b\x02\x10\x03\"\xd8\x02\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x122\n" +
 	"\vprovisional\x18\x06 \x03(\v2\x10.twinfs.v1.ReplyR\vprovisional\x121\n" +
 	"\tcommitted\x18\a \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12+\n" +
 	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
-	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12#\n" +
+	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
+	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
 	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\x8f\x03\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
@@ -4278,7 +4295,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xd7\b\n" +
+	"generation\"\xfb\b\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4312,7 +4329,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1d\n" +
 	"\n" +
 	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
-	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12/\n" +
+	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12\"\n" +
+	"\fsequenced_in\x18\x8c\x01 \x01(\x03R\vsequencedIn\x12/\n" +
 	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +

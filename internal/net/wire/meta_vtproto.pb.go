@@ -62,6 +62,7 @@ func (m *Replies) CloneVT() *Replies {
 	r.Committed = m.Committed.CloneVT()
 	r.Lease = m.Lease.CloneVT()
 	r.Stamp = m.Stamp
+	r.LastSync = m.LastSync
 	r.LockQuestion = m.LockQuestion
 	if rhs := m.Replies; rhs != nil {
 		tmpContainer := make([]*Reply, len(rhs))
@@ -551,6 +552,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.OnceCommitted = m.OnceCommitted.CloneVT()
 	r.CachedFor = m.CachedFor
 	r.Made = m.Made.CloneVT()
+	r.SequencedIn = m.SequencedIn
 	r.Leased = m.Leased.CloneVT()
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1570,6 +1572,9 @@ func (this *Replies) EqualVT(that *Replies) bool {
 		}
 	}
 	if !this.Committed.EqualVT(that.Committed) {
+		return false
+	}
+	if this.LastSync != that.LastSync {
 		return false
 	}
 	if this.LockQuestion != that.LockQuestion {
@@ -2829,6 +2834,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if !this.Leased.EqualVT(that.Leased) {
 		return false
 	}
+	if this.SequencedIn != that.SequencedIn {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4055,6 +4063,11 @@ func (m *Replies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.LastSync != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSync))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Committed != nil {
 		size, err := m.Committed.MarshalToSizedBufferVT(dAtA[:i])
@@ -5501,6 +5514,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SequencedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SequencedIn))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Leased != nil {
 		size, err := m.Leased.MarshalToSizedBufferVT(dAtA[:i])
@@ -8205,6 +8225,9 @@ func (m *Replies) SizeVT() (n int) {
 		l = m.Committed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastSync != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSync))
+	}
 	if m.LockQuestion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockQuestion))
 	}
@@ -8997,6 +9020,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.Leased != nil {
 		l = m.Leased.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SequencedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SequencedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10270,6 +10296,25 @@ func (m *Replies) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSync", wireType)
+			}
+			m.LastSync = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSync |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockQuestion", wireType)
@@ -13553,6 +13598,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SequencedIn", wireType)
+			}
+			m.SequencedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SequencedIn |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

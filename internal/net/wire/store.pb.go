@@ -139,6 +139,7 @@ type Placed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	PermitWait    int64                  `protobuf:"varint,14,opt,name=permit_wait,json=permitWait,proto3" json:"permit_wait,omitempty"` // of a forwarded upload: the nanoseconds that it waited for its turns on the link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *Placed) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *Placed) GetPermitWait() int64 {
+	if x != nil {
+		return x.PermitWait
+	}
+	return 0
 }
 
 // Chunk is some bytes and their CRC-32C.
@@ -1336,10 +1344,12 @@ const file_store_proto_rawDesc = "" +
 	"\bCopyName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.twinfs.v1.BlobIDR\x04blob\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\x04R\x06serial\"d\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\x85\x01\n" +
 	"\x06Placed\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.twinfs.v1.ReceiptR\areceipt\x12,\n" +
-	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\"7\n" +
+	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x1f\n" +
+	"\vpermit_wait\x18\x0e \x01(\x03R\n" +
+	"permitWait\"7\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\aR\bchecksum\"D\n" +

@@ -64,6 +64,7 @@ func (m *Placed) CloneVT() *Placed {
 	r := new(Placed)
 	r.Receipt = m.Receipt.CloneVT()
 	r.Failure = m.Failure.CloneVT()
+	r.PermitWait = m.PermitWait
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -538,6 +539,9 @@ func (this *Placed) EqualVT(that *Placed) bool {
 		return false
 	}
 	if !this.Failure.EqualVT(that.Failure) {
+		return false
+	}
+	if this.PermitWait != that.PermitWait {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1281,6 +1285,11 @@ func (m *Placed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PermitWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PermitWait))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Failure != nil {
 		size, err := m.Failure.MarshalToSizedBufferVT(dAtA[:i])
@@ -2464,6 +2473,9 @@ func (m *Placed) SizeVT() (n int) {
 		l = m.Failure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PermitWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PermitWait))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3198,6 +3210,25 @@ func (m *Placed) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermitWait", wireType)
+			}
+			m.PermitWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PermitWait |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -55,3 +55,14 @@ Parts of 256 KiB, on one core of the shared machine, with `klauspost/compress`:
 What fills the link gained nothing. Text would cross four times as fast, for 25 cores at 100 Gbit/s of it, but text is
 mostly in small files, which wait for round trips and not for the rate. So nothing is compressed. This measured the
 codecs alone, and the floats are made up: real output with many zeros would change the answer.
+
+## Starved processors
+
+With eight runnable threads to a processor, two fault tests failed: saves took 66 s, and repair 8 files a second. The rate had fallen to its floor
+of 250 kB/s on an empty link. Probes were 20 to 120 ms late, far beyond the 12 ms that jitter may excuse. And a coordinator that woke late made up
+for only 2 ms, so the permits seemed not to be taken, which passed for a link that had slowed.
+
+A higher floor, or more trust in jitter, would lengthen the real queue of a slow link, since the other direction's traffic causes jitter too (reasoned).
+So the coordinator measures how late its own timers are, which owes nothing to the link. Beyond 2 ms, that widens the target and the time made up for, by up to 100 ms.
+Beside 60 busy loops on seven cores, the rate stayed near 140 MB/s where it had been 0.25, and 9 files were saved where 4 had been (one run each).
+A far server that is starved alone is still excused only by jitter.

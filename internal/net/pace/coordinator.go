@@ -112,7 +112,7 @@ func (c *Coordinator) handOut() time.Duration {
 	now, rate, quantum := c.now(), c.rateLocked(), c.quantumLocked()
 	earned := max(now-max(c.filled, c.governor.drainUntil), 0)
 	c.tally.pass(now - c.filled)
-	c.tokens, c.filled = min(c.tokens+rate*earned.Seconds(), rate*burst.Seconds()), now
+	c.tokens, c.filled = min(c.tokens+rate*earned.Seconds(), rate*(burst+c.governor.starved()).Seconds()), now
 	for c.tokens > 0 && !c.queue.empty() {
 		claim, bytes := c.queue.take(quantum)
 		c.tokens -= float64(bytes)

@@ -22,6 +22,10 @@ const (
 	repairMemory = time.Second
 	// calmJitter is what probes show on machines with processors to spare.
 	calmJitter = 300 * time.Microsecond
+	// A machine whose timers are later than calmLateness is starved of processors, and
+	// that may widen the target by up to mostStarved.
+	calmLateness = 2 * time.Millisecond
+	mostStarved  = 100 * time.Millisecond
 	// The delay of an empty link is the least seen in this period and the last. It
 	// has to be forgotten, since routes change and the two clocks drift.
 	basePeriod = 5 * time.Second
@@ -50,6 +54,7 @@ type governor struct {
 	roundTrip  time.Duration
 	back       time.Duration // the last probe's delay on its return
 	jitter     time.Duration // of that
+	lateness   time.Duration // of this machine's timers
 	adjusted   time.Duration
 	nextPeriod time.Duration
 	emptyFor   time.Duration // while senders were kept waiting
@@ -99,15 +104,26 @@ func (g *governor) observe(delay, roundTrip time.Duration) {
 	g.roundTrip = min(g.roundTrip, roundTrip)
 }
 
+// woke takes how late a timer was. One long pause counts for little.
+func (g *governor) woke(late time.Duration) {
+	g.lateness += (min(max(late, 0), mostStarved/2) - g.lateness) / 32
+}
+
+// starved is how long any step may now be kept waiting for a processor.
+func (g *governor) starved() time.Duration {
+	return min(8*max(g.lateness-calmLateness, 0), mostStarved)
+}
+
 // target is the queue to aim for. On overloaded machines even the least delayed probe
 // is late, which would pass for a queue. That shows as jitter on the way back, which
-// our own traffic does not cause.
+// our own traffic does not cause. The other site's may, so jitter is trusted only so far.
+// Late timers owe nothing to the link.
 func (g *governor) target() time.Duration {
 	target := max(leastTarget, g.roundTrip/5)
 	if g.repairing {
 		target = max(repairTarget, g.roundTrip/8)
 	}
-	return target + min(6*max(g.jitter-calmJitter, 0), mostAllowance)
+	return target + min(6*max(g.jitter-calmJitter, 0), mostAllowance) + g.starved()
 }
 
 // adjust sets the rate. It reports false, and does nothing, if no probe has come.
@@ -116,7 +132,7 @@ func (g *governor) adjust(now time.Duration, d demand) bool {
 		return false
 	}
 	g.queue = max(g.least-min(g.base[0], g.base[1]), 0)
-	elapsed, lag := max(now-g.adjusted, time.Millisecond), g.roundTrip+sampleLag
+	elapsed, lag := max(now-g.adjusted, time.Millisecond), g.roundTrip+sampleLag+g.starved()/2
 	g.least, g.adjusted = never, now
 	g.used += (float64(d.bytes)/elapsed.Seconds() - g.used) * min(ratio(elapsed, 3*lag), 1)
 	g.peak = max(g.used, g.peak*math.Exp(-ratio(elapsed, time.Minute)))

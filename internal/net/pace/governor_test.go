@@ -132,6 +132,26 @@ func offerBursts(g *governor, from, until time.Duration, rate float64) {
 	}
 }
 
+// Every process on the path waits for tens of milliseconds, so probes are late in runs.
+func TestAStarvedMachineDoesNotPaceItselfToAStandstill(t *testing.T) {
+	g, dice := newGovernor(), rand.New(rand.NewPCG(1, 2))
+	late := func(most time.Duration) time.Duration { return time.Duration(dice.Int64N(int64(most))) }
+	g.observe(4*time.Millisecond, 8*time.Millisecond)
+	for now := time.Duration(0); now < time.Minute; {
+		began, there := now, 4*time.Millisecond+late(100*time.Millisecond)
+		for range probesPerStep {
+			overslept := late(25 * time.Millisecond)
+			now += busyProbeGap + overslept
+			g.woke(overslept)
+			g.observe(there, there+4*time.Millisecond+late(25*time.Millisecond))
+		}
+		g.adjust(now, demand{bytes: int64(min(g.rate, 5e6) * (now - began).Seconds()), limited: g.rate < 5e6})
+	}
+	if g.rate < 5e6 {
+		t.Errorf("with no queue at all, the rate has fallen to %.2f MB/s", g.rate/1e6)
+	}
+}
+
 func TestBurstsOnAnIdleLinkDoNotRaiseTheRateWithoutEnd(t *testing.T) {
 	g := newGovernor()
 	if offerBursts(&g, 0, time.Minute, 100e6); g.rate < 150e6 || g.rate > 250e6 {

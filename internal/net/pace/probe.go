@@ -95,6 +95,7 @@ func (c *Coordinator) probeVia(ctx context.Context, conn *grpc.ClientConn) (hear
 func (c *Coordinator) sendProbes(ctx context.Context, stream wire.Pacing_EchoClient, silence *atomic.Int64) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	due := never
 	for sent := 1; stream.Send(&wire.Probe{Sent: int64(c.now())}) == nil; sent++ {
 		gap := idleProbeGap
 		c.mu.Lock()
@@ -102,6 +103,8 @@ func (c *Coordinator) sendProbes(ctx context.Context, stream wire.Pacing_EchoCli
 		if now-c.lastAsk <= busyFor || !c.queue.empty() {
 			gap = busyProbeGap
 		}
+		c.governor.woke(now - due)
+		due = now + gap
 		if sent%probesPerStep == 0 && c.governor.adjust(now, c.demand) {
 			c.demand = demand{}
 		}

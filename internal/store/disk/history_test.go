@@ -62,6 +62,21 @@ func TestACopyThatWasPutBackOutlastsTheRecordOfItsDeletion(t *testing.T) {
 	f.expect(c, nil)
 }
 
+func TestATornMoveDoesNotTaintALaterOneInARebuild(t *testing.T) {
+	f := newFixture(t)
+	c := f.add(1000)
+	f.reclaim(f.placeOf(c))
+	first := f.placeOf(c)
+	f.check(f.v().emptyPack(t.Context(), first.pack))
+	// This is what is left if the first move was torn, and the second came from the original.
+	f.rewrite(f.v().pathOf(first), func(b []byte) []byte { return b[:first.offset+500] })
+
+	f.loseIndex()
+	if listed := f.all(); len(listed) != 1 || listed[0] != c {
+		t.Errorf("the list is %+v", listed)
+	}
+}
+
 func TestAPackThatIsPutBackDisplacesOnlyCopiesThatAreDamaged(t *testing.T) {
 	f := newFixture(t)
 	rottenThen, rottenNow := f.add(1000), f.add(1000)

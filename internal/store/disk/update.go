@@ -100,6 +100,8 @@ func (u *update) apply(pack uint64, r *record) (ok bool, err error) {
 		switch {
 		case p.damage != undamaged:
 			return true, nil // a torn move; the old place is still good
+		case pack >= old.pack && u.summary.rebuilding():
+			// The damage may be that of a torn move, which this one was not made from.
 		case pack >= old.pack:
 			p.damage = old.damage // a move takes the bytes as they are
 		case old.damage == undamaged:

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -148,6 +149,9 @@ func closeFreesLock(t *testing.T, dir twins) {
 		err := unix.FcntlFlock(f.Fd(), command, &lock)
 		return lock, err
 	}
+	// Another test's child would keep a file open, and so locked, from its fork to its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for name, take := range map[string]func(*os.File) error{
 		"flock":       func(f *os.File) error { return flock(f, unix.LOCK_EX|unix.LOCK_NB) },
 		"F_OFD_SETLK": func(f *os.File) error { _, err := ofd(f, unix.F_OFD_SETLK); return err },

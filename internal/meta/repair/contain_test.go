@@ -46,6 +46,22 @@ func TestABugInCopyingOneFileFailsThatFileAlone(t *testing.T) {
 	})
 }
 
+func TestCopiesWhoseDeletionMetABugAreDeletedLater(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.plant(func(cmd *wire.StoreCommand) {
+			if len(cmd.GetDelete()) > 0 {
+				panic("planted")
+			}
+		})
+		g.write(file, "old", north1, south1)
+		g.write(file, "new", north1, south1)
+		time.Sleep(aWhile)
+		g.plant(func(*wire.StoreCommand) {})
+		time.Sleep(aWhile)
+		g.wantCopies(1, 1)
+	})
+}
+
 // Bugs strike all over, while there is every kind of work to do. They must destroy nothing, and
 // leave no loop ended and no file claimed.
 func TestRepairFinishesItsWorkAfterBugsAnywhere(t *testing.T) {

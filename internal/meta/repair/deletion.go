@@ -29,7 +29,12 @@ func (k *keeper) deleteDead(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		deleted, err := k.delete(ctx, s, candidates)
+		// The walk is past them now, so whatever goes wrong they must be marked for another visit.
+		var deleted map[uint64]bool
+		err = k.contain(func() (err error) {
+			deleted, err = k.delete(ctx, s, candidates)
+			return err
+		})
 		for _, c := range candidates {
 			if !deleted[c.Place] {
 				k.dead.skip(c.Place)

@@ -29,6 +29,7 @@ var cacheTests = []twinTest{
 	{"reads in flight bring no old pages back", readsInFlightBringNothingBack},
 	{"a mapping follows the next open", mappingFollowsNextOpen},
 	{"fsync, fstat and a lock each bring a reader up to date", readerCatchesUp},
+	{"fstat does so while the reader's mount is saving", readerCatchesUpDuringSaves},
 	{"O_DIRECT goes to the servers", directReadsAreCurrent},
 	{"a reader keeps a file that is replaced by a rename", publishedFileStaysWhole},
 	{"a listing hides nothing from an open", listingHidesNothingFromOpen},
@@ -157,6 +158,34 @@ func scanSeesClose(t *testing.T, dir twins) {
 		if must(t, err); info.Size() != 3 {
 			t.Fatalf("%s has %d bytes after its close", info.Name(), info.Size())
 		}
+	}
+}
+
+// The newer generation that fstat sees then could be the mount's own, but need not be.
+func readerCatchesUpDuringSaves(t *testing.T, dir twins) {
+	file := dir.join("file")
+	save(t, file.there, filled('0', 20))
+	here, there := open(t, file.here, os.O_RDWR), open(t, file.there, os.O_WRONLY)
+	ctx, stop := context.WithCancel(t.Context())
+	var saver errgroup.Group
+	saver.Go(func() (err error) {
+		for ctx.Err() == nil && err == nil {
+			_, err = here.WriteAt([]byte("h"), 19)
+			err = errors.Join(err, here.Sync())
+		}
+		return err
+	})
+	defer func() {
+		stop()
+		must(t, saver.Wait())
+	}()
+	for round := range 200 {
+		text := filled('a'+byte(round%26), 10)
+		_, err := there.WriteAt([]byte(text), 0)
+		must(t, errors.Join(err, there.Sync()))
+		_, err = here.Stat()
+		must(t, err)
+		wantRead(t, here, "fstat", text)
 	}
 }
 

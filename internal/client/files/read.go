@@ -89,8 +89,8 @@ func (v *view) locate(off, length int64) (pieces []piece, end, gap int64) {
 func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
 	v := h.view
 	v.mu.Lock()
-	// The view's own save, as yet unanswered, is nothing to catch up with.
-	behind := !v.private && v.newest > v.base.generation() && (v.saving == nil || !v.saving.sent)
+	// That may be the view's own save, as yet unanswered, but only the answer can tell.
+	behind := !v.private && v.newest > v.base.generation()
 	v.mu.Unlock()
 	if behind {
 		if err := h.Refresh(ctx); err != nil {

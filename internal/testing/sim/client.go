@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -216,6 +217,10 @@ func (c *client) read() {
 	w.after(w.between(0, 60*time.Millisecond), func() {
 		writer := w.clients[w.random.IntN(len(w.clients))]
 		saved, server := writer.saved, roster.Seat(w.random.IntN(int(W)))
+		// A real client may hear of a commit from any server that knows of it, before the primary does.
+		if f, err := namespace.Inspect(w.referee.state, writer.ino()); err == nil {
+			saved = max(saved, f.Attr.Size)
+		}
 		lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}, Names: [][]byte{writer.name}, Open: true}
 		c.ask(server, &wire.Request{AllowStale: true, Op: &wire.Request_Lookup{Lookup: lookup}}, func(reply *wire.Reply) {
 			w.referee.told(writer.name, reply)

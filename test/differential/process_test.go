@@ -107,7 +107,6 @@ func (p *process) call(r request) (a answer) {
 
 // end makes the process exit, or kills it, and returns when a wait for it would.
 func (p *process) end(kill bool) error {
-	p.call(request{Step: step{Op: "ending"}})
 	if kill {
 		unix.PidfdSendSignal(p.pidFD, unix.SIGKILL, nil, 0)
 	}

@@ -175,6 +175,9 @@ func (r *run) end(slot int, kill bool) error {
 	for fd := range a.fds {
 		a.closed(fd)
 	}
+	// A stranger who is reading /proc just then, as ps does, would keep the mappings, and so their
+	// locks, past a wait for the process. A mount is left to cope with that.
+	a.local.call(request{Step: step{Op: "unmap all"}})
 	return errors.Join(a.local.end(kill), a.remote.end(kill))
 }
 

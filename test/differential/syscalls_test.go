@@ -27,8 +27,11 @@ func perform(r request, own mappings, a *answer) error {
 			&syscall.ProcAttr{Env: os.Environ(), Files: []uintptr{0, 1, 2}})
 		a.Number = int64(pid)
 		return err
-	case "ending":
-		return own.dropIfLocal()
+	case "unmap all":
+		for _, memory := range own {
+			unix.Munmap(memory)
+		}
+		return nil
 	case "setfl":
 		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, s.flags())
 		return err
@@ -170,20 +173,6 @@ func lock(fd int, r request, a *answer) error {
 		a.Number = 1
 	}
 	return err
-}
-
-// dropIfLocal unmaps a local disk's files before the process ends. A stranger who is reading
-// /proc just then, as ps does, keeps the mappings and so their locks past a wait for it.
-// A mount is left to cope with that.
-func (own mappings) dropIfLocal() error {
-	var fs unix.Statfs_t
-	if err := unix.Statfs(".", &fs); err != nil || fs.Type == unix.FUSE_SUPER_MAGIC {
-		return err
-	}
-	for _, memory := range own {
-		unix.Munmap(memory)
-	}
-	return nil
 }
 
 func (own mappings) perform(fd int, r request, a *answer) (err error) {

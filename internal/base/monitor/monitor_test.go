@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -28,6 +29,18 @@ func TestProfilesAreOnlyForThisMachinesOwnUser(t *testing.T) {
 		}
 		if response.Body.Close(); response.StatusCode != want {
 			t.Errorf("%s got %d", host, response.StatusCode)
+		}
+	}
+	if listener, err := net.Listen("tcp", "[::1]:0"); err == nil { // not every machine has IPv6
+		six := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler()}}
+		six.Start()
+		defer six.Close()
+		response, err := six.Client().Get(six.URL + "/debug/pprof/goroutine")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != 200 {
+			t.Errorf("over IPv6, got %d", response.StatusCode)
 		}
 	}
 	for _, from := range []string{"192.0.2.1:1", "127.0.0.1:1"} { // the second is nobody's socket

@@ -243,21 +243,26 @@ func FuzzValues(f *testing.F) {
 		return true
 	})
 	f.Fuzz(func(t *testing.T, which uint8, value []byte) {
-		// A value that decodes may contradict the others. Saying so fails one transaction.
-		defer func() {
-			failure := recover()
-			if _, asserted := failure.(*invariant.Violation); failure != nil && !asserted {
-				panic(failure)
-			}
-		}()
 		tx, c := kv.NewDraft(w.keys), *w.contents(ino)
 		tx.Put(keys[int(which)%len(keys)], value)
 		_, _, _ = DecodeContents(value)
 		_ = Check(tx)
 		_, _ = Layout(tx, w.env, ino, c, 0)
-		_ = Save(tx, w.env, ino, session, &c, nil, []*wire.Edit{truncate(3)})
-		_, _ = Drop(tx, w.env, ino, &c)
+		mayAssert(func() { _ = Save(tx, w.env, ino, session, &c, nil, []*wire.Edit{truncate(3)}) })
+		mayAssert(func() { _, _ = Drop(tx, w.env, ino, &c) })
 	})
+}
+
+// mayAssert runs a change that may find values which contradict each other. Saying so fails one
+// transaction. What only decodes, checks or reads them has no such excuse.
+func mayAssert(change func()) {
+	defer func() {
+		failure := recover()
+		if _, asserted := failure.(*invariant.Violation); failure != nil && !asserted {
+			panic(failure)
+		}
+	}()
+	change()
 }
 
 func TestInlineBytesAreNotSaidToBeAtASiteThatHasBeenDropped(t *testing.T) {

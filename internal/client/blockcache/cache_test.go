@@ -213,3 +213,15 @@ func TestManyReadersInLittleRoom(t *testing.T) {
 		t.Errorf("%d bytes are in memory, and %d on the disk", inMemory, onDisk)
 	}
 }
+
+// Whoever can write the directory could otherwise have root fill, and evict from, any private one.
+func TestTheFolderMayNotBeALink(t *testing.T) {
+	dir, elsewhere := t.TempDir(), t.TempDir()
+	if err := errors.Join(os.Chmod(elsewhere, 0o700), os.Symlink(elsewhere, filepath.Join(dir, folder))); err != nil {
+		t.Fatal(err)
+	}
+	if d, err := OpenDisk(dir, Large, slog.New(slog.DiscardHandler)); err == nil {
+		d.Close()
+		t.Error("it was followed")
+	}
+}

@@ -106,9 +106,12 @@ func (d *Disk) takeOver() (err error) {
 		return err
 	}
 	info, err := d.lock.Stat()
+	named, unnamed := os.Lstat(d.root.Name())
 	switch {
-	case err != nil:
-		return err
+	case err != nil || unnamed != nil:
+		return errors.Join(err, unnamed)
+	case !os.SameFile(info, named):
+		return errors.New("it must not be a symbolic link")
 	case int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || info.Mode().Perm()&0o077 != 0:
 		return errors.New("it must be this user's, with mode 0700")
 	}

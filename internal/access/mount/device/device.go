@@ -4,10 +4,13 @@
 // Most requests are answered from memory in a few microseconds, which is less than
 // it costs to wake a thread for them. So one goroutine has the turn to read, and
 // answers each request itself. A handler that is about to wait steps aside, and
-// another goroutine takes the turn.
+// another goroutine takes the turn. One goroutine cannot answer more than some 20,000
+// requests a second, so while the kernel's queue does not empty there are extra turns.
 //
 // Invariants:
-//   - Exactly one goroutine has the turn, until the connection ends.
+//   - Exactly one goroutine has the first turn, until the connection ends. Only it waits
+//     for requests; an extra turn ends when it finds none.
+//   - Requests are read, and noted, one at a time.
 //   - No request holds up the others for long: if its handler waits without stepping
 //     aside, the turn is taken from it within two ticks.
 package device
@@ -17,6 +20,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,6 +40,9 @@ const (
 	// A transfer over quickTransfer takes long enough to be worth another processor.
 	quickTransfer = 64 << 10
 	maxSpares     = 128
+	// A turn that has found backlog requests in a row adds another.
+	backlog  = 8
+	maxTurns = 8
 
 	tick      = 2 * time.Millisecond
 	idleTicks = 50
@@ -70,14 +77,22 @@ type Device struct {
 	drains    sync.Map            // of channels, by the number that the kernel will send back
 	lastDrain atomic.Uint64
 
-	current  atomic.Uint64 // the request that the goroutine with the turn is answering, or zero
+	reading  sync.Mutex
+	turns    [maxTurns]turn
 	received atomic.Uint64
 	watched  atomic.Bool
 	rouse    wait.Bell
-	turn     chan struct{} // spare goroutines wait here
+	vacant   chan *turn // spare goroutines wait here
 	spares   atomic.Int32
 	workers  sync.WaitGroup
 	ended    chan struct{}
+}
+
+// A turn is the duty to read requests, which passes from one goroutine to another.
+type turn struct {
+	current atomic.Uint64 // the request that its goroutine is answering, or zero
+	taken   atomic.Bool   // an extra turn is under way
+	streak  int           // requests found without waiting; its goroutine's own
 }
 
 // open takes over a descriptor, and answers the kernel's first request.
@@ -87,7 +102,7 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	}
 	d := &Device{
 		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o), log: log,
-		rouse: wait.NewBell(), turn: make(chan struct{}), ended: make(chan struct{}),
+		rouse: wait.NewBell(), vacant: make(chan *turn), ended: make(chan struct{}),
 	}
 	if watcher, ok := fs.(ReleaseWatcher); ok {
 		d.releasing = watcher.Releasing
@@ -106,7 +121,7 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 
 func (d *Device) greet() error {
 	w := d.newWorker()
-	request, err := w.receive()
+	request, err := w.receive(&d.turns[0])
 	if err != nil {
 		return err
 	}
@@ -123,7 +138,7 @@ func (d *Device) Settings() *fuse.InitIn { return &d.settings }
 
 // Serve answers requests until the kernel ends the connection, and they have all returned.
 func (d *Device) Serve() {
-	d.workers.Go(d.work)
+	d.handOver(&d.turns[0])
 	d.watch()
 	d.workers.Wait()
 	d.file.Close()
@@ -135,55 +150,83 @@ func (d *Device) Ended() <-chan struct{} { return d.ended }
 
 // StepAside says that a request's handler is about to wait. It does nothing the second time.
 func (d *Device) StepAside(unique uint64) {
-	if unique == 0 || !d.current.CompareAndSwap(unique, 0) {
-		return
-	}
-	select {
-	case d.turn <- struct{}{}:
-	default:
-		d.workers.Go(d.work)
+	for i := range d.turns {
+		if t := &d.turns[i]; unique != 0 && t.current.Load() == unique && t.current.CompareAndSwap(unique, 0) {
+			d.handOver(t)
+			return
+		}
 	}
 }
 
-// work starts with the turn.
-func (d *Device) work() {
-	for w := d.newWorker(); ; {
-		request, err := w.receive()
-		if err != nil {
-			if !errors.Is(err, unix.ENODEV) {
-				d.log.Error("the connection to the kernel has failed", "error", err)
+func (d *Device) handOver(t *turn) {
+	select {
+	case d.vacant <- t:
+	default:
+		d.workers.Go(func() {
+			for w := d.newWorker(); t != nil; t = d.awaitTurn() {
+				w.work(t)
 			}
-			close(d.ended)
+		})
+	}
+}
+
+// work answers requests until the turn ends, or passes to another goroutine.
+func (w *worker) work(t *turn) {
+	for {
+		request, err := w.receive(t)
+		switch {
+		case err != nil && t != &w.turns[0]: // the first turn will meet any real failure too
+			t.streak = 0
+			t.taken.Store(false)
 			return
-		}
-		if d.note(request) {
+		case err != nil:
+			if !errors.Is(err, unix.ENODEV) {
+				w.log.Error("the connection to the kernel has failed", "error", err)
+			}
+			close(w.ended)
+			return
+		case header(request).Opcode == opNotifyReply: // it was for the device itself
 			continue
 		}
+		if t.streak++; t.streak%backlog == 0 {
+			w.addTurn()
+		}
 		unique := header(request).Unique
-		d.current.Store(unique)
-		if d.received.Add(1); !d.watched.Load() {
-			d.rouse.Ring()
+		t.current.Store(unique)
+		if w.received.Add(1); !w.watched.Load() {
+			w.rouse.Ring()
 		}
 		if header(request).Opcode == opWrite && len(request) > quickTransfer+headroom || payloadWanted(request) > quickTransfer {
-			d.StepAside(unique)
+			w.StepAside(unique)
 		}
 		w.answer(request)
-		if !d.current.CompareAndSwap(unique, 0) && !d.awaitTurn() {
+		if !t.current.CompareAndSwap(unique, 0) {
 			return
 		}
 	}
 }
 
-func (d *Device) awaitTurn() bool {
+// addTurn begins an extra turn, if there is a processor for it.
+func (d *Device) addTurn() {
+	for i := 1; i < min(maxTurns, runtime.GOMAXPROCS(0)); i++ {
+		if t := &d.turns[i]; t.taken.CompareAndSwap(false, true) {
+			d.handOver(t)
+			return
+		}
+	}
+}
+
+// awaitTurn returns nil if the goroutine is not needed.
+func (d *Device) awaitTurn() *turn {
 	defer d.spares.Add(-1)
 	if d.spares.Add(1) > maxSpares {
-		return false
+		return nil
 	}
 	select {
-	case <-d.turn:
-		return true
+	case t := <-d.vacant:
+		return t
 	case <-d.ended:
-		return false
+		return nil
 	}
 }
 
@@ -191,12 +234,15 @@ func (d *Device) awaitTurn() bool {
 // while the mount is idle.
 func (d *Device) watch() {
 	var last uint64
+	var answering [maxTurns]uint64
 	for idle := 0; ; idle++ {
-		received := d.received.Load()
-		if received != last {
+		if received := d.received.Load(); received != last {
 			last, idle = received, 0
-		} else {
-			d.StepAside(d.current.Load())
+		}
+		for i, was := range answering {
+			if answering[i] = d.turns[i].current.Load(); answering[i] == was {
+				d.StepAside(was)
+			}
 		}
 		if idle >= idleTicks {
 			// Whoever counts a request after this check sees the flag, and rings.

@@ -3,7 +3,9 @@ package device
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"testing"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,27 +56,33 @@ func (k kernel) answered() uint64 {
 	}
 }
 
-func serve(t *testing.T, fs *gated) kernel {
+func serve(t *testing.T, fs *gated) (k kernel) {
+	k, fs.device = connect(t, fs)
+	return k
+}
+
+func connect(t *testing.T, fs fuse.RawFileSystem) (kernel, *Device) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	k := kernel{t, pair[0]}
 	send(k, opInit, 2, &fuse.InitIn{Major: 7, Minor: 36}, nil)
-	if fs.device, err = open(pair[1], fs, &fuse.MountOptions{MaxWrite: 128 << 10}, slog.New(slog.DiscardHandler)); err != nil {
+	device, err := open(pair[1], fs, &fuse.MountOptions{MaxWrite: 128 << 10}, slog.New(slog.DiscardHandler))
+	if err != nil {
 		t.Fatal(err)
 	}
 	k.answered()
 	served := make(chan struct{})
 	go func() {
 		defer close(served)
-		fs.device.Serve()
+		device.Serve()
 	}()
 	t.Cleanup(func() {
 		unix.Close(k.fd)
 		<-served
 	})
-	return k
+	return k, device
 }
 
 func TestAWaitingHandlerKeepsItsBytesAndHoldsUpNobody(t *testing.T) {
@@ -102,5 +110,33 @@ func TestAWaitingHandlerKeepsItsBytesAndHoldsUpNobody(t *testing.T) {
 				t.Errorf("request %d was answered, or the write's bytes changed as it waited", got)
 			}
 		})
+	}
+}
+
+// releases is a file system that notes the order of releases, and is slow to answer them.
+type releases struct {
+	fuse.RawFileSystem
+	order []uint64
+}
+
+func (r *releases) Releasing(handle uint64) { r.order = append(r.order, handle) }
+
+func (r *releases) Release(<-chan struct{}, *fuse.ReleaseIn) { time.Sleep(50 * time.Microsecond) }
+
+func TestABacklogIsAnsweredOnceAndNotedInOrder(t *testing.T) {
+	const rounds, each = 20, 8 * backlog
+	fs := &releases{RawFileSystem: fuse.NewDefaultRawFileSystem()}
+	k, _ := connect(t, fs)
+	answered := map[uint64]bool{}
+	for round := range uint64(rounds) {
+		for n := round * each; n < (round+1)*each; n++ {
+			send(k, opRelease, 4+2*n, &fuse.ReleaseIn{Fh: n}, nil)
+		}
+		for range each {
+			answered[k.answered()] = true
+		}
+	}
+	if len(answered) != rounds*each || len(fs.order) != rounds*each || !slices.IsSorted(fs.order) {
+		t.Errorf("%d were answered, and these were noted: %v", len(answered), fs.order)
 	}
 }

@@ -13,9 +13,8 @@ type ReleaseWatcher interface {
 	Releasing(handle uint64)
 }
 
-// note sees each request while nothing can take the turn away. It reports whether the
-// request was the device's own.
-func (d *Device) note(request []byte) bool {
+// note sees each request before the next is read.
+func (d *Device) note(request []byte) {
 	switch in := header(request); in.Opcode {
 	case opRelease:
 		if d.releasing != nil {
@@ -25,9 +24,7 @@ func (d *Device) note(request []byte) bool {
 		if done, ok := d.drains.LoadAndDelete(in.Unique); ok {
 			close(done.(chan struct{}))
 		}
-		return true
 	}
-	return false
 }
 
 // Drain waits until every request that the kernel has queued so far has been read. To mark

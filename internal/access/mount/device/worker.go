@@ -21,31 +21,52 @@ func (d *Device) newWorker() *worker { return &worker{Device: d} }
 
 func header(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
 
-// receive returns the next request, which is valid until it has been answered.
-func (w *worker) receive() ([]byte, error) {
+// receive returns the next request, which is valid until it has been answered. If there is
+// none, the first turn waits, and any other gets EAGAIN.
+func (w *worker) receive(t *turn) ([]byte, error) {
 	buffer := w.buffers.Get().(*[]byte)
 	var n int
-	var err error
-	pollErr := w.conn.Read(func(fd uintptr) bool {
-		// ENOENT is a request that was withdrawn as it was being read.
-		for n, err = unix.Read(int(fd), *buffer); err == unix.EINTR || err == unix.ENOENT; {
-			n, err = unix.Read(int(fd), *buffer)
-		}
-		return err != unix.EAGAIN
-	})
+	var err, pollErr error
+	if t == &w.turns[0] {
+		pollErr = w.conn.Read(func(fd uintptr) bool {
+			if n, err = w.read(fd, *buffer); err == unix.EAGAIN {
+				t.streak = 0
+			}
+			return err != unix.EAGAIN
+		})
+	} else {
+		pollErr = w.conn.Control(func(fd uintptr) { n, err = w.read(fd, *buffer) })
+	}
 	switch {
 	case pollErr != nil: // an unmount shows as an error on the descriptor
 		return nil, fmt.Errorf("%w: %w", unix.ENODEV, pollErr)
 	case err != nil:
+		w.buffers.Put(buffer)
 		return nil, err
-	case n < int(unsafe.Sizeof(fuse.InHeader{})):
-		return nil, fmt.Errorf("a request of %d bytes", n)
 	case n > len(w.in):
 		w.large = buffer
 		return (*buffer)[:n], nil
 	}
 	defer w.buffers.Put(buffer)
 	return w.in[:copy(w.in[:], (*buffer)[:n])], nil
+}
+
+// read takes one request from the kernel, without waiting.
+func (d *Device) read(fd uintptr, buffer []byte) (int, error) {
+	d.reading.Lock()
+	defer d.reading.Unlock()
+	for {
+		switch n, err := unix.Read(int(fd), buffer); {
+		case err == unix.EINTR, err == unix.ENOENT: // the latter is a request that was withdrawn as it was being read
+		case err != nil:
+			return 0, err
+		case n < int(unsafe.Sizeof(fuse.InHeader{})):
+			return 0, fmt.Errorf("a request of %d bytes", n)
+		default:
+			d.note(buffer[:n])
+			return n, nil
+		}
+	}
 }
 
 // answer runs a request's handler, and sends the reply if there is one.

@@ -117,27 +117,49 @@ func (y *layer) lookup(key []byte, hash uint64) *node {
 	return n
 }
 
-// seek returns the first node at or after key, and the last before it at each height.
-func (y *layer) seek(key []byte) (found *node, before [maxHeight]*node) {
-	n := &y.head
-	for height := maxHeight - 1; height >= 0; height-- {
-		for found = n.next[height].Load(); found != nil && bytes.Compare(found.key, key) < 0; found = n.next[height].Load() {
+// seek returns the first node at or after key.
+func (y *layer) seek(key []byte) *node {
+	var f finger
+	return f.moveTo(y, key)
+}
+
+// A finger is a place in the skip list. A record's keys are in order and often side by
+// side, so each is found from the last in a step or two.
+type finger struct {
+	key    []byte
+	before [maxHeight]*node // at each height, the last node that is not past the key
+}
+
+// moveTo returns the first node at or after key, and leaves the finger just before it.
+func (f *finger) moveTo(y *layer, key []byte) (found *node) {
+	behind := func(n *node) bool { return n != nil && bytes.Compare(n.key, key) < 0 }
+	n, top := &y.head, maxHeight-1
+	if f.key != nil && bytes.Compare(f.key, key) < 0 {
+		for top = 0; top < maxHeight-1 && behind(f.before[top+1].next[top+1].Load()); {
+			top++
+		}
+		n = f.before[top]
+	}
+	for height := top; height >= 0; height-- {
+		for found = n.next[height].Load(); behind(found); found = n.next[height].Load() {
 			n = found
 		}
-		before[height] = n
+		f.before[height] = n
 	}
-	return found, before
+	f.key = key
+	return found
 }
 
 func (y *layer) add(r *wire.Record) error {
 	y.bytes += len(r.Changes)
 	var misplaced error
+	var last finger
 	err := kv.Changes(r.Changes).Each(func(key, value []byte) {
 		if !kv.ValidKey(key) {
 			misplaced = fmt.Errorf("key %q is reserved", key)
 			return
 		}
-		y.put(key, value, r.Seq)
+		y.put(key, value, r.Seq, &last)
 	})
 	if err = cmp.Or(err, misplaced); err != nil {
 		return fmt.Errorf("record %d: %w", r.Seq, err)
@@ -145,7 +167,7 @@ func (y *layer) add(r *wire.Record) error {
 	return nil
 }
 
-func (y *layer) put(key, value []byte, seq uint64) {
+func (y *layer) put(key, value []byte, seq uint64, f *finger) {
 	y.versions++
 	hash := maphash.Bytes(hashSeed, key)
 	if n := y.lookup(key, hash); n != nil {
@@ -158,11 +180,12 @@ func (y *layer) put(key, value []byte, seq uint64) {
 	bucket.Store(n)
 	word, set := y.filterBits(hash)
 	word.Or(set)
-	_, before := y.seek(key)
+	f.moveTo(y, key)
 	// The hash's high bits serve as the coin: one node in four rises a level.
 	for height := range min(1+bits.LeadingZeros64(hash)/2, maxHeight) {
-		n.next[height].Store(before[height].next[height].Load())
-		before[height].next[height].Store(n)
+		n.next[height].Store(f.before[height].next[height].Load())
+		f.before[height].next[height].Store(n)
+		f.before[height] = n
 	}
 }
 
@@ -176,7 +199,7 @@ type cursor struct {
 func (o overlay) scan(lo, hi []byte, seq uint64) cursor {
 	c := cursor{seq: seq, hi: hi}
 	for _, s := range o {
-		if n, _ := s.seek(lo); n != nil && bytes.Compare(n.key, hi) < 0 {
+		if n := s.seek(lo); n != nil && bytes.Compare(n.key, hi) < 0 {
 			c.nodes = append(c.nodes, n)
 		}
 	}

@@ -221,6 +221,15 @@ def large_file():
         yield f"disk {2147 / timed('dd', 'if=/dev/zero', 'of=' + f.name, 'bs=1M', 'count=2048', 'conv=fsync', 'status=none'):.0f}"
 
 
+def large_file_by_dd():
+    """MB/s with a program that does nothing to the bytes: written, read at the other site, and written to the bare disk."""
+    dd = lambda *words: f"{2147 / timed('dd', 'bs=1M', 'count=2048', 'status=none', *words):.0f}"
+    with grid() as g:
+        yield "write " + dd("if=/dev/zero", f"of={g.near}/f", "conv=fsync")
+        yield "read " + dd(f"if={g.far}/f", "of=/dev/null")
+        yield "disk " + dd("if=/dev/zero", f"of={g.folder}/f", "conv=fsync")
+
+
 def make_tree(root, dirs, files):
     for d in range(dirs):
         os.makedirs(f"{root}/d{d}")
@@ -302,7 +311,7 @@ def faults(rate=10000):
 
 ROWS = [
     own_directories, shared_directories, each_place, main_number, in_memory, with_quotas, one_writer, burst,
-    one_directory, append, large_file, unix_tools, own_tools, metadata, faults,
+    one_directory, append, large_file, large_file_by_dd, unix_tools, own_tools, metadata, faults,
 ]
 
 

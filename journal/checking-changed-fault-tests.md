@@ -49,6 +49,24 @@ A second reviewer, who wrote none of them, read these against the tests as they 
 | `findings` and `found` in repair's rig | Both are zero in every earlier story, whose heartbeats and listings are thus as they were |
 | the check after a restore | `WaitHealthy` could not hold, since a file is lost by design. The wait that replaced it demands a healthy grid with no other file short of a copy, `fsck --verify` must name exactly that file, and the old check follows once it is removed. The load's files are removed unexamined, as they were before. As strict |
 
+## After the leases
+
+Another reviewer, who wrote none of these, read them. The restorations below have not had a second reader.
+
+| commit | outcome |
+|---|---|
+| *Let the catalog's fuzz test accept an assertion about values that contradict each other* | **Weaker.** It excused assertions in decoding, checking and reading too, and skipped the calls after one. Now only a change may assert, and the next still runs |
+| *Keep ps from holding a lock of the differential test's local disk* | **Timing changed.** A mount's process called `statfs` on the mount before each exit or kill. Now only the local one is told anything |
+| *Close a deployment by default, and run users' commands through the mount* | **One case lost,** profiles over IPv6, and restored. The rest follow the new contract, which refuses more |
+| *Test writers that overlap, with warm caches, chunked HDF5 and faults* | **Two of three contiguous datasets lost,** among them the one added to a closed file. Both files are now written. The differential test permits strictly more steps, though a seed now gives another case |
+| *Let the far site find out for itself that a record is committed* | Its primary reads as the real one does. But the judge **had become blind** to a primary that does not, and now holds reads to every commit. Seed 367 was wrong to demand recovery: an operator had confined the grid to the site that it then wiped. The exclusion applied once in 2,000 seeds, and a new story checks that case for safety |
+| *Restore three checks that the fault tests had lost, and mend a fourth test* | Stricter. `twinfs check` still judges `stale-site-returns` by its last allowance, as before; only the second checker gains |
+| *Let an election finish on slow disks, and a named successor stand at once* | Only adds. Slow writes are off in every older story, and draw no number |
+| *Have the centre's attacker act as its mapped user* | As strict: every older claim is still made, that of no user included |
+| *Count a call to a client that is already dead as refused* | Stricter wherever the judge asks |
+| *Order overlapping writes of different mounts with range leases* | Changes no judge: one signature, and two more requests in a list |
+| repair's rig accepts a listing with no epoch | Only from a read-only disk. The real store accepts it from any |
+
 ## What it taught
 
 The worst loss was in tests that nobody edited. When a call changes its meaning, look at every fault test that makes it, not only at those that fail.

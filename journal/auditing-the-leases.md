@@ -17,7 +17,7 @@ returned. The recorder and judge share no code with the project's.
 | Damaged cached blocks are never served | every read's bytes were checked |
 | Errors and flags occur only where [the table](../docs/promises.md#what-happens-when) allows | |
 
-Five runs had 444,000 calls through 37 stories, 31,000 of them on 3,454 shared files. Nothing was lost or out of order, and no contents were old.
+Five runs had 444,000 calls through 38 stories, 31,000 of them on 3,454 shared files. Nothing was lost or out of order, and no contents were old.
 **Two answers of `stat` had an old size:** see the end.
 
 A primary that read from its own last commit went unnoticed by this load, until reads were added that follow another mount's `close` at once.

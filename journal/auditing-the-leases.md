@@ -41,5 +41,7 @@ No fault was found in the far site's commits, and no way to another user's cache
 - **While a `truncate` has yet to return, `stat` on its own machine gives the size from before it.** The mount's reply has the new size, and Linux 7.3 puts
   its own in its place. Across a cut that lasted 6 s, in which other machines saw the new size. Holding back the reply until the truncation
   is answered would not cure it (reasoned): the two replies then race, and FUSE does not say when the kernel has taken one in.
+  *Since then* a `stat` waits for the truncation, and for 20 ms more unless the truncating thread is heard from (`mount/resize.go`). That leaves
+  only a thread that is kept from running for longer, between its answer and the end of its call.
 - **An unsaved store through a mapping [undoes a later write](range-leases.md)** from another machine.
 - **No test needs two guards of the far site's commits:** a restarted follower's `owes`, and the comparison of a neighbour's boot. Without either, 600 seeds of chaos pass.

@@ -322,3 +322,21 @@ func TestAKilledProgramsChangeComesBeforeItsUnlock(t *testing.T) {
 		t.Error("the file was removed when the lock was already another's")
 	}
 }
+
+// Until the kernel has the new size it would show the old, beside the truncation's new time.
+func TestStatDuringATruncationIsOfOneMoment(t *testing.T) {
+	g := start(t, "--rtt=100ms")
+	g.save(g.south+"/f", "old")
+	before, err := os.Stat(g.south + "/f")
+	g.must(err)
+	done := make(chan error, 1)
+	go func() { done <- os.Truncate(g.south+"/f", 10) }()
+	for len(done) == 0 {
+		now, err := os.Stat(g.south + "/f")
+		g.must(err)
+		if now.Size() == before.Size() && !now.ModTime().Equal(before.ModTime()) {
+			t.Fatal("stat shows the old size with the new time")
+		}
+	}
+	g.must(<-done)
+}

@@ -65,6 +65,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if err == nil {
 		err = c.followStat(n, reply.Attr)
 	}
+	if err == nil { // last, as a resize may have begun meanwhile; the kernel then keeps the newer size
+		err = c.awaitResize(n)
+	}
 	switch {
 	case errors.Is(err, wire.Gone):
 		// A working directory or an open FIFO outlives its inode on the servers.
@@ -115,6 +118,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	// While it truncates, the kernel writes no page back, and would keep this call waiting.
 	if update.Size != nil {
+		defer c.beginResize(n)()
 		err = n.pages.Load().Save(c)
 	} else {
 		err = c.saveBeforeChange(n)

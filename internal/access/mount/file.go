@@ -193,6 +193,7 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	defer c.end()
 	f := fs.files.get(in.Fh)
 	zero, extend := in.Mode&zeroing != 0, in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
+	defer c.beginResize(f.node)()
 	err := c.savePages(f.node) // the kernel would zero parts of pages, unknown to their twins
 	if err == nil {
 		err = f.Allocate(c, int64(in.Offset), int64(in.Length), zero, extend)

@@ -15,11 +15,12 @@ type node struct {
 	place   place  // of a directory; guarded by the placeTable's lock
 	// attr is the inode as last seen. It supplies the ticket and informs guesses,
 	// and answers a caller only once the inode is gone.
-	attr   atomic.Pointer[wire.Attr]
-	parent atomic.Pointer[node]   // the directory in which it was last found; nil for the root
-	name   atomic.Pointer[string] // by which a regular file was last found
-	trails trails
-	made   atomic.Pointer[newFile] // between the two halves of the open that created it
+	attr     atomic.Pointer[wire.Attr]
+	parent   atomic.Pointer[node]   // the directory in which it was last found; nil for the root
+	name     atomic.Pointer[string] // by which a regular file was last found
+	trails   trails
+	made     atomic.Pointer[newFile] // between the two halves of the open that created it
+	resizing atomic.Pointer[resize]  // the last
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
 

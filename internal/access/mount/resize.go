@@ -1,0 +1,47 @@
+package mount
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// While the kernel is truncating a file or allocating in it, stat shows the size from before,
+// whatever the mount answers. Other machines may by then have seen the new size, so a stat
+// waits until the kernel has it too.
+
+// takenIn is how long the caller is given to wake up and pass the new size to the kernel. FUSE
+// does not say when it has, unless the same thread sends another request.
+const takenIn = 20 * time.Millisecond
+
+// A resize is one call that may change a node's size. The kernel sends one at a time.
+type resize struct {
+	thread uint32
+	over   context.Context
+	end    context.CancelFunc
+}
+
+// beginResize returns the function to call just before the reply.
+func (c *call) beginResize(n *node) (answered func()) {
+	r := &resize{thread: c.from.Pid}
+	r.over, r.end = context.WithCancel(context.Background())
+	n.resizing.Store(r)
+	return func() { time.AfterFunc(takenIn, r.end) }
+}
+
+func (c *call) awaitResize(n *node) error {
+	r := n.resizing.Load()
+	switch {
+	case r == nil || r.over.Err() != nil:
+	case r.thread == c.from.Pid && r.thread != 0:
+		r.end()
+	default:
+		select {
+		case <-r.over.Done():
+		case <-c.Done():
+			return wire.Interrupted
+		}
+	}
+	return nil
+}

@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,7 +45,14 @@ users of their own. Given several mounts, the bystander has the last to itself.`
 	flags.BoolVar(&s.AsOthers, "as-others", s.AsOthers, "the bystander and the rivals are users of their own, which needs root")
 	atPeak := flags.String("at-peak", "", "a shell `command` to run halfway to the limit, after which saves may fail")
 	return a.courseCommand(cmd, &s.Options, func(ctx context.Context, g *gauged) (*bench.Course, error) {
-		s.Gauge, s.AtPeak = g.read, shellOr(*atPeak, nil)
+		if s.Gauge = g.read; *atPeak != "" {
+			run, dismiss, err := waitingShell(ctx, *atPeak)
+			if err != nil {
+				return nil, err
+			}
+			defer dismiss()
+			s.AtPeak = run
+		}
 		return s.Run(ctx)
 	})
 }
@@ -187,6 +196,33 @@ func shellOr(line string, otherwise func(context.Context) error) func(context.Co
 		}
 		return nil
 	}
+}
+
+// waitingShell starts a shell now, which runs a command line when run is called. A child that
+// began later would inherit the files being written, and by closing them save them half done.
+func waitingShell(ctx context.Context, line string) (run func(context.Context) error, dismiss func(), err error) {
+	var out bytes.Buffer
+	shell := exec.CommandContext(ctx, "sh", "-c", `read -r _ && eval "$0"`, line)
+	shell.Stdout, shell.Stderr = &out, &out
+	input, err := shell.StdinPipe()
+	if err == nil {
+		err = shell.Start()
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	finish := sync.OnceValue(func() error {
+		_ = input.Close() // it fails only if closed twice
+		return shell.Wait()
+	})
+	run = func(context.Context) error {
+		_, told := fmt.Fprintln(input)
+		if err := cmp.Or(finish(), told); err != nil {
+			return fmt.Errorf("%s: %w: %s", line, err, bytes.TrimSpace(out.Bytes()))
+		}
+		return nil
+	}
+	return run, func() { _ = finish() }, nil
 }
 
 // A sizeFlag is a number of bytes, which may be given with a unit.

@@ -33,7 +33,7 @@ func toolsCommitOnlyWhatTheyMust(t *testing.T, g *gridtest.Grid, mounts twins) {
 				must(t, err)
 				before := changesAnswered(t, g)
 				shell(t, `cd "$2"; `+tool.command, local, dir)
-				if sent := changesAnswered(t, g) - before; sent > files*len(tool.mustCommit) {
+				if sent := changesAnswered(t, g) - before - 1; sent > files*len(tool.mustCommit) {
 					t.Errorf("%d changes for %d files in %s; each needs only %v", sent, files, dir, tool.mustCommit)
 				}
 			}
@@ -43,8 +43,12 @@ func toolsCommitOnlyWhatTheyMust(t *testing.T, g *gridtest.Grid, mounts twins) {
 
 var changeCounts = regexp.MustCompile(`twinfs_requests_total\{kind="(?:create|link|remove|rename|set_attr|set_xattr|save|set_lock)".*\} (\S+)`)
 
-// changesAnswered counts the changes to files that the metadata servers have answered.
+// changesAnswered counts the changes to files that the metadata servers have answered, with one
+// of its own. The far site may hear of a commit before the primary has counted it, so that one
+// is made at the primary's site, and is answered after all the others.
 func changesAnswered(t *testing.T, g *gridtest.Grid) (sum int) {
+	_, err := os.MkdirTemp(g.Mount(gridtest.North), "")
+	must(t, err)
 	for _, node := range g.Config().Metas() {
 		for _, match := range changeCounts.FindAllStringSubmatch(metricsAt(t, "http://"+node.Metrics), -1) {
 			count, err := strconv.ParseFloat(match[1], 64)

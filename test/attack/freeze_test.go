@@ -56,10 +56,10 @@ func timed(do func()) time.Duration {
 func TestRefusedRequestsFreezeNobodyElse(t *testing.T) {
 	gridtest.Long(t)
 	g := newTarget(t)
-	m, ada := g.connect(t, "mallory"), g.connect(t, "ada")
+	m := g.connect(t, "mallory")
 	request := doomed(m.makeSieve())
 	one := timed(func() { m.do(request) })
-	ada.must(&wire.KeepAlive{})
+	ada := g.connect(t, "ada") // only now, since nothing keeps her session alive meanwhile
 
 	m.flood(430, request)
 	time.Sleep(2 * one)

@@ -41,6 +41,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [leases-on-paths](leases-on-paths.md): mounts could remember the way to a directory; superseded by the next.
 - [leases](leases.md): callbacks under a cache lease, for names, attributes, listings and rights.
 - [range-leases](range-leases.md): overlapping writes of several mounts take effect in the order of their calls.
+- [mapping-leases](mapping-leases.md): so do stores through mappings, as the kernel has pages only under a lease.
 - [the-far-site-commits](the-far-site-commits.md): a change takes one round trip from either site.
 - [directory-holds](directory-holds.md): a mount that is alone in filling a directory commits each file with its first save.
 - [reading-the-leases-afresh](reading-the-leases-afresh.md): what a second reading of leases, holds and creates found.

@@ -40,6 +40,4 @@ commit before:
 
 The last is the price: the first write to an existing file waits for a commit. Two mounts that take turns at one byte pay 22 ms a write.
 
-**Not solved.** The kernel does not tell a mount of a store through a mapping, so that takes its place when it is written back, over any
-later write to the same bytes. A lease for as long as pages are resident would cure it. Its recall must drop the pages, which waits for
-page reads, which may be waiting for the lease; and a mount that reads through the page cache cannot tell which files are mapped.
+Stores through mappings have [a lease of their own](mapping-leases.md).

@@ -117,8 +117,12 @@ func (c *jobCallbacks) Bind(session uint64) {
 	}
 }
 
-func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder) bool {
-	c.job.putAside = !c.office.leases.AdmitWrite(c.office.holder.Now(), c.job, ino, inTheWay)
+func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mapper bool) bool {
+	admit := c.office.leases.AdmitWrite
+	if mapper {
+		admit = c.office.leases.AdmitMappersWrite
+	}
+	c.job.putAside = !admit(c.office.holder.Now(), c.job, ino, inTheWay)
 	return !c.job.putAside
 }
 

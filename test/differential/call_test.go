@@ -83,8 +83,8 @@ func permitted(f *file, change visibility.Change) bool {
 	if change.Kind == visibility.Append && f.Orders() > maxOrders {
 		return false
 	}
-	// A store through a mapping takes its place when the kernel writes it back.
-	return !slices.ContainsFunc(f.Overlaps(change), func(c visibility.Change) bool { return c.Kind == visibility.Store })
+	// Overlapping stores through mappings on different mounts have no order.
+	return change.Kind != visibility.Store || !slices.ContainsFunc(f.Overlaps(change), func(c visibility.Change) bool { return c.Kind == visibility.Store })
 }
 
 // change makes a call that changes a file's contents. With no file, it should fail.

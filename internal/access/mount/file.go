@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -140,7 +141,11 @@ func (fs *fileSystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 
 // write is write(2).
 func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
-	pages := f.node.pages.Load()
+	pages, cached := f.node.pages.Load(), in.WriteFlags&fuse.WRITE_LOCKOWNER == 0
+	var endWatch func() ranges.Set
+	if cached && pages != nil {
+		endWatch = pages.Watch(ranges.Of(in.Offset, uint64(len(data))))
+	}
 	err := pages.Save(c)
 	switch {
 	case err != nil:
@@ -149,14 +154,18 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 	default:
 		err = f.WriteAt(c, data, int64(in.Offset))
 	}
+	if endWatch != nil {
+		c.dropRanges(f.node, endWatch())
+	}
 	if err != nil {
 		return err
 	}
 	f.node.grewTo(in.Offset + uint64(len(data)))
-	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 { // it came through the page cache
+	if cached {
 		f.node.paged.Store(true)
 		if pages != nil {
 			pages.Wrote(data, int64(in.Offset))
+			c.dropWritten(f.node, in.Offset, uint64(len(data)))
 		}
 	} else {
 		c.dropOverwritten(f.node)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,6 +36,8 @@ type fileSystem struct {
 	kernel     Kernel
 	direct     bool // reads and writes bypass the page cache
 	seeSyscall bool // it is safe to ask which system call a caller is in
+	// unlocksWritten says that whole pages are not locked while they are written through the cache.
+	unlocksWritten bool
 
 	nodes     nodeTable
 	places    placeTable
@@ -46,8 +49,9 @@ type fileSystem struct {
 	following trails // to the name after a symbolic link
 	saves     stages.Log
 
-	calls    atomic.Int64 // in progress
-	stopping atomic.Bool  // they are to give up
+	calls    atomic.Int64   // in progress
+	stopping atomic.Bool    // they are to give up
+	dropping sync.WaitGroup // see dropWritten
 }
 
 func newFileSystem(o Options, threads Threads) *fileSystem {
@@ -77,6 +81,7 @@ func (fs *fileSystem) adapt(kernel Kernel) {
 	fs.direct = fs.direct && settings.Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	// Before Linux 5.11 the question needs a lock that exec holds during look-ups.
 	fs.seeSyscall = settings.SupportsVersion(7, 33)
+	fs.unlocksWritten = settings.SupportsVersion(7, 34) // Linux 5.14
 }
 
 // status turns an error into what the kernel is told. An errno cannot say why a

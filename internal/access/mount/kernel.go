@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
 // A Kernel is the other end of a mount's connection: a *device.Device, whose methods say
@@ -14,7 +16,7 @@ type Kernel interface {
 	Serve()
 	Ended() <-chan struct{}
 	StepAside(unique uint64)
-	DropPages(node uint64)
+	DropPages(node uint64, r ranges.Range)
 	Grow(node, size uint64)
 	Prune(nodes []uint64)
 	Drain(ctx context.Context, node uint64) bool
@@ -46,4 +48,5 @@ func (fs *fileSystem) serve() {
 	pruner.Go(fs.prune)
 	fs.kernel.Serve()
 	pruner.Wait()
+	fs.dropping.Wait()
 }

@@ -87,7 +87,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 		n.kept.spoil()
 	}
 	if f.mappable {
-		fs.addMapper(n)
+		fs.addMapper(f)
 	}
 	out.Fh = fs.files.add(f)
 	switch {

@@ -2,8 +2,10 @@ package mount
 
 import (
 	"math"
+	"os"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -11,11 +13,12 @@ import (
 // if the file is mapped, or read through the page cache.
 
 // addMapper counts an open through which the node could be mapped for writing.
-func (fs *fileSystem) addMapper(n *node) {
+func (fs *fileSystem) addMapper(f *openFile) {
+	n := f.node
 	n.mapping.Lock()
 	defer n.mapping.Unlock()
 	if n.mappers++; n.mappers == 1 {
-		n.pages.Store(fs.engine.NewPages(func() { fs.kernel.DropPages(n.id) }))
+		n.pages.Store(f.NewPages(func(r ranges.Range) { fs.kernel.DropPages(n.id, r) }))
 	}
 }
 
@@ -32,7 +35,30 @@ func (n *node) removeMapper() {
 func (c *call) dropPages(n *node) {
 	if n.paged.Load() {
 		c.stepAside()
-		c.fs.kernel.DropPages(n.id)
+		c.fs.kernel.DropPages(n.id, ranges.All)
+	}
+}
+
+// dropRanges is dropPages for some pages, none of which the caller may hold.
+func (c *call) dropRanges(n *node, set ranges.Set) {
+	for _, r := range set {
+		c.stepAside()
+		c.fs.kernel.DropPages(n.id, r)
+	}
+}
+
+// dropWritten follows a write through the page cache to a file that could be mapped. The whole
+// pages that it leaves there could be stored to with no read, and so with no mapping lease.
+func (c *call) dropWritten(n *node, offset, length uint64) {
+	page := uint64(os.Getpagesize())
+	whole := ranges.Range{From: (offset + page - 1) / page * page, To: (offset + length) / page * page}
+	if whole.From >= whole.To {
+		return
+	}
+	if c.fs.unlocksWritten {
+		c.dropRanges(n, ranges.Set{whole})
+	} else {
+		c.fs.dropping.Go(func() { c.fs.kernel.DropPages(n.id, whole) }) // it waits for this call's reply
 	}
 }
 

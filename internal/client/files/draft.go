@@ -24,6 +24,7 @@ type draft struct {
 	// guarded makes the save fail with Changed unless the ranges that it writes are
 	// still as the view's base has them.
 	guarded bool
+	mapping *wire.RangeLease // under which its bytes were stored, if they were
 
 	wanted bool          // someone waits for it to be saved
 	sent   bool          // a primary may have it

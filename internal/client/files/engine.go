@@ -9,7 +9,8 @@
 //
 // To follow a save, read write.go (a write becomes an edit and a log), upload.go (the
 // log becomes a blob) and save.go (the edits are committed). A read starts in read.go.
-// lease.go keeps writes in order with other clients', and pages.go is for what programs store through mappings.
+// lease.go keeps writes in order with other clients', and pages.go and maplease.go are for what programs store
+// through mappings.
 //
 // Invariants:
 //   - A view's base only moves forward, and never includes a draft that is

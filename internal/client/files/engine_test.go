@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -235,7 +236,8 @@ func mappedPages(t *testing.T, g *grid, here, _ *Engine) {
 	var all []*Pages
 	for m := range machines {
 		e := g.engine(t)
-		h, pages, mapped := reopen(t, e, first, readWrite), e.NewPages(func() {}), make([]byte, 4*pageSize)
+		h := reopen(t, e, first, readWrite)
+		pages, mapped := h.NewPages(func(ranges.Range) {}), make([]byte, 4*pageSize)
 		defer pages.Close()
 		_, err := pages.Read(ctx, h, mapped, 0)
 		check(t, err)

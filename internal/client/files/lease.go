@@ -46,7 +46,7 @@ type lease struct {
 
 func (e *Engine) newLease(ino uint64) *lease {
 	l := &lease{begun: make(chan struct{})}
-	l.RangeLease = e.router.NewRangeLease(ino, func() { e.spawn(func() { e.answerRecall(l) }) })
+	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.spawn(func() { e.answerRecall(l) }) })
 	return l
 }
 
@@ -211,6 +211,13 @@ func (l *lease) failToBegin() {
 		l.ended = true
 		close(l.begun)
 	}
+}
+
+// waitingCall reports whether a write, or a truncation or the like, is waiting for a lease.
+func (v *view) waitingCall() (write, resize bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.leasing != nil, v.saving != nil && v.saving.beginsLease
 }
 
 func (v *view) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -39,8 +40,12 @@ const (
 // See journal/mapped-pages.md.
 type Pages struct {
 	engine    *Engine
-	dropPages func() // has the kernel write back and forget all its pages
+	dropPages func(ranges.Range) // has the kernel write back and forget some of its pages
 	pending   atomic.Bool
+	leases    mapLeases
+	// These show that a recall is getting somewhere.
+	writtenBack atomic.Uint64
+	merging     atomic.Bool
 
 	mu       sync.Mutex // held through a merge, which every page that is read may depend on
 	twins    *twins
@@ -55,9 +60,13 @@ type dirtyPage struct {
 	twin, stored []byte
 }
 
-// NewPages returns the Pages of a file that is open for writing.
-func (e *Engine) NewPages(dropPages func()) *Pages {
-	return &Pages{engine: e, dropPages: dropPages, twins: newTwins(e.scratch), dirty: map[int64]*dirtyPage{}}
+// NewPages returns the Pages of a file that the handle has open for writing. They outlast the handle.
+func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
+	e := h.view.engine
+	return &Pages{
+		engine: e, dropPages: dropPages, twins: newTwins(e.scratch), dirty: map[int64]*dirtyPage{},
+		leases: mapLeases{opener: h, waited: wait.NewBell(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
+	}
 }
 
 // Close drops the twins. Call it once nothing can be written back, after a last Save.
@@ -66,10 +75,16 @@ func (p *Pages) Close() {
 	defer p.mu.Unlock()
 	p.twins.close()
 	p.clearDirty()
+	p.leases.close()
 }
 
 // Read is ReadAt for pages that the kernel will keep.
 func (p *Pages) Read(ctx context.Context, h *Handle, pages []byte, off int64) (int, error) {
+	read := ranges.Of(uint64(off), uint64(len(pages)))
+	if err := p.admit(ctx, read); err != nil {
+		return 0, err
+	}
+	p.leases.noteRead(read)
 	if p.isDirty(off, off+int64(len(pages))) {
 		if err := p.Save(ctx); err != nil {
 			return 0, err
@@ -110,7 +125,7 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 	}
 	p.retiring, p.twins = p.twins, newTwins(p.engine.scratch)
 	p.engine.spawn(func() {
-		p.dropPages()
+		p.dropPages(ranges.All)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.retiring.close()
@@ -148,6 +163,7 @@ func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
 		at += pageSize
 	}
 	p.writer = h
+	p.writtenBack.Add(1)
 	p.pending.Store(true)
 	p.keepTwins(pages, off)
 	return nil
@@ -212,6 +228,7 @@ func (p *Pages) Save(ctx context.Context) error {
 		if h := p.writer; len(p.dirty) > 0 {
 			if err = p.merge(p.engine.ctx, h); err != nil {
 				h.view.failWriters(err)
+				p.retire(p.leases.get()) // it may have lapsed unheard
 			}
 			p.clearDirty()
 		}
@@ -294,6 +311,15 @@ func (v *view) firstSave(spans []span) (first, rest []span) {
 
 func (p *Pages) mergeInto(ctx context.Context, h, w *Handle, spans []span) error {
 	before := w.Attr().Generation
+	if err := p.saveSpans(ctx, w, spans); err != nil || h.view.takeOwnSave(before, w) {
+		return err
+	}
+	return h.Refresh(ctx)
+}
+
+func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
+	p.merging.Store(true)
+	defer p.merging.Store(false)
 	merged := make([][]byte, len(spans))
 	reads, reading := errgroup.WithContext(ctx)
 	reads.SetLimit(parallelFetches)
@@ -313,15 +339,13 @@ func (p *Pages) mergeInto(ctx context.Context, h, w *Handle, spans []span) error
 			return err
 		}
 	}
+	lease := p.leases.get().name()
 	w.view.mu.Lock()
 	if d := w.view.open; d != nil {
-		d.guarded = true
+		d.guarded, d.mapping = true, lease
 	}
 	w.view.mu.Unlock()
-	if err := w.Flush(ctx); err != nil || h.view.takeOwnSave(before, w) {
-		return err
-	}
-	return h.Refresh(ctx)
+	return w.Flush(ctx)
 }
 
 // overlay puts the changed bytes into data, which is the file from off on.

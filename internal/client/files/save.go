@@ -185,7 +185,7 @@ type save struct {
 	logs   []*log // that the edits use
 	// deferred is the file's creation, if that was undecided when the save began.
 	deferred *Creation
-	lease    *wire.RangeLease // nil for a private view's
+	lease    *wire.RangeLease // nil for a private view's, unless that merges pages
 	term     metaclient.Term  // of the last request
 
 	inline  bool // the logs' bytes rode in the last request
@@ -208,7 +208,7 @@ func (v *view) freeze() *save {
 	for _, l := range d.logs {
 		l.seal(false)
 	}
-	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1], deferred: v.deferred}
+	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1], deferred: v.deferred, lease: d.mapping}
 	s.edits, s.logs = d.layers.edits()
 	if l := d.lease; l != nil {
 		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.ended}

@@ -27,10 +27,17 @@ const (
 
 // A RangeLease is the client's right to buffer bytes for a file.
 type RangeLease struct {
+	leasedFile
 	router   *Router
-	ino, id  uint64
+	id       uint64
 	onRecall func()
 	recalled atomic.Bool
+}
+
+// A leasedFile is what a client can have one lease on: a file's written bytes, or its mapped pages.
+type leasedFile struct {
+	ino  uint64
+	maps bool
 }
 
 // A Term is when, and to which primary, a change that names a range lease was sent.
@@ -44,7 +51,7 @@ type rangeLeases struct {
 	toEnd, urgent, recalled wait.Bell
 
 	mu     sync.Mutex
-	byIno  map[uint64]*RangeLease
+	byFile map[leasedFile]*RangeLease
 	saving map[*RangeLease]bool // recalled, and not yet ended
 	ended  []*wire.RangeLeaseName
 	rebind bool // the primary may not know where this session's recalls are to go
@@ -53,21 +60,21 @@ type rangeLeases struct {
 func newRangeLeases() rangeLeases {
 	return rangeLeases{
 		toEnd: wait.NewBell(), urgent: wait.NewBell(), recalled: wait.NewBell(),
-		byIno: map[uint64]*RangeLease{}, saving: map[*RangeLease]bool{},
+		byFile: map[leasedFile]*RangeLease{}, saving: map[*RangeLease]bool{},
 	}
 }
 
-// NewRangeLease numbers a lease, which a change is then to begin. It replaces any that the
+// NewRangeLease numbers a lease, which a change is then to begin. It replaces any of its kind that the
 // client has on the file. If it is recalled, onRecall is called once, and must only start a
 // goroutine. End or Forget must follow.
-func (r *Router) NewRangeLease(ino uint64, onRecall func()) *RangeLease {
-	l, t := &RangeLease{router: r, ino: ino, id: max(rand.Uint64(), 1), onRecall: onRecall}, &r.rangeLeases
+func (r *Router) NewRangeLease(ino uint64, maps bool, onRecall func()) *RangeLease {
+	l, t := &RangeLease{leasedFile: leasedFile{ino, maps}, router: r, id: max(rand.Uint64(), 1), onRecall: onRecall}, &r.rangeLeases
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if old := t.byIno[ino]; old != nil {
+	if old := t.byFile[l.leasedFile]; old != nil {
 		old.recalled.Store(true)
 	}
-	t.byIno[ino] = l
+	t.byFile[l.leasedFile] = l
 	return l
 }
 
@@ -92,6 +99,20 @@ func (l *RangeLease) Holds(t Term) bool {
 // End tells the primary that nothing is buffered under the lease, or will be.
 func (l *RangeLease) End() { l.finish(true) }
 
+// Lapse lets others go ahead of what is buffered, which can then be saved only where they
+// have changed nothing. End must follow.
+func (l *RangeLease) Lapse() { l.giveWay(&wire.RangeLeaseName{Ino: l.ino, Id: l.id, Lapse: true}) }
+
+// Stall is Lapse, but lets only other mappers' truncations go ahead.
+func (l *RangeLease) Stall() { l.giveWay(&wire.RangeLeaseName{Ino: l.ino, Id: l.id, Stall: true}) }
+
+func (l *RangeLease) giveWay(name *wire.RangeLeaseName) {
+	t := &l.router.rangeLeases
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.end(name, true)
+}
+
 // Forget is End for a lease that the primary is known not to have.
 func (l *RangeLease) Forget() { l.finish(false) }
 
@@ -99,8 +120,8 @@ func (l *RangeLease) finish(tell bool) {
 	t := &l.router.rangeLeases
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.byIno[l.ino] == l {
-		delete(t.byIno, l.ino)
+	if t.byFile[l.leasedFile] == l {
+		delete(t.byFile, l.leasedFile)
 		// A recall may have overtaken the save that ended it, and the answer is a sign of life.
 		if tell || t.saving[l] {
 			t.end(&wire.RangeLeaseName{Ino: l.ino, Id: l.id}, t.saving[l])
@@ -123,7 +144,11 @@ func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, name := range names {
-		switch l := t.byIno[name.Ino]; {
+		l := t.byFile[leasedFile{name.Ino, false}]
+		if l == nil || l.id != name.Id {
+			l = t.byFile[leasedFile{name.Ino, true}]
+		}
+		switch {
 		case l == nil || l.id != name.Id:
 			t.end(name, true)
 		case !l.recalled.Swap(true):
@@ -138,7 +163,7 @@ func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
 func (t *rangeLeases) primaryChanged() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if len(t.byIno) > 0 {
+	if len(t.byFile) > 0 {
 		t.rebind = true
 		t.toEnd.Ring()
 		t.urgent.Ring()

@@ -19,6 +19,8 @@ const (
 	silentFor = wire.CacheLease + holdGrace
 	// longestSave is how long a holder that keeps speaking can hold up the file's other writers.
 	longestSave = time.Minute
+	// repeatAfter is when a recall is sent again, as a client does not repeat an answer that failed.
+	repeatAfter = 2 * wire.CacheLease
 	// maxSessions bounds the sessions that one stream speaks for. A client has one at a time.
 	maxSessions = 4
 )
@@ -29,9 +31,10 @@ type rangeLease struct{ ino, id uint64 }
 // A rangeRecall is a range lease that its holder has been asked to end.
 type rangeRecall struct {
 	rangeLease
-	session uint64
-	sent    time.Duration
-	awaited bool // changes to the file are put aside for it
+	session  uint64
+	sent     time.Duration
+	repeated time.Duration // when it was last sent
+	awaited  bool          // changes to the file are put aside for it
 }
 
 // silence is how long a holder has been expected to speak.
@@ -101,7 +104,25 @@ func (t *Table[C]) AdmitWrite(now time.Duration, job C, ino uint64, inTheWay []w
 	return false
 }
 
-func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHolder) {
+// AdmitMappersWrite is AdmitWrite for a client with a mapping lease on the file. Its kernel may
+// be unable to answer a recall until this change is made, so it does not queue behind others.
+// It cannot starve them, since they recall that lease, and a new one takes its turn.
+func (t *Table[C]) AdmitMappersWrite(now time.Duration, job C, ino uint64, inTheWay []wire.RangeHolder) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var awaits []*rangeRecall
+	for _, held := range inTheWay {
+		if r := t.recallRanges(now, ino, held); r.awaited {
+			awaits = append(awaits, r)
+		}
+	}
+	if len(awaits) > 0 {
+		t.putAside(Change[C]{Job: job, awaits: awaits})
+	}
+	return len(awaits) == 0
+}
+
+func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHolder) *rangeRecall {
 	lease := rangeLease{ino, held.Lease}
 	r := t.rangeRecalls[lease]
 	if r == nil {
@@ -117,9 +138,19 @@ func (t *Table[C]) recallRanges(now time.Duration, ino uint64, held wire.RangeHo
 		r.awaited = true
 		t.recalls[s] = append(t.recalls[s], &recall{subject: s, ranges: r})
 	}
+	return r
+}
+
+func (t *Table[C]) stopAwaiting(r *rangeRecall) {
+	if r.awaited {
+		r.awaited, t.due = false, true
+		t.endRecallsOf(wire.WritersSubject(r.ino), func(other *recall) bool { return other.ranges == r })
+		t.Resumable()
+	}
 }
 
 func (t *Table[C]) sendRecall(now time.Duration, r *rangeRecall) {
+	r.repeated = now
 	if h := t.sessions[r.session]; h != nil && h.state != departed {
 		h.say().RecalledRanges = append(h.say().RecalledRanges, &wire.RangeLeaseName{Ino: r.ino, Id: r.id})
 		h.silence.expect(now)
@@ -146,7 +177,7 @@ func (t *Table[C]) EndRanges(ino, id uint64) {
 		if h := t.sessions[r.session]; h != nil && h.state != departed {
 			h.silence.expected = false // a Tick may have come since the change was heard
 		}
-		t.endRecallsOf(wire.WritersSubject(ino), func(other *recall) bool { return other.ranges == r })
+		t.stopAwaiting(r)
 	}
 }
 
@@ -157,11 +188,13 @@ func (t *Table[C]) expireRangeRecalls(now time.Duration) {
 			h.silence.expect(now)
 		}
 		if now < t.lapsesAt(r) {
+			if now-r.repeated >= repeatAfter {
+				t.sendRecall(now, r)
+			}
 			continue
 		}
 		if r.awaited {
-			r.awaited = false
-			t.endRecallsOf(wire.WritersSubject(r.ino), func(other *recall) bool { return other.ranges == r })
+			t.stopAwaiting(r)
 			if h != nil {
 				t.countLate(h)
 			}

@@ -136,3 +136,25 @@ func TestANumberThatIsUsedTwiceStrandsNobody(t *testing.T) {
 	s.wait(silentFor)
 	s.resumes("write", "other")
 }
+
+func TestARecallIsRepeated(t *testing.T) {
+	s := newStory(t)
+	ada := s.writer(7, 1)
+	s.writes("write", file, adasLease)
+	s.isRecalled(ada, adasLease)
+	s.keepsSpeaking(ada, repeatAfter)
+	s.isRecalled(ada, adasLease)
+}
+
+func TestAMappersChangeWaitsOnlyForWhatIsInItsWay(t *testing.T) {
+	s, bobsLease := newStory(t), wire.RangeHolder{Session: 8, Lease: 80}
+	s.writer(7, 1)
+	s.writer(8, 2)
+	s.want("a write", s.writes("write", file, adasLease, bobsLease), false)
+	s.want("Ada's truncation", s.table.AdmitMappersWrite(s.now, "truncate", file, []wire.RangeHolder{bobsLease}), false)
+	s.table.EndRanges(file, bobsLease.Lease)
+	s.resumes("truncate")
+	s.want("again", s.table.AdmitMappersWrite(s.now, "truncate", file, nil), true)
+	s.table.EndRanges(file, adasLease.Lease)
+	s.resumes("write")
+}

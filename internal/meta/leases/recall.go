@@ -33,6 +33,8 @@ type Change[C any] struct {
 	Record  uint64 // that it would be part of
 	By      uint64 // tells its client from others
 	Resumed bool   // it has been returned by Resume, and has had its turn
+
+	awaits []*rangeRecall // for one that takes no turn
 }
 
 // queue is the changes that have been put aside.
@@ -195,7 +197,8 @@ func (t *Table[C]) Resume() (ready []C) {
 	t.due = false
 	ahead := map[wire.Subject]bool{} // touched by a change that goes on waiting
 	t.waiting = slices.DeleteFunc(t.waiting, func(c Change[C]) bool {
-		waits := slices.ContainsFunc(c.Touched, func(s wire.Subject) bool { return ahead[s] || len(t.recalls[s]) > 0 })
+		waits := slices.ContainsFunc(c.Touched, func(s wire.Subject) bool { return ahead[s] || len(t.recalls[s]) > 0 }) ||
+			slices.ContainsFunc(c.awaits, func(r *rangeRecall) bool { return r.awaited })
 		for _, s := range c.Touched {
 			if waits {
 				ahead[s] = true

@@ -28,7 +28,8 @@ type Callbacks interface {
 	Bind(session uint64)
 	// AdmitWrite is Admit for a change to a file on which others have range leases. It is
 	// true once the holders of those in the way have had their time to end them.
-	AdmitWrite(ino uint64, inTheWay []wire.RangeHolder) bool
+	// A mapper is a caller with a live mapping lease on the file.
+	AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mapper bool) bool
 	// Waited reports whether the change has been put aside before.
 	Waited() bool
 	// EndRanges says that the change ends a range lease.

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"slices"
+
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -12,15 +14,28 @@ import (
 
 // makeWay returns Recalling until no other session's lease conflicts with a scope.
 func (c *call) makeWay(f *writers.File, n *inode, s writers.Scope) error {
+	return c.recall(f, n, f.InTheWay(c.session, s, n.contents.Size))
+}
+
+// makeWayForResize is for a mount's truncation or fallocate. A kernel writes no page back during
+// one, so two mappers that made one each would wait for each other.
+func (c *call) makeWayForResize(f *writers.File, n *inode, s writers.Scope) error {
+	inTheWay := f.InTheWay(c.session, s, n.contents.Size)
+	if f.IsMapper(c.session) {
+		inTheWay = slices.DeleteFunc(inTheWay, func(l *writers.Lease) bool { return l.Stalled })
+	}
+	return c.recall(f, n, inTheWay)
+}
+
+func (c *call) recall(f *writers.File, n *inode, inTheWay []*writers.Lease) error {
 	if f.Alone(c.session) {
 		return nil
 	}
-	inTheWay := f.InTheWay(c.session, s, n.contents.Size)
 	holders := make([]wire.RangeHolder, len(inTheWay))
 	for i, l := range inTheWay {
 		holders[i] = wire.RangeHolder{Session: l.Session, Lease: l.ID}
 	}
-	if c.env.Callbacks != nil && !c.env.Callbacks.AdmitWrite(n.ino, holders) {
+	if c.env.Callbacks != nil && !c.env.Callbacks.AdmitWrite(n.ino, holders, f.IsMapper(c.session)) {
 		return wire.Recalling
 	}
 	for _, l := range inTheWay {
@@ -61,7 +76,7 @@ func (c *call) seemsAlone(f *writers.File) bool {
 }
 
 func (c *call) beginLease(f *writers.File, id uint64, whole bool) {
-	if l := f.Begin(id, c.session); whole {
+	if l := f.Begin(id, c.session, false); whole {
 		f.Grant(l, writers.Whole(), nil, 0)
 	}
 }
@@ -79,17 +94,22 @@ func (c *call) takeRanges(op *wire.TakeRanges) (result, error) {
 	f := writers.Load(c.r, n.ino)
 	needed := writers.Scope{Ranges: ranges.New(ranges.Of(op.Offset, op.Length)), Appends: op.Append}
 	ask, l := op.Lease, f.Find(op.Lease.Id)
-	if !ask.First && (l == nil || l.Lapsed || l.Session != c.session || !f.HasRoom(l)) {
+	if !ask.First && (l == nil || l.Lapsed || l.Session != c.session || !f.HasRoom(l) || f.Scope(l).Maps != ask.Maps) {
 		return result{file: n, show: showAttr}, nil // the reply shows that it has not grown
 	}
-	if ask.Whole && c.seemsAlone(f) {
+	switch {
+	case ask.Maps && !ask.First:
+		return result{file: n, show: showAttr}, nil // it has all that it can have
+	case ask.Maps:
+		needed = writers.Mapping()
+	case ask.Whole && c.seemsAlone(f):
 		needed = writers.Whole()
 	}
 	if err := c.makeWay(f, n, needed); err != nil {
 		return result{}, err
 	}
 	if ask.First {
-		l = f.Begin(ask.Id, c.session)
+		l = f.Begin(ask.Id, c.session, ask.Maps)
 	}
 	f.Grant(l, needed, ranges.FromBounds(ask.Ahead), n.contents.Size)
 	return result{file: n, show: showAttr}, f.Store(c.tx)
@@ -108,6 +128,7 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 		return c.applySave(n, op, writable, privileged)
 	}
 	f, does, size := writers.Load(c.r, n.ino), writers.ScopeOf(op.Edits), n.contents.Size
+	does.Maps = op.Lease.GetMaps()
 	var err error
 	switch ask := op.Lease; {
 	case ask == nil && op.Change != nil && undoneBySave(op.Change):
@@ -116,11 +137,13 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 		err = c.makeWay(f, n, does)
 	case ask.First:
 		whole := ask.Whole && c.seemsAlone(f)
-		if err = c.makeWay(f, n, does); err == nil { // the edits are done with, so the lease need not cover them
+		if err = c.makeWayForResize(f, n, does); err == nil { // the edits are done with, so the lease need not cover them
 			c.beginLease(f, ask.Id, whole)
 		}
 	case f.Find(ask.Id) == nil || !f.Scope(f.Find(ask.Id)).Covers(does):
 		err = wire.Overwritten
+	case ask.Maps && f.Find(ask.Id).Lapsed: // programs have gone on storing, perhaps after others' writes
+		err = c.makeWay(f, n, does)
 	}
 	mtime := n.mtime
 	if err == nil {
@@ -138,7 +161,7 @@ func (c *call) saveInOrder(n *inode, op *wire.Save, writable, privileged bool) e
 	}
 	if len(op.Edits) > 0 {
 		f.Remove(func(l *writers.Lease) bool { return l.Lapsed && !c.sessionExists(l.Session) })
-		f.Changed(does, size, n.contents.Size, op.Lease.GetId())
+		f.Changed(does, size, n.contents.Size, c.session, op.Lease.GetId())
 	}
 	return f.Store(c.tx)
 }
@@ -155,7 +178,16 @@ func (c *call) endRangeLeases(op *wire.EndRangeLeases) error {
 	}
 	for _, name := range op.GetLeases() {
 		f := writers.Load(c.r, name.GetIno())
-		c.endLease(f, name.GetIno(), name.GetId())
+		switch l := f.Find(name.GetId()); {
+		case l != nil && name.Lapse:
+			f.Lapse(l)
+			c.endedLeases = append(c.endedLeases, name)
+		case l != nil && name.Stall:
+			f.Stall(l)
+			c.endedLeases = append(c.endedLeases, name) // whoever still has to wait recalls it again
+		default:
+			c.endLease(f, name.GetIno(), name.GetId())
+		}
 		if err := f.Store(c.tx); err != nil {
 			return err
 		}

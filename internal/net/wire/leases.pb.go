@@ -371,12 +371,15 @@ func (x *CallbackReply) GetRefused() []uint64 {
 
 // RangeLease is a change's word about the lease under which a mount buffers a file's bytes.
 type RangeLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`             // chosen by the client, at random
-	First         bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`        // the lease begins, in place of any that the session has on the file
-	Whole         bool                   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`        // it is to have the whole file, if nobody else seems to be writing
-	Ahead         []uint64               `protobuf:"varint,4,rep,packed,name=ahead,proto3" json:"ahead,omitempty"` // the bounds of ranges that it is to have as far as they are free
-	Last          bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // for a Save: the lease ends
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`             // chosen by the client, at random
+	First bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`        // the lease begins, in place of any that the session has on the file
+	Whole bool                   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`        // it is to have the whole file, if nobody else seems to be writing
+	Ahead []uint64               `protobuf:"varint,4,rep,packed,name=ahead,proto3" json:"ahead,omitempty"` // the bounds of ranges that it is to have as far as they are free
+	Last  bool                   `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`          // for a Save: the lease ends
+	// It is a mapping lease, which covers the stores through mappings anywhere in the file.
+	// Any number of sessions can have one, each beside its lease for written bytes.
+	Maps          bool `protobuf:"varint,6,opt,name=maps,proto3" json:"maps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,10 +449,20 @@ func (x *RangeLease) GetLast() bool {
 	return false
 }
 
+func (x *RangeLease) GetMaps() bool {
+	if x != nil {
+		return x.Maps
+	}
+	return false
+}
+
 type RangeLeaseName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ino   uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Id    uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// For EndRangeLeases: it does not end, as its holder cannot save until a change of its own is made.
+	Stall         bool `protobuf:"varint,3,opt,name=stall,proto3" json:"stall,omitempty"` // other mappers' truncations may pass it
+	Lapse         bool `protobuf:"varint,4,opt,name=lapse,proto3" json:"lapse,omitempty"` // any change may
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +509,20 @@ func (x *RangeLeaseName) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *RangeLeaseName) GetStall() bool {
+	if x != nil {
+		return x.Stall
+	}
+	return false
+}
+
+func (x *RangeLeaseName) GetLapse() bool {
+	if x != nil {
+		return x.Lapse
+	}
+	return false
 }
 
 // LeasedRanges is all that a range lease allows.
@@ -581,17 +608,20 @@ const file_leases_proto_rawDesc = "" +
 	"\x0frecalled_ranges\x18\a \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x0erecalledRanges\"9\n" +
 	"\rCallbackReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\x06R\arefused\"r\n" +
+	"\arefused\x18\x02 \x03(\x06R\arefused\"\x86\x01\n" +
 	"\n" +
 	"RangeLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x14\n" +
 	"\x05ahead\x18\x04 \x03(\x04R\x05ahead\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"2\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
+	"\x04maps\x18\x06 \x01(\bR\x04maps\"^\n" +
 	"\x0eRangeLeaseName\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"@\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05stall\x18\x03 \x01(\bR\x05stall\x12\x14\n" +
+	"\x05lapse\x18\x04 \x01(\bR\x05lapse\"@\n" +
 	"\fLeasedRanges\x12\x16\n" +
 	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\x12\x18\n" +
 	"\aappends\x18\x02 \x01(\bR\aappendsB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"

@@ -163,6 +163,7 @@ func (m *RangeLease) CloneVT() *RangeLease {
 	r.First = m.First
 	r.Whole = m.Whole
 	r.Last = m.Last
+	r.Maps = m.Maps
 	if rhs := m.Ahead; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -186,6 +187,8 @@ func (m *RangeLeaseName) CloneVT() *RangeLeaseName {
 	r := new(RangeLeaseName)
 	r.Ino = m.Ino
 	r.Id = m.Id
+	r.Stall = m.Stall
+	r.Lapse = m.Lapse
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -452,6 +455,9 @@ func (this *RangeLease) EqualVT(that *RangeLease) bool {
 	if this.Last != that.Last {
 		return false
 	}
+	if this.Maps != that.Maps {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -472,6 +478,12 @@ func (this *RangeLeaseName) EqualVT(that *RangeLeaseName) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if this.Stall != that.Stall {
+		return false
+	}
+	if this.Lapse != that.Lapse {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -865,6 +877,16 @@ func (m *RangeLease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Maps {
+		i--
+		if m.Maps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Last {
 		i--
 		if m.Last {
@@ -953,6 +975,26 @@ func (m *RangeLeaseName) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lapse {
+		i--
+		if m.Lapse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Stall {
+		i--
+		if m.Stall {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Id != 0 {
 		i -= 8
@@ -1177,6 +1219,9 @@ func (m *RangeLease) SizeVT() (n int) {
 	if m.Last {
 		n += 2
 	}
+	if m.Maps {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1192,6 +1237,12 @@ func (m *RangeLeaseName) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 9
+	}
+	if m.Stall {
+		n += 2
+	}
+	if m.Lapse {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2231,6 +2282,26 @@ func (m *RangeLease) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Last = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Maps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Maps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2311,6 +2382,46 @@ func (m *RangeLeaseName) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stall", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stall = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lapse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lapse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

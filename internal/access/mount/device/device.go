@@ -30,6 +30,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
+
 	"github.com/twinfs/twinfs/internal/base/wait"
 )
 
@@ -260,14 +262,18 @@ func (d *Device) watch() {
 	}
 }
 
-// DropPages has the kernel forget a node's attributes and cached pages. It waits for
-// pages that are being read.
-func (d *Device) DropPages(node uint64) {
+// DropPages has the kernel forget a node's attributes, and its cached pages in a range. It
+// waits for those that are being read.
+func (d *Device) DropPages(node uint64, r ranges.Range) {
 	const invalidateInode, size = 2, 40
 	var message [size]byte
 	native.PutUint32(message[0:], size)
 	native.PutUint32(message[4:], invalidateInode)
 	native.PutUint64(message[16:], node)
+	native.PutUint64(message[24:], r.From)
+	if r.To < ranges.End { // no length is to the end
+		native.PutUint64(message[32:], r.To-r.From)
+	}
 	d.send(message[:])
 }
 

@@ -6,6 +6,9 @@
 // a recall. One that has lapsed is in nobody's way. It is kept only to say what its holder
 // may still save, which is whatever nobody has changed since.
 //
+// A mapping lease is for stores through mappings, which can be anywhere in the file. It
+// conflicts with others' writes, but not with their appends or mapping leases.
+//
 // Invariants:
 //   - No two live leases conflict.
 //   - A lease that has lapsed never grows, and is never live again.
@@ -42,10 +45,14 @@ const (
 type Scope struct {
 	Ranges  ranges.Set
 	Appends bool
+	Maps    bool // the ranges are stored to through mappings
 }
 
 // Whole is the scope of a file's only writer.
-func Whole() Scope { return Scope{ranges.Set{ranges.All}, true} }
+func Whole() Scope { return Scope{Ranges: ranges.Set{ranges.All}, Appends: true} }
+
+// Mapping is the scope of a mapping lease.
+func Mapping() Scope { return Scope{Ranges: ranges.Set{ranges.All}, Maps: true} }
 
 // ScopeOf returns what some edits do. Making a file longer counts as writing its last byte.
 func ScopeOf(edits []*wire.Edit) Scope {
@@ -70,12 +77,18 @@ func ScopeOf(edits []*wire.Edit) Scope {
 // conflicts reports whether the order of two scopes' work matters, in a file of the given
 // size. That of appends is left to their saves.
 func (s Scope) conflicts(other Scope, size uint64) bool {
+	switch {
+	case s.Maps:
+		return !other.Maps && len(other.Ranges) > 0
+	case other.Maps:
+		return len(s.Ranges) > 0
+	}
 	return s.Ranges.Overlaps(other.Ranges) || s.Appends && other.Ranges.Limit() > size || other.Appends && s.Ranges.Limit() > size
 }
 
 // Covers reports whether the scope includes another.
 func (s Scope) Covers(other Scope) bool {
-	return (s.Appends || !other.Appends) && len(other.Ranges.Without(s.Ranges)) == 0
+	return s.Maps == other.Maps && (s.Appends || !other.Appends) && len(other.Ranges.Without(s.Ranges)) == 0
 }
 
 // A Lease is one client's right to buffer bytes for a file.
@@ -85,6 +98,8 @@ type Lease struct {
 	// KeepsTime says that the file's mtime has been set since the lease lapsed, and so
 	// after all that was written under it.
 	KeepsTime bool
+	// Stalled is for a live mapping lease that truncations may pass. It loses what they change.
+	Stalled bool
 
 	scope   Scope
 	hasKey  bool // its ranges are stored apart
@@ -111,6 +126,8 @@ const (
 	hasAll
 	hasKey
 	keepsTime
+	maps
+	isStalled
 	endOfFlags
 )
 
@@ -135,8 +152,9 @@ func Load(r kv.Reader, ino uint64) *File {
 			fields.Fail()
 		}
 		l := &Lease{ID: fields.Uint(), Session: fields.Uint(), Lapsed: flags&isLapsed != 0, hasKey: flags&hasKey != 0}
-		l.KeepsTime = flags&keepsTime != 0
-		if l.scope.Appends = flags&mayAppend != 0; flags&hasAll != 0 {
+		l.KeepsTime, l.Stalled = flags&keepsTime != 0, flags&isStalled != 0
+		l.scope.Appends, l.scope.Maps = flags&mayAppend != 0, flags&maps != 0
+		if flags&hasAll != 0 {
 			l.scope.Ranges = ranges.Set{ranges.All}
 		}
 		f.Leases = append(f.Leases, l)
@@ -161,9 +179,9 @@ func (f *File) Scope(l *Lease) Scope {
 	return l.scope
 }
 
-func (f *File) setScope(l *Lease, s Scope) {
-	if old := f.Scope(l); old.Appends != s.Appends || !slices.Equal(old.Ranges, s.Ranges) {
-		l.scope, l.changed, f.changed = s, true, true
+func (f *File) setScope(l *Lease, set ranges.Set, appends bool) {
+	if old := f.Scope(l); old.Appends != appends || !slices.Equal(old.Ranges, set) {
+		l.scope.Ranges, l.scope.Appends, l.changed, f.changed = set, appends, true, true
 	}
 }
 
@@ -183,7 +201,8 @@ func (f *File) Store(tx kv.Txn) error {
 		if l.changed {
 			f.storeRanges(tx, l, !all && len(l.scope.Ranges) > 0)
 		}
-		flags := flag(isLapsed, l.Lapsed) | flag(mayAppend, l.scope.Appends) | flag(hasAll, all) | flag(hasKey, l.hasKey) | flag(keepsTime, l.KeepsTime)
+		flags := flag(isLapsed, l.Lapsed) | flag(mayAppend, l.scope.Appends) | flag(hasAll, all) | flag(hasKey, l.hasKey)
+		flags |= flag(keepsTime, l.KeepsTime) | flag(maps, l.scope.Maps) | flag(isStalled, l.Stalled)
 		list = list.Uint(flags).Uint(l.ID).Uint(l.Session)
 	}
 	if len(f.Leases) > 0 {
@@ -233,15 +252,15 @@ func (f *File) Remove(ended func(*Lease) bool) {
 	})
 }
 
-// Begin adds a lease that allows nothing yet. A client has one lease on a file at a time,
+// Begin adds a lease that allows nothing yet. A client has one lease of each kind on a file,
 // so this ends any that its session had.
-func (f *File) Begin(id, session uint64) *Lease {
-	f.Remove(func(l *Lease) bool { return l.Session == session || l.ID == id })
+func (f *File) Begin(id, session uint64, maps bool) *Lease {
+	f.Remove(func(l *Lease) bool { return l.Session == session && l.scope.Maps == maps || l.ID == id })
 	if i := slices.IndexFunc(f.Leases, func(l *Lease) bool { return l.Lapsed }); i >= 0 && len(f.Leases) >= MaxLeases {
 		oldest := f.Leases[i]
 		f.Remove(func(l *Lease) bool { return l == oldest })
 	}
-	l := &Lease{ID: id, Session: session}
+	l := &Lease{ID: id, Session: session, scope: Scope{Maps: maps}}
 	f.Leases, f.changed = append(f.Leases, l), true
 	return l
 }
@@ -265,6 +284,14 @@ func (f *File) InTheWay(session uint64, s Scope, size uint64) []*Lease {
 
 // Lapse marks a lease whose holder has not answered.
 func (f *File) Lapse(l *Lease) { l.Lapsed, f.changed = true, true }
+
+// Stall marks a mapping lease whose holder cannot answer until its own truncation is made.
+func (f *File) Stall(l *Lease) { l.Stalled, f.changed = l.scope.Maps, true }
+
+// IsMapper reports whether a session has a live mapping lease.
+func (f *File) IsMapper(session uint64) bool {
+	return slices.ContainsFunc(f.Leases, func(l *Lease) bool { return l.Session == session && l.scope.Maps && !l.Lapsed })
+}
 
 // TimeSet notes that the file's mtime has been set, so that late saves leave it alone.
 func (f *File) TimeSet() {
@@ -296,24 +323,27 @@ func (f *File) Grant(l *Lease, s Scope, ahead ranges.Set, size uint64) {
 			ahead[i] = r
 		}
 	}
-	f.setScope(l, Scope{ranges.New(slices.Concat(had.Ranges, s.Ranges, ahead)...), had.Appends || s.Appends})
+	f.setScope(l, ranges.New(slices.Concat(had.Ranges, s.Ranges, ahead)...), had.Appends || s.Appends)
 }
 
-// Changed takes what a save has done from the leases that have lapsed, other than the one
+// Changed takes what a save has done from the leases that have lapsed or stalled, other than the one
 // that it was made under, so that their bytes cannot undo it. The file's size was before, and is now after.
-func (f *File) Changed(s Scope, before, after, under uint64) {
+// Stores have no order among themselves, and a kernel keeps them in order with its own mount's writes.
+func (f *File) Changed(s Scope, before, after, session, under uint64) {
 	changed := s.Ranges
 	if s.Appends {
 		changed = changed.Union(ranges.Set{{From: before, To: after}})
 	}
 	for _, l := range f.Leases {
-		if l.Lapsed && l.ID != under {
+		if ordered := !l.scope.Maps || !s.Maps && l.Session != session; ordered && (l.Lapsed || l.Stalled) && l.ID != under {
 			had := f.Scope(l)
 			left := had.Ranges.Without(changed)
-			f.setScope(l, Scope{left[:min(len(left), f.maxRanges())], had.Appends && s.Ranges.Limit() <= before})
+			f.setScope(l, left[:min(len(left), f.maxRanges())], had.Appends && s.Ranges.Limit() <= before)
 		}
 	}
-	f.Remove(func(l *Lease) bool { return l.Lapsed && l.ID != under && len(l.scope.Ranges) == 0 && !l.scope.Appends })
+	f.Remove(func(l *Lease) bool {
+		return l.Lapsed && l.ID != under && len(f.Scope(l).Ranges) == 0 && !l.scope.Appends
+	})
 }
 
 // Drop deletes all that is kept of a file.

@@ -19,6 +19,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/twinfs/twinfs/internal/base/ranges"
+
 	"github.com/twinfs/twinfs/internal/testing/gridsim/sched"
 )
 
@@ -83,12 +85,12 @@ func (k *Kernel) StepAside(uint64) {}
 // Drain has nothing to wait for, as the mount hears of each release at once.
 func (k *Kernel) Drain(_ context.Context, node uint64) bool { return k.inodes[node] != nil }
 
-// DropPages writes back a node's dirty pages, and forgets its pages and attributes.
-func (k *Kernel) DropPages(node uint64) {
+// DropPages writes back a node's dirty pages in a range, and forgets those pages and its attributes.
+func (k *Kernel) DropPages(node uint64, r ranges.Range) {
 	if n := k.inodes[node]; n != nil {
 		k.version++
 		n.attrUntil, n.version = time.Time{}, k.version
-		k.dropPages(n)
+		k.dropRange(n, r)
 	}
 }
 

@@ -24,9 +24,10 @@ type inode struct {
 	lock     sync.RWMutex // i_rwsem
 	children map[string]*dentry
 
-	paging sync.Mutex // held while pages are read, written back or dropped
-	pages  map[int64]*page
-	mapper *File // through which dirty pages are written
+	paging  sync.Mutex            // held while pages are used, written back or dropped
+	reading map[int64]*sync.Mutex // the locks of the pages that are being read
+	pages   map[int64]*page
+	mapper  *File // through which dirty pages are written
 }
 
 // A dentry is a cached name. Its inode is nil if the name is known to be free.

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
 )
 
 const pageSize = 4096
@@ -19,11 +22,23 @@ type page struct {
 // fault returns a page, which it reads if need be. The caller holds inode.paging.
 func (f *File) fault(t *Thread, index int64) (*page, error) {
 	n, k := f.inode, t.kernel
+	for n.reading[index] != nil {
+		n.awaitRead(index)
+	}
 	if p := n.pages[index]; p != nil {
 		return p, nil
 	}
-	p, asked := new(page), k.version
+	p, asked, lock := new(page), k.version, new(sync.Mutex)
+	if n.reading == nil {
+		n.reading = map[int64]*sync.Mutex{}
+	}
+	lock.Lock()
+	defer lock.Unlock()
+	n.reading[index] = lock
+	n.paging.Unlock()
 	read, err := f.read(t, p.data[:], index*pageSize, 0)
+	n.paging.Lock()
+	delete(n.reading, index)
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +47,16 @@ func (f *File) fault(t *Thread, index int64) (*page, error) {
 	}
 	n.pages[index] = p
 	return p, nil
+}
+
+// awaitRead waits for a page, if it is being read. The caller holds inode.paging, which is let go meanwhile.
+func (n *inode) awaitRead(index int64) {
+	if lock := n.reading[index]; lock != nil {
+		n.paging.Unlock()
+		lock.Lock()
+		defer lock.Unlock()
+		n.paging.Lock()
+	}
 }
 
 // eachPage visits the part of each page that lies under p and within the file.
@@ -113,13 +138,13 @@ func (k *Kernel) writeBack(n *inode) error {
 	}
 	n.paging.Lock()
 	defer n.paging.Unlock()
-	return k.writeDirty(n)
+	return k.writeDirty(n, ranges.All)
 }
 
-func (k *Kernel) writeDirty(n *inode) (err error) {
+func (k *Kernel) writeDirty(n *inode, r ranges.Range) (err error) {
 	for _, index := range slices.Sorted(maps.Keys(n.pages)) {
 		page, length := n.pages[index], min(pageSize, int64(n.attr.Size)-index*pageSize)
-		if page == nil || !page.dirty || length <= 0 || n.mapper == nil {
+		if page == nil || !page.dirty || length <= 0 || n.mapper == nil || !inRange(index, r) {
 			continue
 		}
 		page.dirty = false
@@ -129,9 +154,20 @@ func (k *Kernel) writeDirty(n *inode) (err error) {
 	return err
 }
 
-func (k *Kernel) dropPages(n *inode) {
+func inRange(index int64, r ranges.Range) bool {
+	return uint64(index+1)*pageSize > r.From && uint64(index)*pageSize < r.To
+}
+
+func (k *Kernel) dropPages(n *inode) { k.dropRange(n, ranges.All) }
+
+func (k *Kernel) dropRange(n *inode, r ranges.Range) {
 	n.paging.Lock()
 	defer n.paging.Unlock()
-	_ = k.writeDirty(n) // the mount remembers a failure until the next save
-	clear(n.pages)
+	for _, index := range slices.Sorted(maps.Keys(n.reading)) {
+		if inRange(index, r) {
+			n.awaitRead(index)
+		}
+	}
+	_ = k.writeDirty(n, r) // the mount remembers a failure until the next save
+	maps.DeleteFunc(n.pages, func(index int64, _ *page) bool { return inRange(index, r) })
 }

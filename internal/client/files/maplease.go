@@ -1,0 +1,310 @@
+package files
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The kernel does not tell of a store through a mapping, but it must read the page first. So
+// it is given pages only under a mapping lease. Another client's write has that recalled, and
+// the pages are then taken back and saved. See journal/mapping-leases.md.
+
+const (
+	// maxGiven bounds the ranges that a lease remembers. Beyond it they become one.
+	maxGiven = 256
+	// firstUse is how long a recall leaves a new lease's first page with the kernel. Otherwise a
+	// busy writer could have it taken back each time before the program had touched it.
+	firstUse = 2 * time.Millisecond
+	// These are how long a recall may get nowhere while this client's truncation, or its write, waits.
+	stallAfter = 100 * time.Millisecond
+	lapseAfter = time.Second
+	// askAgainAfter is how often a lease that was refused is thought of again.
+	askAgainAfter = time.Second
+)
+
+// mapLeases has the one mapping lease that Pages have at a time, and the reads that wait for it.
+// Its lock comes after Pages.mu, and is not held while waiting.
+type mapLeases struct {
+	opener *Handle   // lends its right to write
+	waited wait.Bell // a read has begun to wait
+
+	mu      sync.Mutex
+	current *mapLease
+	waiting map[*ranges.Range]struct{}
+	watches map[*watch]struct{}
+	closed  bool
+}
+
+// A watch collects the parts of a range that are given to the kernel.
+type watch struct{ of, given ranges.Set }
+
+// A mapLease is guarded by mapLeases.mu.
+type mapLease struct {
+	*metaclient.RangeLease
+	begun chan struct{} // closed once the read that asked for it has its answer
+	over  chan struct{} // closed once its pages have been dropped and saved
+
+	asking chan struct{} // nil unless the primary is being asked; closed when it has answered
+	term   metaclient.Term
+	given  ranges.Set // includes every page that the kernel has
+	// refused says that the primary did not grant it, as when the grid is read-only. Pages are
+	// given all the same, since programs may only be reading, but their stores cannot be saved.
+	refused bool
+	retired bool // no more pages are given under it
+}
+
+func (m *mapLeases) get() *mapLease {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.current
+}
+
+func (m *mapLeases) close() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.closed = true
+	if l := m.current; l != nil && !l.retired {
+		l.retired = true
+		l.End()
+		close(l.over)
+	}
+}
+
+// name is how a change names the lease, which may be nil.
+func (l *mapLease) name() *wire.RangeLease {
+	if l == nil {
+		return nil
+	}
+	return &wire.RangeLease{Id: l.ID(), Maps: true}
+}
+
+// Watch is for a write through the page cache. The kernel puts the bytes in its pages before it
+// sends them, and a recall may drop those while the write waits. The function ends the watch,
+// and returns what has been read again meanwhile, and so may lack the bytes.
+func (p *Pages) Watch(written ranges.Range) (end func() ranges.Set) {
+	m, w := &p.leases, &watch{of: ranges.New(written)}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watches[w] = struct{}{}
+	return func() ranges.Set {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.watches, w)
+		return w.of.Without(w.of.Without(w.given))
+	}
+}
+
+func (m *mapLeases) noteRead(r ranges.Range) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for w := range m.watches {
+		if w.of.Overlaps(ranges.Set{r}) {
+			w.given = w.given.Union(ranges.Set{r})
+		}
+	}
+}
+
+func (l *mapLease) give(r ranges.Range) {
+	if l.given = l.given.Union(ranges.Set{r}); len(l.given) > maxGiven {
+		l.given = ranges.Set{{From: l.given[0].From, To: l.given.Limit()}}
+	}
+}
+
+// admit returns once some pages may be given to the kernel, which has them locked meanwhile.
+func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
+	m := &p.leases
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	defer delete(m.waiting, &pages)
+	for !m.closed {
+		var next <-chan struct{}
+		switch l := m.current; {
+		case l == nil:
+			m.current = p.newLease()
+			next = p.ask(m.current)
+		case l.retired:
+			next = l.over
+		case l.asking != nil:
+			next = l.asking
+		case l.refused || l.Holds(l.term):
+			l.give(pages)
+			return nil
+		case l.Recalled():
+			next = l.over
+		default:
+			next = p.ask(l)
+		}
+		l, first := m.current, !isClosed(m.current.begun)
+		m.waiting[&pages] = struct{}{}
+		m.waited.Ring()
+		if first {
+			// A recall may overtake the grant, and must not keep the reads that began the lease
+			// waiting. So they count as served, and the drop waits for them.
+			delete(m.waiting, &pages)
+			l.give(pages)
+			next = l.begun
+		}
+		m.mu.Unlock()
+		err := await(ctx, next)
+		m.mu.Lock()
+		if err != nil || first {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Pages) newLease() *mapLease {
+	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{})}
+	l.RangeLease = p.engine.router.NewRangeLease(p.leases.opener.view.ino, true, func() {
+		p.engine.spawn(func() { p.retire(l) })
+	})
+	return l
+}
+
+// ask has the primary begin a lease, or show that it is still live. The caller holds mapLeases.mu.
+func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
+	m, first := &p.leases, !isClosed(l.begun)
+	l.asking = make(chan struct{})
+	p.engine.spawn(func() {
+		term, live, err := m.opener.takeMapLease(p.engine.ctx, l, first)
+		m.mu.Lock()
+		l.term, l.refused = term, err != nil
+		if first {
+			close(l.begun)
+		}
+		if err == nil && !live {
+			p.retireLocked(l)
+		}
+		close(l.asking)
+		l.asking = nil
+		m.mu.Unlock()
+		if err != nil {
+			p.retireOnceWritable(l)
+		}
+	})
+	return l.asking
+}
+
+// takeMapLease also brings the view up to the writes that a new lease has had saved. A store of
+// the value that an older page shows would go unnoticed.
+func (h *Handle) takeMapLease(ctx context.Context, l *mapLease, first bool) (term metaclient.Term, live bool, err error) {
+	router := h.view.engine.router
+	if err := router.Writable(); err != nil {
+		return term, false, err
+	}
+	if err := h.view.commitCreation(ctx); err != nil {
+		return term, false, err
+	}
+	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: l.name()}
+	take.Lease.First, term = first, router.BeginTerm()
+	reply, err := router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TakeRanges{TakeRanges: take}})
+	if err == nil && first && reply.Attr.GetGeneration() > h.Attr().Generation {
+		err = h.Refresh(ctx)
+	}
+	return term, reply.GetLeased() != nil, err
+}
+
+// retireOnceWritable takes back the pages of a lease that was refused, when another may be granted.
+func (p *Pages) retireOnceWritable(l *mapLease) {
+	for wait.Sleep(p.engine.ctx, askAgainAfter) && !isClosed(l.over) {
+		if p.engine.router.Writable() == nil {
+			p.retire(l)
+			return
+		}
+	}
+}
+
+// retire starts to end a lease, if there is one.
+func (p *Pages) retire(l *mapLease) {
+	p.leases.mu.Lock()
+	defer p.leases.mu.Unlock()
+	p.retireLocked(l)
+}
+
+func (p *Pages) retireLocked(l *mapLease) {
+	if l == nil || l.retired {
+		return
+	}
+	l.retired = true
+	p.engine.spawn(func() { p.giveWayIfStuck(l) })
+	p.engine.spawn(func() {
+		ctx, m := p.engine.ctx, &p.leases
+		if !isClosed(l.begun) && await(ctx, l.begun) == nil {
+			wait.Sleep(ctx, firstUse)
+		}
+		p.takeBack(ctx, l)
+		_ = p.Save(ctx) // the file's writers hear of a failure
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		l.End()
+		m.current = nil
+		close(l.over)
+	})
+}
+
+// takeBack has the kernel write back and forget the pages that it was given under a lease.
+//
+// It leaves out those that are being read again. They hold nothing, and are locked until the
+// next lease begins. If the kernel meets one that was not yet known of, that attempt is left
+// to finish by itself, and another starts.
+func (p *Pages) takeBack(ctx context.Context, l *mapLease) {
+	for m := &p.leases; ; {
+		m.mu.Lock()
+		locked := make([]ranges.Range, 0, len(m.waiting))
+		for r := range m.waiting {
+			locked = append(locked, *r)
+		}
+		given := l.given.Without(ranges.New(locked...))
+		m.mu.Unlock()
+
+		dropped := make(chan struct{})
+		p.engine.spawn(func() {
+			defer close(dropped)
+			for _, r := range given {
+				p.dropPages(r)
+			}
+		})
+		select {
+		case <-m.waited:
+		case <-dropped:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// giveWayIfStuck breaks a cycle between two mappers, each of which has a call that waits for the
+// other's recall. The kernel writes no page back while it truncates, and it keeps a page that it
+// lacks locked while it writes part of that through the cache.
+func (p *Pages) giveWayIfStuck(l *mapLease) {
+	var stuck time.Duration
+	for stalled := false; ; {
+		before := p.writtenBack.Load()
+		select {
+		case <-l.over:
+			return
+		case <-p.engine.ctx.Done():
+			return
+		case <-time.After(stallAfter / 2):
+		}
+		write, resize := p.leases.opener.view.waitingCall()
+		switch stuck += stallAfter / 2; {
+		case !write && !resize, p.writtenBack.Load() != before, p.merging.Load(), !l.Recalled():
+			stuck = 0
+		case resize && !stalled && stuck >= stallAfter:
+			l.Stall()
+			stalled, stuck = true, 0
+		case !resize && stuck >= lapseAfter:
+			l.Lapse()
+			return
+		}
+	}
+}

@@ -302,18 +302,21 @@ func (c *checker) expect(d *adapter.Client, path, why string, possible ...versio
 	return a, true
 }
 
-// readBack requires all that was confirmed from one site, flagged or not.
+// readBack requires all that was confirmed from one site, flagged or not. The clients that
+// bore the load may answer from their caches, so each file is also read by one that has none yet.
 func (c *checker) readBack(site string) {
 	clients := slices.DeleteFunc(slices.Clone(c.clients), func(d *adapter.Client) bool { return d.Site != site })
+	fresh := adapter.Library(c.t.Context(), site+"-fresh", site, c.Client(site), "/")
 	c.enter(&period{name: "reading back at " + site, flagging: true})
 	paths := make(chan string)
 	var readers sync.WaitGroup
 	for range 32 {
 		readers.Go(func() {
 			for path := range paths {
-				d := pick(clients)
-				if a, ok := c.look(d, path); ok && !slices.ContainsFunc(c.facts[path], a.is) {
-					c.violation("LOST: %s read %s as %v, not %v", d.Name, path, a, c.facts[path])
+				for _, d := range []*adapter.Client{pick(clients), fresh} {
+					if a, ok := c.look(d, path); ok && !slices.ContainsFunc(c.facts[path], a.is) {
+						c.violation("LOST: %s read %s as %v, not %v", d.Name, path, a, c.facts[path])
+					}
 				}
 			}
 		})

@@ -134,9 +134,11 @@ func TestAWriterThatCannotAnswer(t *testing.T) {
 			if err := overwritten.Close(); !errors.Is(err, syscall.EIO) {
 				t.Errorf("closing over a later write gave %v", err)
 			}
-			g.reads(g.north+"/overwritten", "...NN...")
-			g.reads(g.north+"/spared", "LsssNN..")
-			g.reads(g.north+"/clean", "sssNs...")
+			for _, dir := range []string{g.north, g.south} {
+				g.reads(dir+"/overwritten", "...NN...")
+				g.reads(dir+"/spared", "LsssNN..")
+				g.reads(dir+"/clean", "sssNs...")
+			}
 		})
 	}
 }
@@ -152,7 +154,7 @@ func TestADeadWritersFileCanBeWritten(t *testing.T) {
 func TestBufferedBytesKeepTheirPlaceUnderANewPrimary(t *testing.T) {
 	g := startAlone(t)
 	w := g.buffering("/f")
-	g.Kill("northgate-meta1")
+	g.Kill(g.Status().Primary)
 	g.patch(g.north+"/f", "NN", 3)
 	w.writes("s", 4)
 	w.closes()
@@ -186,7 +188,7 @@ func TestManyWritersThroughAFailover(t *testing.T) {
 	want, random := bytes.Repeat([]byte("."), size), rand.New(rand.NewPCG(1, 1))
 	for turn := range 60 {
 		if turn == 15 {
-			g.Kill("northgate-meta1")
+			g.Kill(g.Status().Primary)
 		}
 		text, at := strings.Repeat(fmt.Sprintf("%c", 'A'+turn), 1+random.IntN(20)), random.IntN(size-20)
 		inTurn[random.IntN(len(inTurn))].writes(text, int64(at))

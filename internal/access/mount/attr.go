@@ -63,6 +63,9 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	reply, err := c.getAttr(n, false)
 	if err == nil {
+		err = fs.engine.AwaitSave(c, reply.Attr)
+	}
+	if err == nil {
 		err = c.followStat(n, reply.Attr)
 	}
 	if err == nil { // last, as a resize may have begun meanwhile; the kernel then keeps the newer size

@@ -16,6 +16,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	dir := fs.nodes.get(in.NodeId)
 	toLink := c.linkBehind(dir, name)
 	attr, stale, err := c.lookup(dir, name)
+	if err == nil {
+		err = fs.engine.AwaitSave(c, attr)
+	}
 	if err != nil {
 		return fs.dirStatus(err)
 	}

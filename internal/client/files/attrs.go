@@ -1,8 +1,28 @@
 package files
 
 import (
+	"context"
+
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
+
+// AwaitSave comes before Overlay, for attributes that must be shown exactly. If they may include
+// a save of this client's that is unanswered, they may also include a later truncation by
+// another. Only the answer can tell, so it waits for that.
+func (e *Engine) AwaitSave(ctx context.Context, a *wire.Attr) error {
+	v := e.find(a.GetIno())
+	if v == nil {
+		return nil
+	}
+	v.mu.Lock()
+	d := v.saving
+	unsure := d != nil && d.sent && !d.truncates() && a.Generation > v.base.generation()
+	v.mu.Unlock()
+	if !unsure {
+		return nil
+	}
+	return await(ctx, d.done)
+}
 
 // Overlay returns a server's attributes as this client must show them: with its
 // unsaved work, and no older than its view. If they are newer than the view, the

@@ -218,10 +218,16 @@ type Debt struct {
 	*Blob
 	Place uint64
 	Bytes []byte // if it is inline
+	// Comparing says that a copy is in doubt only until a running store's inventory is compared.
+	Comparing bool
 }
 
 func (f *file) debt(b *Blob) Debt {
 	debt := Debt{Blob: f.asKnown(b), Place: b.place}
+	debt.Comparing = debt.Blob != b && slices.ContainsFunc(b.Copies, func(c Copy) bool {
+		s := f.store(c.Store)
+		return s != nil && s.State == Up && s.doubts(c.Serial)
+	})
 	if b.Inline != 0 {
 		debt.Bytes = f.inlineBytes(b)
 	}

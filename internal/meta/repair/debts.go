@@ -115,7 +115,8 @@ func (r *Repairer) takeDebts(ctx context.Context, sc *scene, q *debtor, span cat
 	var bytes uint64
 	err = r.primary.View(ctx, func(rd kv.Reader) error {
 		return catalog.EachDebt(rd, q.need, span, func(d catalog.Debt) bool {
-			if r.payable(sc, d) {
+			// A blob that is only untidy can wait to learn whether it still has a copy.
+			if r.payable(sc, d) && !(q.need == catalog.Untidy && d.Comparing) {
 				batch, bytes = append(batch, d), bytes+d.Size
 			} else {
 				q.skip(d.Place)

@@ -96,6 +96,25 @@ func TestASiteThatReturnsGetsOnlyWhatChanged(t *testing.T) {
 	})
 }
 
+// The blob has a copy to spare, from an append while the site was away, and so is in a queue.
+func TestACopyIsNotMadeAgainWhileItsRestartedStoreIsCompared(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "base", north1, south1)
+		g.power(false, south1, south2, south3)
+		g.setSites(northOnly)
+		time.Sleep(aMoment)
+		g.must(g.repairer.Urge(g.Context(), file))
+		g.locked(func() { g.copied, g.listing, g.disks[south1].life = nil, 3*aMoment, 0 })
+		g.power(true, south1, south2, south3)
+		time.Sleep(aMoment)
+		g.setSites(wire.BothSites)
+		time.Sleep(aWhile)
+		if len(g.copiesMade()) > 0 || g.debts().UntidyBlobs > 0 {
+			g.Errorf("copied %v", g.copiesMade())
+		}
+	})
+}
+
 func TestTheMostEndangeredGoFirstAndABadFileHoldsUpNothing(t *testing.T) {
 	withRig(t, func(g *rig) {
 		const many = 8000

@@ -58,6 +58,7 @@ type rig struct {
 	settling   time.Duration // how long the others take
 	copying    time.Duration // how long an order to replicate takes
 	verifying  time.Duration // and one to verify
+	listing    time.Duration // how long a store takes to list its copies
 	committing time.Duration // and a transaction
 	views      int
 	listed     int      // copies, by all stores
@@ -237,6 +238,8 @@ func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
 		return roundTrip + g.verifying
 	case len(cmd.Replicate) > 0:
 		return roundTrip + g.copying
+	case cmd.List != nil:
+		return roundTrip + g.listing
 	case len(cmd.Put) == 0:
 		return roundTrip
 	case g.mislays > 0:

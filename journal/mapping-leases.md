@@ -28,6 +28,9 @@ mapping leases. It is asked for at the first page that is read while the file is
 A stress test also found that a recall can drop a page under a write through the cache, which is then read again without the write's
 bytes. Its next write-back undid them. Such a page is now dropped again before the write returns.
 
+**Measured,** on a very busy machine at 9 ms, in two runs that alternated with the commit before. Four mounts fill a quarter each of a 16 MiB
+`numpy.memmap`, and flush: 163 and 146 ms before, 162 and 153 ms after. An SQLite insert, from two mounts in turn: 191 and 195 ms before, 208 and 195 ms after.
+
 **Left.** A mount that reads through the page cache cannot tell a read from a mapping's, so both take the lease. An `open` elsewhere does not
 recall it: opens are answered by the near site, with no word to the primary. So stores that follow the last `close` are still saved only just
 after `munmap`.

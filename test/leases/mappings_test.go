@@ -67,6 +67,7 @@ func TestAMapperThatCannotAnswer(t *testing.T) {
 // Two mounts take turns to store and to write the same bytes. Meanwhile threads on both keep
 // faulting pages in, and set the size, so that recalls meet locked pages and each other.
 func TestStoresAndWritesKeepTheirOrderAmongBusyMappers(t *testing.T) {
+	gridtest.Long(t)
 	const page, pages, threads, turns = 4096, 256, 4, 40
 	g := startAlone(t)
 	for kind, flags := range map[string][]string{"direct": nil, "page-cache": {"--page-cache"}} {

@@ -146,7 +146,9 @@ func (r *Repairer) payable(sc *scene, d catalog.Debt) bool {
 	if d.Inline != 0 {
 		return d.Inline&^sc.sites == 0
 	}
-	return !r.hopeless.has(d.BlobName) && slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.readable(c.Store) })
+	// A blob is hopeless because of the copies that were tried. One that has been taken back since was not.
+	hopeless := r.hopeless.has(d.BlobName)
+	return slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.readable(c.Store) && (c.Unproven || !hopeless) })
 }
 
 func (r *Repairer) payBatch(ctx context.Context, q *debtor, batch []catalog.Debt) {

@@ -220,8 +220,8 @@ func (s *survey) voter(n config.Node) Node {
 		node.State = LeftOut
 	case s.best.Serving && (seen.GetRecovering() || isMeta && !node.InSync),
 		s.best.Serving && hearer.Server == n.Name && !voterIn(hearer, n.Name).GetWhole(),
-		// One that is listed gets its lease only once the primary has seen that its disk is not old.
-		s.best.Serving && hearer.Server == n.Name && !hearer.ReadLease,
+		// One that has restarted may still be listed, with a disk that is old or empty.
+		s.best.Serving && isMeta && !voterIn(hearer, n.Name).GetVouched(),
 		voterIn(hearer, n.Name).GetRecovering():
 		node.State = CatchingUp
 	}

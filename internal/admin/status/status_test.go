@@ -69,7 +69,6 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 	}
 	status := &wire.Status{
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
-		ReadLease: s.primary != "" && server != s.primary && s.hears(server, s.primary),
 		Sites:     uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
 	if s.empty {

@@ -79,7 +79,7 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 	var trace bytes.Buffer
 	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, io.MultiWriter(&trace, live), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// One processor is a must. The rest only makes a seed cheaper.
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=400", "GOMEMLIMIT=1GiB", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1", "TZ=UTC", "GOCOVERDIR=" + o.cover}
+	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=1GiB", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1", "TZ=UTC", "GOCOVERDIR=" + o.cover}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	result, err := cmd.Output()
 	if out.trace = trace.Bytes(); cmd.ProcessState != nil {

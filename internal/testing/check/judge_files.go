@@ -214,6 +214,7 @@ func (j *judge) linearizable(calls []*Call, promise Promise) {
 		removed = removed || c.Op == Remove
 	}
 	var operations []porcupine.Operation
+	lastChange := &Call{}
 	for _, c := range calls {
 		end := c.End + j.skew
 		switch {
@@ -222,8 +223,13 @@ func (j *judge) linearizable(calls []*Call, promise Promise) {
 			continue
 		case c.Op == Save && !seen[c.Value] && !removed:
 			continue // it explains nothing, and would double the search
+		case c.Op == Chmod && !lastChange.answered() && lastChange.Value == c.Value:
+			continue // its keeper has tried again, and the first try explains as much
 		default:
 			end = j.supersededBy(c, calls)
+		}
+		if c.Op.changes() {
+			lastChange = c
 		}
 		operations = append(operations, porcupine.Operation{Input: c, Call: c.Start, Return: end})
 	}

@@ -34,6 +34,10 @@ type Grid struct {
 	// Clients are those of the workload. Faults may pause or kill the mounts and gateways
 	// among them that are processes of the Cluster.
 	Clients []*adapter.Client
+	// Settle is how long after a fault's end the grid may still act on it, and so how long
+	// Mend waits before it believes the status. In virtual time, a status can be asked for so
+	// soon that a site which is about to be dropped is still up.
+	Settle time.Duration
 }
 
 // An Injector breaks a grid. After its first error it does nothing more, so a fault reads
@@ -43,6 +47,7 @@ type Injector struct {
 	grid     *config.Grid
 	cluster  Cluster
 	router   status.Router
+	settle   time.Duration
 	clients  []*adapter.Client
 	killable []*adapter.Client
 	workload Workload
@@ -68,7 +73,7 @@ func NewInjector(ctx context.Context, g Grid, w Workload, seed uint64, out io.Wr
 		return nil, err
 	}
 	n := &Injector{
-		ctx: ctx, grid: g.Config, cluster: g.Cluster, router: g.Router, clients: g.Clients, workload: w, out: out,
+		ctx: ctx, grid: g.Config, cluster: g.Cluster, router: g.Router, settle: g.Settle, clients: g.Clients, workload: w, out: out,
 		random: rand.New(rand.NewPCG(seed, 0)), damage: rand.New(rand.NewPCG(seed, 1)), link: state.Link,
 	}
 	for _, c := range g.Clients {
@@ -355,6 +360,7 @@ func (n *Injector) Mend() {
 		return n.undo(n.ctx)
 	})
 	n.restartClients(n.killable)
+	n.sleep(n.settle)
 	n.AwaitHealth()
 }
 

@@ -25,6 +25,8 @@ type Simulator interface {
 	ResetConnections(targets ...string) error
 	// RestoreBackup is Rollback to any earlier moment of the run.
 	RestoreBackup(target string) error
+	// RemoveFolder kills a node, and deletes one folder from its disk.
+	RemoveFolder(node, name string) error
 	// Replace gives a node's place to a new machine, as `twinfs node replace` does. It starts nothing.
 	Replace(node string) error
 }
@@ -36,6 +38,7 @@ var Simulated = []Fault{
 	{"disk-slows", aPause, diskSlows},
 	{"rolling-restart", aPause, rollingRestart},
 	{"store-stays-away", singleSite, storeStaysAway},
+	{"store-loses-index", singleSite, storeLosesIndex},
 	{"store-drained", aPause, storeDrained},
 	{"node-replaced", Allowance{SingleSite: true, OldDisks: true}, nodeReplaced},
 	{"long-outage", refusals, longOutage},
@@ -118,6 +121,16 @@ func storeStaysAway(n *Injector) {
 	n.Do(n.killOrPause(), n.anyStore())
 	n.wait(10*time.Second, 40*time.Second)
 	n.goesOn(status.TwoSite)
+}
+
+// storeLosesIndex is an operator's mistake, at times on a disk that has rot as well.
+func storeLosesIndex(n *Injector) {
+	store := n.anyStore()
+	if n.chance(0.5) {
+		n.Step("flip bytes at "+store, func() error { return n.cluster.RotContents(n.ctx, store, n.damage) })
+	}
+	n.simulate("delete the index of "+store, func(s Simulator) error { return s.RemoveFolder(store, "index") })
+	n.scrub(store)
 }
 
 func (n *Injector) upkeep(ctx context.Context, request *wire.Upkeep) (*wire.UpkeepReply, error) {

@@ -126,6 +126,11 @@ func storeRots(n *Injector) {
 	store := n.anyStore()
 	n.Step("flip bytes at "+store, func() error { return n.cluster.RotContents(n.ctx, store, n.damage) })
 	n.goesOn(status.TwoSite)
+	n.scrub(store)
+}
+
+// scrub restarts a store with a fast scrub, and waits for what that finds to be mended.
+func (n *Injector) scrub(store string) {
 	n.restartWith(func(t *config.Tuning) { t.ScrubRate, t.ScrubRest = 1<<30, 500*time.Millisecond }, store)
 	n.outlastLeases()
 	n.AwaitHealth()

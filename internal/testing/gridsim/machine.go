@@ -100,7 +100,8 @@ func (m *machine) start() {
 		l.kernel = kernel.New(l.process)
 	}
 	l.process.Go(func() {
-		if err := m.program(ctx, l); ctx.Err() == nil {
+		err := m.program(ctx, l)
+		if ctx.Err() == nil {
 			l.err = errors.Join(errors.New("it ended by itself"), err)
 			m.log.Error("exited", "error", err)
 		}

@@ -36,10 +36,9 @@ type pause struct {
 	start, end time.Time
 }
 
-// probe saves and reads one client's own small file, over and over. It notes pauses, and checks
-// that a site which is merely cut off still serves that file.
+// probe saves one client's own small file and reads any client's, over and over. It notes pauses,
+// and checks that a site which is merely cut off still serves those files.
 func (r *run) probe(ctx context.Context, client *adapter.Client) {
-	name := "probe-" + client.Name
 	timed := func(what string, call func() error) error {
 		start := time.Now()
 		err := call()
@@ -48,14 +47,16 @@ func (r *run) probe(ctx context.Context, client *adapter.Client) {
 		}
 		return err
 	}
-	var saved time.Time // when the first save returned
 	for wait.Sleep(ctx, 500*time.Millisecond+rand.N(time.Second)) {
 		// Above the largest inline save, so that its contents can lag behind its record.
 		data := make([]byte, oneOf(100, 100, 70<<10))
 		data[0] = 1
-		if timed("a save", func() error { return client.Put(name, data, false) }) == nil && saved.IsZero() {
-			saved = time.Now()
+		name := "probe-" + client.Name
+		if timed("a save", func() error { return client.Put(name, data, false) }) == nil && r.firstSaved[name].IsZero() {
+			r.firstSaved[name] = time.Now()
 		}
+		name = "probe-" + oneOf(r.clients...).Name
+		saved := r.firstSaved[name]
 		began := time.Now()
 		err := timed("a read", func() error { _, err := client.Get(name); return err })
 		if err == nil || saved.IsZero() || saved.After(r.lastFault) {
@@ -97,17 +98,23 @@ func (r *run) guardWithLock(ctx context.Context, mount *adapter.Client) {
 		if lock.Flock(unix.LOCK_EX|unix.LOCK_NB) == nil && asked == r.lockTurns {
 			r.lockTurns++
 			turn := r.lockTurns
-			wait.Sleep(ctx, rand.N(40*time.Second))
-			overtaken := r.lockTurns != turn
-			f, err := mount.Files.Open(name, os.O_WRONLY)
-			if err == nil {
-				_, err = f.Write([]byte(mount.Name))
-				err = errors.Join(err, f.Close())
-			}
-			if err == nil && overtaken && life == r.machine(mount.Name).life {
-				r.trace.failf("%s saved %s under a lock that another mount had since taken", mount.Name, name)
+			// It tries again for a while, as a program that outlasts a cut would.
+			for try, saved := 0, false; try < 20 && !saved && wait.Sleep(ctx, rand.N(8*time.Second)); try++ {
+				overtaken := r.lockTurns != turn
+				if saved = overwrite(mount, name) == nil; saved && overtaken && life == r.machine(mount.Name).life {
+					r.trace.failf("%s saved %s under a lock that another mount had since taken", mount.Name, name)
+				}
 			}
 		}
 		lock.Close()
 	}
+}
+
+func overwrite(c *adapter.Client, name string) error {
+	f, err := c.Files.Open(name, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write([]byte(c.Name))
+	return errors.Join(err, f.Close())
 }

@@ -85,7 +85,9 @@ type run struct {
 
 	suspicions []suspicion
 	pauses     []pause
+	firstSaved map[string]time.Time // of the probes' files
 	lockTurns  int
+	sharings   int
 }
 
 func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
@@ -96,7 +98,7 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 	w := drawWorld(slices.Concat(options.Deck, options.Faults))
 	options.Workers, options.StepGap, options.LargestFile = w.Workers, w.StepGap, w.LargestFile
 	t.printf("seed %d: %+v", o.Seed, w)
-	r := &run{}
+	r := &run{firstSaved: map[string]time.Time{}}
 	if r.cluster, err = newCluster(o.Dir, w, t); err != nil {
 		return 0, err
 	}
@@ -109,7 +111,9 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 		return 0, err
 	}
 	history, err := recorder.Flush()
-	r.judge(history)
+	if r.judge(history); len(t.failures) > 0 {
+		t.printf("fsck: %v", r.examine(ctx))
+	}
 	return len(history.Calls), err
 }
 
@@ -119,7 +123,7 @@ func (r *run) boot(ctx context.Context) (check.Target, error) {
 	r.beforeHarm, r.afterHarm = func() { r.canaries.checkKept() }, r.canaries.excuseLosses
 	r.router = metaclient.New(metaclient.Options{Dialer: r.admin, Log: r.trace.logger("operator")})
 	target := check.Target{
-		Grid:    faults.Grid{Config: r.grid, Cluster: r.cluster, Router: r.router},
+		Grid:    faults.Grid{Config: r.grid, Cluster: r.cluster, Router: r.router, Settle: time.Second},
 		Prepare: func() error { return r.startSideWork(ctx) },
 		Examine: func() error { return r.endSideWork(ctx) },
 		Dial: func(name, site string) (*adapter.Client, error) {
@@ -162,7 +166,9 @@ func (r *run) startSideWork(ctx context.Context) error {
 	ctx, r.stopSide = context.WithCancel(ctx)
 	r.side.Go(func() { r.canaries.lay(ctx) })
 	r.side.Go(func() { r.canaries.watch(ctx) })
-	r.side.Go(func() { r.share(ctx) })
+	for range oneOf(1, 1, 4) {
+		r.side.Go(func() { r.share(ctx) })
+	}
 	for _, c := range r.clients {
 		r.side.Go(func() { r.probe(ctx, c) })
 		if c.Kind == adapter.KindMount {

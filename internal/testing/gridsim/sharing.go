@@ -26,6 +26,8 @@ type sharing struct {
 	open    []*sharedFile
 	opened  int
 	story   []string
+	began   time.Time
+	changes []visibility.Change
 }
 
 type sharedFile struct {
@@ -42,12 +44,13 @@ const (
 )
 
 func (r *run) share(ctx context.Context) {
-	for i := 0; wait.Sleep(ctx, rand.N(2*time.Second)); i++ {
-		s := &sharing{run: r, name: path.Join(sideDir, fmt.Sprint("shared-", i)), model: visibility.NewFile()}
+	for wait.Sleep(ctx, rand.N(2*time.Second)) {
+		r.sharings++
+		s := &sharing{run: r, name: path.Join(sideDir, fmt.Sprint("shared-", r.sharings)), model: visibility.NewFile(), began: time.Now()}
 		for _, m := range r.mounts {
 			s.threads = append(s.threads, m.life.kernel.NewThread(0, 0))
 		}
-		pace := oneOf(time.Millisecond, 200*time.Millisecond, 2*time.Second)
+		pace := oneOf(time.Millisecond, time.Millisecond, 200*time.Millisecond, 2*time.Second)
 		for call := 0; call < sharingCalls && wait.Sleep(ctx, rand.N(pace)) && s.step() == nil; call++ {
 		}
 		for _, f := range s.open {
@@ -60,7 +63,7 @@ func (r *run) share(ctx context.Context) {
 }
 
 func (s *sharing) note(format string, args ...any) {
-	s.story = append(s.story, s.trace.now()+" "+fmt.Sprintf(format, args...))
+	s.story = append(s.story, fmt.Sprintf("%#02x %s %s", len(s.story)+1, s.trace.now(), fmt.Sprintf(format, args...)))
 }
 
 func (s *sharing) step() error {
@@ -118,7 +121,10 @@ func (s *sharing) openOne() (err error) {
 }
 
 func (s *sharing) write(f *sharedFile, offset int64, length int) error {
-	c := visibility.Change{Kind: visibility.Write, Offset: offset, Data: randomBytes(length)}
+	c := visibility.Change{Kind: visibility.Write, Offset: offset, Data: make([]byte, length)}
+	for i := range c.Data { // a byte's low six bits are the number of its call, so that a story can be read
+		c.Data[i] = byte(len(s.story)+1) | byte(i%3)<<6
+	}
 	if f.flags&unix.O_APPEND != 0 {
 		c.Kind = visibility.Append
 	}
@@ -130,12 +136,27 @@ func (s *sharing) write(f *sharedFile, offset int64, length int) error {
 }
 
 func (s *sharing) change(f *sharedFile, c visibility.Change, call func() error) error {
-	if c.By = f.Writer; c.Kind == visibility.Append && s.model.Orders() > maxOrders {
+	if c.By = f.Writer; c.Kind == visibility.Append && !s.canPlace(c) {
 		return nil
 	}
 	s.note("%v change of kind %d at %d, %d bytes", f.Writer, c.Kind, c.Offset, len(c.Data))
+	s.changes = append(s.changes, c)
 	s.model.Apply(c)
 	return call()
+}
+
+// canPlace reports whether the model knows every place where rule 12 lets an append land. It lacks two:
+//   - before another mount's unsaved append, if a change of another kind has come between them;
+//   - before another mount's unsaved write, which it does not see if a fault has ended that mount's lease.
+func (s *sharing) canPlace(c visibility.Change) bool {
+	calm := time.Since(s.lastFault) > time.Since(s.began)+noticeTime && s.onlyStoresAreOut() &&
+		!slices.ContainsFunc(s.mounts, func(m *machine) bool { return m.state() != "running" })
+	if s.model.Orders() > maxOrders || !calm && len(s.model.Overlaps(c)) > 0 {
+		return false
+	}
+	rival := slices.IndexFunc(s.changes, func(e visibility.Change) bool { return e.Kind == visibility.Append && e.By.Mount != c.By.Mount })
+	return rival < 0 || !s.model.Unsaved() ||
+		!slices.ContainsFunc(s.changes[rival:], func(e visibility.Change) bool { return e.Kind != visibility.Append })
 }
 
 func (s *sharing) read(f *sharedFile, offset int64, length int) error {
@@ -148,16 +169,36 @@ func (s *sharing) read(f *sharedFile, offset int64, length int) error {
 	return s.judge(f, s.model.View(f.Mount).CheckRead(offset, length, data[:n]))
 }
 
-// judge reports a wrong answer, unless it was flagged.
+// judge reports a wrong answer, unless it was flagged. Or a mount may have had to save early, and
+// failed: it then drops those writes, and says so at the next fsync or close.
 func (s *sharing) judge(f *sharedFile, wrong error) error {
 	if wrong == nil {
 		return nil
 	}
-	if flag, err := f.Getxattr(f.thread, "user.twinfs.stale"); err == nil && string(flag) == "0" {
+	if flag, err := f.Getxattr(f.thread, "user.twinfs.stale"); err == nil && string(flag) == "0" && !s.anySaveFails() {
 		for _, line := range s.story {
 			s.trace.printf("    %s: %s", s.name, line)
+		}
+		if attr, err := f.Stat(f.thread); err == nil { // all is saved by now
+			data := make([]byte, attr.Size)
+			n, _ := f.ReadAt(f.thread, data, 0)
+			s.trace.printf("    %s: it ends up as %s", s.name, runs(data[:n]))
 		}
 		s.trace.failf("%s, shared between mounts: %v", s.name, wrong)
 	}
 	return wrong
+}
+
+func (s *sharing) anySaveFails() bool {
+	return slices.ContainsFunc(s.open, func(f *sharedFile) bool { return f.Sync(f.thread) != nil })
+}
+
+// runs says which call's bytes begin at which offsets.
+func runs(data []byte) (text string) {
+	for i, b := range data {
+		if i == 0 || b&63 != data[i-1]&63 {
+			text += fmt.Sprintf("%d:%#02x ", i, b&63)
+		}
+	}
+	return text + fmt.Sprint(len(data), ":end")
 }

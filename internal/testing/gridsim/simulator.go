@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"time"
 
@@ -58,6 +59,13 @@ func (c *cluster) SlowDisk(delay time.Duration, targets ...string) error {
 func (c *cluster) ResetConnections(targets ...string) error {
 	c.noteFault(false)
 	return c.each(targets, func(m *machine) { m.BreakConnections(0.5) })
+}
+
+func (c *cluster) RemoveFolder(node, name string) error {
+	return c.harm([]string{node}, func(m *machine) {
+		m.kill(false)
+		_ = m.disk.RemoveAll(path.Join(dataDir, name)) // it cannot fail
+	})
 }
 
 func (c *cluster) Replace(name string) error {

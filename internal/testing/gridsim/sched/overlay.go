@@ -45,6 +45,7 @@ var edits = []edit{
 	{"runtime/proc.go", "\t\t\texecute(gp, true) // Schedule it back, never returns.\n", "if gp.simWaits { gp.simWaits, sim.taken = false, true }\n§"},
 	{"runtime/proc.go", "\tif preempted && sched.gcwaiting.Load() {\n", "if gp.bubble != nil && !preempted && gp.simYields { gp.simYields = false; simGiveUpTurn(gp); simEnqueue(gp) } else §"},
 	{"runtime/proc.go", "func Gosched() {\n", "§getg().simYields = getg().bubble != nil\n"},
+	{"runtime/select.go", "\tgp := getg()\n\tif debugSelect {", "simEndSpin()\n§"},
 	{"runtime/proc.go", "func goexit0(gp *g) {\n", "§if gp.bubble != nil { sim.taken = false }\n"},
 	{"runtime/proc.go", "func runqput(pp *p, gp *g, next bool) {\n", "§if gp.simWaits { simEnqueue(gp); return }\n"},
 	{"runtime/proc.go", "\t// Poll network.\n\t// This netpoll is only", "if gp := simNext(); gp != nil { return gp, false, false }\n§"},
@@ -63,7 +64,7 @@ var edits = []edit{
 	{"runtime/mcleanup.go", "cleanup func(S), arg S) Cleanup {\n", "§if getg().bubble != nil { return Cleanup{} }\n"},
 	// A select sets its timers in the order of its channels' addresses. Now it is that of their making.
 	{"runtime/chan.go", "\tlock mutex\n", "§simSerial uintptr\n"},
-	{"runtime/chan.go", "\tc.elemsize = uint16(elem.Size_)\n", "§c.simSerial = simChannels.Add(1)\n"},
+	{"runtime/chan.go", "\tc.elemsize = uint16(elem.Size_)\n", "§c.simSerial = simChannels.Add(1)\nsimEndSpin()\n"},
 	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.simSerial"},
 	// A table whose keys all have one hash cannot be split.
 	{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192"},

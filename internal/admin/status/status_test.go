@@ -69,7 +69,7 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 	}
 	status := &wire.Status{
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
-		Sites:     uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
+		Sites: uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
 	if s.empty {
 		status.Epoch = 0

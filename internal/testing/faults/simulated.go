@@ -291,11 +291,14 @@ func (c *chaosRun) cutNodes() {
 
 func (c *chaosRun) healBriefly() {
 	site := c.anySite()
-	for range 2 {
+	if c.chance(0.5) { // so that contents lag behind their records
+		c.worsenLink()
+	}
+	for range 3 {
 		c.heal()
 		c.sleep(c.anyLength(4 * time.Second))
 		c.cutOff(site)
-		c.wait(2*time.Second, 15*time.Second)
+		c.wait(2*time.Second, 20*time.Second)
 	}
 }
 

@@ -191,7 +191,7 @@ func (c *cluster) Heal(context.Context) error {
 }
 
 func (c *cluster) SetLink(_ context.Context, conditions link.Conditions) error {
-	c.noteFault(c.network.Link != conditions)
+	c.noteFault(false)
 	c.network.Link = conditions
 	return conditions.Validate()
 }

@@ -68,7 +68,7 @@ func TestTheLastCopiesAreTakenFromAGivenUpStoresReadOnlyDisk(t *testing.T) {
 	g := startCopyGrid(t, "--stores=2", "--set=store_gone_after=6s")
 	g.fill("f", 40)
 	g.waitForOneCopyAtEachSite()
-	const store = "southmere-store1"
+	store := g.busiest(1)
 	g.Kill("northgate-store1", "northgate-store2", store)
 	g.Wipe("northgate-store1", "northgate-store2")
 	g.Start("northgate-store1", "northgate-store2")

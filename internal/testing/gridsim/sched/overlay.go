@@ -52,7 +52,7 @@ var edits = []edit{
 
 	// The seed decides all that is random, and the collector decides nothing.
 	{"runtime/rand.go", "\tglobalRand.state.Init(*seed)\n", "clear(seed[:])\n§"},
-	{"runtime/rand.go", "func rand() uint64 {\n", "§if getg().bubble != nil { return sim.salt }\n"},
+	{"runtime/rand.go", "func rand() uint64 {\n", "§if simDecides() { return sim.salt | 1 }\n"},
 	{"math/rand/rand.go", "runtime_rand runtime.rand\n", "runtime_rand runtime.simDraw\n"},
 	{"math/rand/v2/rand.go", "runtime_rand runtime.rand\n", "runtime_rand runtime.simDraw\n"},
 	{"os/tempfile.go", "runtime_rand runtime.rand\n", "runtime_rand runtime.simDraw\n"},

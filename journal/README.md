@@ -34,6 +34,8 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 
 - [contents-in-the-journal](contents-in-the-journal.md): small files' contents go in the journal, which saves a round trip, while that is affordable.
 - [applying-in-bulk](applying-in-bulk.md): what made that cheap, and a limit that learns what the disks can take.
+- [receipts-go-to-the-primary](receipts-go-to-the-primary.md): from the far site, a save of up to 256 KiB takes one round trip without the journal.
+- [staged-saves](staged-saves.md): a parallel commit spares the disks and the link, but small saves are slower, so it was not kept.
 - [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
 - [one-off-stalls](one-off-stalls.md): four things that happened once in a run, and set its p99.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.

@@ -38,6 +38,8 @@ type call struct {
 	from    *caller
 	cost    int64
 	arrived time.Time
+
+	awaitedReceipts time.Duration
 }
 
 // person returns whom the call counts against.
@@ -201,12 +203,15 @@ func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
 		for _, record := range batch.Awaited {
 			s.commits.await(c, record)
 		}
+		if len(batch.Receipts) > 0 {
+			s.takeReceipts(c, batch.Receipts)
+		}
 		if batch.Lease != nil {
 			if err := s.paceLease(c, batch.Lease); err != nil {
 				return err
 			}
 			s.handleLease(c, batch.Lease)
-		} else if len(batch.Requests) == 0 && len(batch.Awaited) == 0 {
+		} else if len(batch.Requests) == 0 && len(batch.Awaited)+len(batch.Receipts) == 0 {
 			c.queue(nil, 0)
 		}
 		if err := s.take(c, batch.Requests); err != nil {
@@ -311,7 +316,11 @@ func (s *server) change(c call) {
 			c.from.joinLeases(s.holder.Now(), o.leases)
 		}
 		o.rehearse(c)
-		o.change(c, maxRepairs)
+		if u := awaitedUpload(c.Request); u != nil {
+			o.changeWithReceipts(c, u)
+		} else {
+			o.change(c, maxRepairs)
+		}
 	}
 }
 

@@ -25,6 +25,11 @@ var (
 	saveSeconds = monitor.New.NewHistogram(prometheus.HistogramOpts{
 		Name: "twinfs_save_seconds", Help: "From a save's arrival at the primary to its confirmation.", Buckets: monitor.LatencyBuckets,
 	})
+	receiptWaits = monitor.New.NewCounterVec(prometheus.CounterOpts{
+		Name: "twinfs_receipt_waits_total", Help: "Saves that waited for the stores' receipts. If those were late, the client sends the save again.",
+	}, []string{"outcome"})
+	receiptsCame, receiptsLate = receiptWaits.WithLabelValues("ok"), receiptWaits.WithLabelValues("late")
+
 	lagSeconds = monitor.New.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "twinfs_journal_ack_seconds", Buckets: monitor.LatencyBuckets,
 		Help: "The age of the oldest record that an in-sync follower lacked, as each of its acknowledgements arrived.",

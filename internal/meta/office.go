@@ -16,6 +16,7 @@ import (
 	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/ledger"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/receipts"
 	"github.com/twinfs/twinfs/internal/meta/repair"
 	"github.com/twinfs/twinfs/internal/meta/sessions"
 	"github.com/twinfs/twinfs/internal/meta/valve"
@@ -32,6 +33,7 @@ type office struct {
 	end      context.CancelFunc
 	repairer *repair.Repairer
 	valve    *valve.Valve
+	receipts receipts.Table
 	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
 	// The clients' changes that have been answered, and their nanoseconds.
 	changes, changesTook atomic.Int64
@@ -170,7 +172,7 @@ func (o *office) change(c call, repairs int) {
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
-			reply.SequencedIn = int64(time.Since(c.arrived))
+			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.arrived)), int64(c.awaitedReceipts)
 			if c.GetSetLock() != nil && reply.Failure == nil {
 				o.Heard(c.Session) // so that a lock is good for the whole of session_timeout
 			}

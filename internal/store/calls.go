@@ -155,7 +155,12 @@ func (s *server) put(ctx context.Context, put *wire.PutBlob) (r *wire.Receipt, f
 	if wire.Checksum(0, data) != sum {
 		return nil, nil, errChecksum
 	}
-	keep := func() { r, err = s.receipt(s.disk.Put(blobOf(put.Header.Ino, put.Header.Blob), data, sum)) }
+	keep := func() {
+		r, err = s.receipt(s.disk.Put(blobOf(put.Header.Ino, put.Header.Blob), data, sum))
+		if err == nil && put.Header.TellPrimary && s.TellPrimary != nil {
+			s.TellPrimary(r)
+		}
+	}
 	if put.Header.Forward == nil {
 		keep()
 		return r, nil, err

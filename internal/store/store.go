@@ -57,6 +57,8 @@ type Options struct {
 	// Dialer has the store's credential and, in its grid, the tuning.
 	Dialer *transport.Dialer
 	Meta   Meta
+	// TellPrimary, if set, passes on a receipt that a save waits for. It must not block.
+	TellPrimary func(*wire.Receipt)
 	// FS is the real file system if nil.
 	FS  vfs.FS
 	Dir string
@@ -87,7 +89,7 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	pacer, stopPacing := pace.Start(dialer, log)
 	defer stopPacing()
 	return Serve(ctx, l, Options{
-		Dialer: dialer, Meta: router, FS: fs, Dir: node.Data, Address: node.Address,
+		Dialer: dialer, Meta: router, TellPrimary: router.SendReceipt, FS: fs, Dir: node.Data, Address: node.Address,
 		Capacity: grid.Tuning.StoreCapacity, Pacer: pacer, Log: log,
 		Claim: func() (io.Closer, error) { return config.ClaimDataDir(fs, node.Data, grid.ID, name) },
 	})

@@ -69,7 +69,7 @@ type log struct {
 	passing bool // its bytes are freed once they are on the stores, not once they are saved
 	freed   bool
 	changed chan struct{} // closed at the next change, if someone waits for one
-	offered *wire.BlobID  // its name in a save that carried it inline
+	offered *wire.BlobID  // its name in a save that did not wait for the stores
 	upload  *upload       // the latest attempt
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -188,8 +189,8 @@ type save struct {
 	lease    *wire.RangeLease // nil for a private view's, unless that merges pages
 	term     metaclient.Term  // of the last request
 
-	inline  bool // the logs' bytes rode in the last request
-	refused bool // the primary had no room for them
+	hurried bool // the last request did not wait for the stores
+	refused bool // the primary had no room for its bytes, or no receipts for them in time
 }
 
 // freeze takes the open draft for saving, or returns nil if it is not wanted.
@@ -273,7 +274,7 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 		reply, uploads, err = s.round(ctx)
 		switch {
 		case errors.Is(err, wire.SessionExpired), errors.Is(err, wire.LocksExpired):
-		case errors.Is(err, wire.NeedsCopy) && s.inline:
+		case errors.Is(err, wire.NeedsCopy) && s.hurried:
 			s.refused = true
 		case errors.Is(err, wire.NeedsCopy), errors.Is(err, wire.NeedsRepair):
 			// The pause also lets news of a change of mode arrive.
@@ -344,8 +345,8 @@ func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	return router.Do(ctx, req)
 }
 
-// bring makes the logs ready to be committed under the given session. Unless they
-// can ride in the request, it waits until they are on the stores.
+// bring makes the logs ready to be committed under the given session. Unless the
+// save can be hurried, it waits until they are on the stores.
 func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*upload, error) {
 	v, e := s.view, s.view.engine
 	v.mu.Lock()
@@ -353,12 +354,9 @@ func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*uploa
 	t := v.target(s.author)
 	v.mu.Unlock()
 
-	s.inline = false
-	if len(s.logs) == 1 && !s.refused {
-		if small := s.logs[0].offer(session, e.router.InlineLimit()); small != nil {
-			s.inline = true
-			return []*upload{{result: small}}, nil
-		}
+	small := s.hurry(session, t)
+	if s.hurried = small != nil; s.hurried {
+		return []*upload{{result: small}}, nil
 	}
 	uploads := make([]*upload, len(s.logs))
 	for i, l := range s.logs {
@@ -373,6 +371,30 @@ func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*uploa
 		}
 	}
 	return uploads, nil
+}
+
+// hurry returns an upload that can be named in a request at once, or nil. Its bytes either ride
+// in the request, or are on their way to the stores, which send the primary their receipts.
+func (s *save) hurry(session *metaclient.Session, t target) *wire.Upload {
+	if len(s.logs) != 1 || s.refused {
+		return nil
+	}
+	e, l := s.view.engine, s.logs[0]
+	if small := l.offer(session, e.router.InlineLimit()); small != nil {
+		return small
+	}
+	// Later changes may pass a save that waits for receipts. A shared view holds those back
+	// by itself, but the caller of a private one may give up, and save something newer.
+	// Beside the primary there is no time to gain: the receipts pass the client on their way.
+	if s.view.private || e.router.Sites() != wire.BothSites || !e.router.PrimaryIsFar() {
+		return nil
+	}
+	small := l.offer(session, storeclient.SmallBlob)
+	if small != nil {
+		small.Inline, small.ReceiptsFollow = nil, true
+		e.uploadBesideSave(l, t)
+	}
+	return small
 }
 
 // request builds the commit. It is bound to the lock epoch, so that the primary

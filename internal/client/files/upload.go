@@ -27,9 +27,10 @@ type target struct {
 // set by the time it is closed.
 type upload struct {
 	ino uint64
-	// offered is the name to use, if the bytes were refused inline. A straggling copy
+	// offered is the name to use, if a save has named the bytes already. A straggling copy
 	// of that request and the next one then cannot both be committed.
 	offered *wire.BlobID
+	awaited bool // that save waits at the primary for the receipts
 	cancel  context.CancelFunc
 	clock   stages.Clock
 	done    chan struct{}
@@ -51,7 +52,7 @@ func (e *Engine) uploading(l *log, t target) *upload {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.upload.usable(t.ino) {
-		e.startUpload(l, t, nil)
+		e.startUpload(l, t, &upload{}, nil)
 	}
 	return l.upload
 }
@@ -62,7 +63,7 @@ func (e *Engine) uploadEarly(l *log, t target) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.upload == nil && !l.freed && l.size > storeclient.SmallBlob {
-		e.startUpload(l, t, nil)
+		e.startUpload(l, t, &upload{}, nil)
 	}
 }
 
@@ -70,16 +71,23 @@ func (e *Engine) uploadEarly(l *log, t target) {
 func (e *Engine) topUp(l *log, t target, have *upload) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	e.startUpload(l, t, have)
+	e.startUpload(l, t, &upload{}, have)
 }
 
-// startUpload begins an attempt. The caller holds l.mu.
-func (e *Engine) startUpload(l *log, t target, have *upload) {
+// uploadBesideSave begins to upload a log that has just been offered, without its bytes.
+func (e *Engine) uploadBesideSave(l *log, t target) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e.startUpload(l, t, &upload{awaited: true}, nil)
+}
+
+// startUpload begins the attempt u. The caller holds l.mu.
+func (e *Engine) startUpload(l *log, t target, u, have *upload) {
 	if l.upload != nil {
 		l.upload.cancel()
 	}
 	ctx, cancel := context.WithCancel(e.ctx)
-	u := &upload{ino: t.ino, offered: l.offered, cancel: cancel, done: make(chan struct{})}
+	u.ino, u.offered, u.cancel, u.done = t.ino, l.offered, cancel, make(chan struct{})
 	ctx = stages.With(ctx, &u.clock)
 	l.upload, l.offered = u, nil
 	var source *log
@@ -106,7 +114,7 @@ func (e *Engine) startUpload(l *log, t target, have *upload) {
 }
 
 func (e *Engine) send(ctx context.Context, u *upload, source *log, t target, have *upload) (err error) {
-	job := storeclient.Upload{Ino: t.ino, User: t.user, Grant: func() *wire.Grant {
+	job := storeclient.Upload{Ino: t.ino, User: t.user, TellPrimary: u.awaited, Grant: func() *wire.Grant {
 		if t.access == nil {
 			return u.session.Grant()
 		}

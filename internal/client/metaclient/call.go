@@ -64,7 +64,9 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 func (c *Call) explain(clock *stages.Clock) {
 	sequenced := min(time.Duration(c.reply.GetSequencedIn()), c.took)
 	synced := min(c.synced, c.took-sequenced)
-	clock.Add(stages.Sequencer, sequenced)
+	stored := min(time.Duration(c.reply.GetAwaitedReceipts()), sequenced)
+	clock.Add(stages.Store, stored)
+	clock.Add(stages.Sequencer, sequenced-stored)
 	clock.Add(stages.Sync, synced)
 	clock.Add(stages.Link, c.took-sequenced-synced)
 }

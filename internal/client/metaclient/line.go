@@ -58,6 +58,7 @@ type line struct {
 type outbox struct {
 	requests    []*wire.Request
 	awaited     []*wire.Position // records whose commits the server is to tell of
+	receipts    []*wire.Receipt  // a store's, for the primary
 	ping        bool
 	atWork      bool
 	surrender   *wire.LeaseRequest // of a lease that was granted on this stream
@@ -247,10 +248,10 @@ func (r *Router) transmit(ctx context.Context, s stream, out *outbox) {
 		}
 		r.mu.Lock()
 		requests, ping, atWork, leases := out.requests, out.ping, out.atWork, r.leaseRequests(out)
-		awaited := out.awaited
-		out.requests, out.awaited, out.ping, out.atWork = nil, nil, false, false
+		awaited, receipts := out.awaited, out.receipts
+		out.requests, out.awaited, out.receipts, out.ping, out.atWork = nil, nil, nil, false, false
 		r.mu.Unlock()
-		if len(awaited) > 0 && !send(&wire.Requests{Awaited: awaited}) {
+		if len(awaited)+len(receipts) > 0 && !send(&wire.Requests{Awaited: awaited, Receipts: receipts}) {
 			return
 		}
 		for _, lease := range leases {

@@ -9,7 +9,8 @@
 //   - Changes reach a primary in the order of their ids, all on one stream. When
 //     they must move, that stream is ended and all are sent again in order. The
 //     primary keeps that order for each caller, but lets one caller pass another. It also
-//     lets a change pass one that waits for a recall, unless both touch one subject.
+//     lets a change pass one that waits for a recall, unless both touch one subject, and
+//     pass a save that waits for its receipts.
 //   - A change that has been sent keeps its place until it has an outcome, even
 //     if its caller leaves. When the Router gives one up, it gives up every
 //     earlier one too, so the floor of later changes fences its stragglers.

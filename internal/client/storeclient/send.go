@@ -190,7 +190,7 @@ func (s *Stream) Close() {
 }
 
 func forwardedHeader(h *wire.UploadHeader) *wire.UploadHeader {
-	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User}
+	return &wire.UploadHeader{Grant: h.Grant, Ino: h.Ino, Blob: h.Blob, Growing: h.Growing, User: h.User, TellPrimary: h.TellPrimary}
 }
 
 // ForwardStream is for a store: it starts the second hop of a large upload.

@@ -31,6 +31,8 @@ type Upload struct {
 	Source Source
 	// User is whose file it is, for when the grant is a shared session's.
 	User uint32
+	// TellPrimary has the stores send a small blob's receipts to the primary as well.
+	TellPrimary bool
 	// Postponed, if set, is called when there is no room to send the source as it grows. Nothing
 	// is then sent until it is final, so its writer must not wait for that to begin.
 	Postponed func()
@@ -266,7 +268,7 @@ func (c *Client) whileRequired(ctx context.Context, site int) (context.Context, 
 
 // send uploads from the source to first, which forwards to second if there is one.
 func (u *uploader) send(ctx context.Context, first, second *wire.StoreInfo) error {
-	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User}
+	header := &wire.UploadHeader{Grant: u.Grant(), Ino: u.Ino, Blob: u.ID, User: u.User, TellPrimary: u.TellPrimary}
 	if second != nil {
 		header.Forward = &second.Id
 	}

@@ -231,7 +231,7 @@ func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{36, 0}
 }
 
-// Requests is a batch. One with no requests, lease or awaited is a ping, answered with a Standing.
+// Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with a Standing.
 type Requests struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -243,7 +243,9 @@ type Requests struct {
 	AtWork bool `protobuf:"varint,10,opt,name=at_work,json=atWork,proto3" json:"at_work,omitempty"`
 	// The latest Replies.stamp that came while the server was taking changes. The stream's
 	// changes may begin only until EchoLasts after that stamp. Zero sets no limit.
-	Echo          int64 `protobuf:"varint,11,opt,name=echo,proto3" json:"echo,omitempty"`
+	Echo int64 `protobuf:"varint,11,opt,name=echo,proto3" json:"echo,omitempty"`
+	// From a store to the primary, with no answer. See Upload.receipts_follow.
+	Receipts      []*Receipt `protobuf:"bytes,14,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *Requests) GetEcho() int64 {
 		return x.Echo
 	}
 	return 0
+}
+
+func (x *Requests) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
 }
 
 type Replies struct {
@@ -1390,40 +1399,41 @@ func (x *Expect) GetGeneration() uint64 {
 
 // Reply has the fields that its request's comment names.
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
-	Stale         bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"` // the answer may be older than the last close
-	Attr          *Attr                  `protobuf:"bytes,4,opt,name=attr,proto3" json:"attr,omitempty"`
-	Layout        *Layout                `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
-	Grant         *Grant                 `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
-	Data          []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
-	Names         [][]byte               `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
-	Entries       []*Entry               `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
-	More          bool                   `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
-	Resolved      uint32                 `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	Created       bool                   `protobuf:"varint,12,opt,name=created,proto3" json:"created,omitempty"`
-	Lock          *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
-	Session       uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
-	Secret        uint64                 `protobuf:"fixed64,53,opt,name=secret,proto3" json:"secret,omitempty"`
-	LockEpoch     uint64                 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"` // how often the session has lost its locks; for a change or a KeepAlive
-	InodeRange    uint64                 `protobuf:"varint,54,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
-	Stores        []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
-	Edition       uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
-	OnlyChanges   bool                   `protobuf:"varint,41,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // stores has only what differs from the client's edition
-	Account       *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
-	Upkeep        *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
-	Quotas        *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
-	Trash         *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
-	Status        *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
-	Dependencies  *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
-	OnceCommitted *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
-	CachedFor     int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
-	Made          *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
-	SequencedIn   int64                  `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"` // for a change: the nanoseconds from its arrival until it had been run
-	Leased        *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                               // for a change that names a range lease, if that is live
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Failure         *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	Stale           bool                   `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"` // the answer may be older than the last close
+	Attr            *Attr                  `protobuf:"bytes,4,opt,name=attr,proto3" json:"attr,omitempty"`
+	Layout          *Layout                `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	Grant           *Grant                 `protobuf:"bytes,6,opt,name=grant,proto3" json:"grant,omitempty"`
+	Data            []byte                 `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	Names           [][]byte               `protobuf:"bytes,8,rep,name=names,proto3" json:"names,omitempty"`
+	Entries         []*Entry               `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
+	More            bool                   `protobuf:"varint,10,opt,name=more,proto3" json:"more,omitempty"`
+	Resolved        uint32                 `protobuf:"varint,11,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	Created         bool                   `protobuf:"varint,12,opt,name=created,proto3" json:"created,omitempty"`
+	Lock            *Lock                  `protobuf:"bytes,13,opt,name=lock,proto3" json:"lock,omitempty"`
+	Session         uint64                 `protobuf:"varint,14,opt,name=session,proto3" json:"session,omitempty"`
+	Secret          uint64                 `protobuf:"fixed64,53,opt,name=secret,proto3" json:"secret,omitempty"`
+	LockEpoch       uint64                 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"` // how often the session has lost its locks; for a change or a KeepAlive
+	InodeRange      uint64                 `protobuf:"varint,54,opt,name=inode_range,json=inodeRange,proto3" json:"inode_range,omitempty"`
+	Stores          []*StoreInfo           `protobuf:"bytes,15,rep,name=stores,proto3" json:"stores,omitempty"`
+	Edition         uint64                 `protobuf:"fixed64,40,opt,name=edition,proto3" json:"edition,omitempty"`                           // of the list of stores; zero for a short one
+	OnlyChanges     bool                   `protobuf:"varint,41,opt,name=only_changes,json=onlyChanges,proto3" json:"only_changes,omitempty"` // stores has only what differs from the client's edition
+	Account         *AccountReply          `protobuf:"bytes,16,opt,name=account,proto3" json:"account,omitempty"`
+	Upkeep          *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	Quotas          *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Trash           *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
+	Status          *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
+	Dependencies    *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
+	OnceCommitted   *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
+	CachedFor       int64                  `protobuf:"varint,101,opt,name=cached_for,json=cachedFor,proto3" json:"cached_for,omitempty"`            // never from a server: the nanoseconds since a cached reply was asked for
+	Made            *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
+	SequencedIn     int64                  `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"`             // for a change: the nanoseconds from its arrival until it had been run
+	AwaitedReceipts int64                  `protobuf:"varint,141,opt,name=awaited_receipts,json=awaitedReceipts,proto3" json:"awaited_receipts,omitempty"` // the part of those for which it waited for the stores
+	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                                           // for a change that names a range lease, if that is live
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1662,6 +1672,13 @@ func (x *Reply) GetMade() *Made {
 func (x *Reply) GetSequencedIn() int64 {
 	if x != nil {
 		return x.SequencedIn
+	}
+	return 0
+}
+
+func (x *Reply) GetAwaitedReceipts() int64 {
+	if x != nil {
+		return x.AwaitedReceipts
 	}
 	return 0
 }
@@ -3545,14 +3562,17 @@ func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
 // Upload is a blob that a save brings: on the stores that gave the receipts, or
 // inline.
 type Upload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *BlobID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Receipts      []*Receipt             `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *BlobID                `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Size     uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Receipts []*Receipt             `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Inline   []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`
+	// The bytes are still on their way to the stores, which will send the primary their receipts.
+	// The save waits briefly for those, and later changes may pass it. Only for a save's one upload.
+	ReceiptsFollow bool `protobuf:"varint,6,opt,name=receipts_follow,json=receiptsFollow,proto3" json:"receipts_follow,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
@@ -3618,6 +3638,13 @@ func (x *Upload) GetInline() []byte {
 		return x.Inline
 	}
 	return nil
+}
+
+func (x *Upload) GetReceiptsFollow() bool {
+	if x != nil {
+		return x.ReceiptsFollow
+	}
+	return false
 }
 
 type Edit struct {
@@ -4186,14 +4213,15 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\xcb\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\xfb\x01\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
 	"\aawaited\x18\x04 \x03(\v2\x13.twinfs.v1.PositionR\aawaited\x12\x17\n" +
 	"\aat_work\x18\n" +
 	" \x01(\bR\x06atWork\x12\x12\n" +
-	"\x04echo\x18\v \x01(\x03R\x04echoJ\x04\b\x02\x10\x03\"\xd8\x02\n" +
+	"\x04echo\x18\v \x01(\x03R\x04echo\x12.\n" +
+	"\breceipts\x18\x0e \x03(\v2\x12.twinfs.v1.ReceiptR\breceiptsJ\x04\b\x02\x10\x03\"\xd8\x02\n" +
 	"\aReplies\x12*\n" +
 	"\areplies\x18\x01 \x03(\v2\x10.twinfs.v1.ReplyR\areplies\x12/\n" +
 	"\bstanding\x18\x02 \x01(\v2\x13.twinfs.v1.StandingR\bstanding\x122\n" +
@@ -4295,7 +4323,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xfb\b\n" +
+	"generation\"\xa7\t\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4330,7 +4358,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
 	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12\"\n" +
-	"\fsequenced_in\x18\x8c\x01 \x01(\x03R\vsequencedIn\x12/\n" +
+	"\fsequenced_in\x18\x8c\x01 \x01(\x03R\vsequencedIn\x12*\n" +
+	"\x10awaited_receipts\x18\x8d\x01 \x01(\x03R\x0fawaitedReceipts\x12/\n" +
 	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +
@@ -4480,13 +4509,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06append\x18\x06 \x01(\bR\x06append\"C\n" +
 	"\x0eEndRangeLeases\x121\n" +
-	"\x06leases\x18\x01 \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x06leases\"\xa3\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x06leases\"\xcc\x01\n" +
 	"\x06Upload\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12.\n" +
 	"\breceipts\x18\x04 \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"\x84\x02\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\x12'\n" +
+	"\x0freceipts_follow\x18\x06 \x01(\bR\x0ereceiptsFollow\"\x84\x02\n" +
 	"\x04Edit\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Edit.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
@@ -4606,158 +4636,159 @@ var file_meta_proto_goTypes = []any{
 	(*Promote)(nil),        // 48: twinfs.v1.Promote
 	(*LeaseRequest)(nil),   // 49: twinfs.v1.LeaseRequest
 	(*Position)(nil),       // 50: twinfs.v1.Position
-	(*LeaseReply)(nil),     // 51: twinfs.v1.LeaseReply
-	(*Caller)(nil),         // 52: twinfs.v1.Caller
-	(*AccountQuery)(nil),   // 53: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),     // 54: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),     // 55: twinfs.v1.TrashQuery
-	(*AccountChange)(nil),  // 56: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),    // 57: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),    // 58: twinfs.v1.TrashChange
-	(*Upkeep)(nil),         // 59: twinfs.v1.Upkeep
-	(*Ref)(nil),            // 60: twinfs.v1.Ref
-	(*Failure)(nil),        // 61: twinfs.v1.Failure
-	(*Attr)(nil),           // 62: twinfs.v1.Attr
-	(*Layout)(nil),         // 63: twinfs.v1.Layout
-	(*Grant)(nil),          // 64: twinfs.v1.Grant
-	(*StoreInfo)(nil),      // 65: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),   // 66: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),    // 67: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),      // 68: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),      // 69: twinfs.v1.TrashPage
-	(*Status)(nil),         // 70: twinfs.v1.Status
-	(*Dependencies)(nil),   // 71: twinfs.v1.Dependencies
-	(*LeasedRanges)(nil),   // 72: twinfs.v1.LeasedRanges
-	(*RangeLease)(nil),     // 73: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil), // 74: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),         // 75: twinfs.v1.BlobID
-	(*Receipt)(nil),        // 76: twinfs.v1.Receipt
+	(*Receipt)(nil),        // 51: twinfs.v1.Receipt
+	(*LeaseReply)(nil),     // 52: twinfs.v1.LeaseReply
+	(*Caller)(nil),         // 53: twinfs.v1.Caller
+	(*AccountQuery)(nil),   // 54: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),     // 55: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),     // 56: twinfs.v1.TrashQuery
+	(*AccountChange)(nil),  // 57: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),    // 58: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),    // 59: twinfs.v1.TrashChange
+	(*Upkeep)(nil),         // 60: twinfs.v1.Upkeep
+	(*Ref)(nil),            // 61: twinfs.v1.Ref
+	(*Failure)(nil),        // 62: twinfs.v1.Failure
+	(*Attr)(nil),           // 63: twinfs.v1.Attr
+	(*Layout)(nil),         // 64: twinfs.v1.Layout
+	(*Grant)(nil),          // 65: twinfs.v1.Grant
+	(*StoreInfo)(nil),      // 66: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),   // 67: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),    // 68: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),      // 69: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),      // 70: twinfs.v1.TrashPage
+	(*Status)(nil),         // 71: twinfs.v1.Status
+	(*Dependencies)(nil),   // 72: twinfs.v1.Dependencies
+	(*LeasedRanges)(nil),   // 73: twinfs.v1.LeasedRanges
+	(*RangeLease)(nil),     // 74: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil), // 75: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),         // 76: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
 	49,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
 	50,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	9,   // 3: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
-	6,   // 4: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
-	9,   // 5: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	50,  // 6: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	51,  // 7: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
-	0,   // 8: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	50,  // 9: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	52,  // 10: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
-	8,   // 11: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	11,  // 12: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	12,  // 13: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	13,  // 14: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	14,  // 15: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	16,  // 16: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	17,  // 17: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	18,  // 18: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	19,  // 19: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	41,  // 20: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	20,  // 21: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	53,  // 22: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	54,  // 23: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	55,  // 24: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	21,  // 25: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23,  // 26: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22,  // 27: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26,  // 28: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29,  // 29: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	30,  // 30: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	31,  // 31: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	33,  // 32: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	34,  // 33: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	35,  // 34: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	42,  // 35: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	56,  // 36: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	57,  // 37: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	58,  // 38: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	28,  // 39: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	27,  // 40: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	36,  // 41: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	37,  // 42: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	24,  // 43: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	59,  // 44: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	45,  // 45: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	46,  // 46: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
-	43,  // 47: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	47,  // 48: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	48,  // 49: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	44,  // 50: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	60,  // 51: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	61,  // 52: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	62,  // 53: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	63,  // 54: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	64,  // 55: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 56: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	40,  // 57: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	65,  // 58: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	66,  // 59: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	67,  // 60: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	68,  // 61: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	69,  // 62: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	70,  // 63: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	71,  // 64: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	50,  // 65: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	10,  // 66: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	72,  // 67: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	60,  // 68: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	60,  // 69: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	60,  // 70: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	32,  // 71: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	60,  // 72: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	64,  // 73: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	62,  // 74: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	63,  // 75: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	64,  // 76: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	60,  // 77: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	60,  // 78: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	64,  // 79: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	60,  // 80: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	60,  // 81: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 82: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	60,  // 83: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	35,  // 84: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 85: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32,  // 86: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	34,  // 87: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	60,  // 88: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	60,  // 89: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	60,  // 90: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	60,  // 91: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	60,  // 92: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	60,  // 93: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	60,  // 94: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	60,  // 95: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32,  // 96: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	60,  // 97: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	60,  // 98: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	64,  // 99: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	38,  // 100: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	39,  // 101: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32,  // 102: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	73,  // 103: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	60,  // 104: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	64,  // 105: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	73,  // 106: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	74,  // 107: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	75,  // 108: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	76,  // 109: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 110: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 111: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	60,  // 112: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	40,  // 113: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	60,  // 114: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	40,  // 115: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	64,  // 116: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 117: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 118: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	118, // [118:119] is the sub-list for method output_type
-	117, // [117:118] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	51,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
+	6,   // 5: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
+	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
+	50,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	52,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	0,   // 9: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
+	50,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	53,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
+	11,  // 13: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	12,  // 14: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	13,  // 15: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	14,  // 16: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	16,  // 17: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	17,  // 18: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	18,  // 19: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	19,  // 20: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	41,  // 21: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	20,  // 22: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	54,  // 23: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	55,  // 24: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	56,  // 25: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	21,  // 26: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23,  // 27: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22,  // 28: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26,  // 29: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29,  // 30: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	30,  // 31: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	31,  // 32: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	33,  // 33: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	34,  // 34: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	35,  // 35: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	42,  // 36: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	57,  // 37: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	58,  // 38: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	59,  // 39: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	28,  // 40: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	27,  // 41: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	36,  // 42: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	37,  // 43: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	24,  // 44: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	60,  // 45: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	45,  // 46: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	46,  // 47: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	43,  // 48: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	47,  // 49: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	48,  // 50: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	44,  // 51: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	61,  // 52: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	62,  // 53: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	63,  // 54: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	64,  // 55: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	65,  // 56: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 57: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	40,  // 58: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	66,  // 59: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	67,  // 60: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	68,  // 61: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	69,  // 62: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	70,  // 63: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	71,  // 64: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	72,  // 65: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	50,  // 66: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	10,  // 67: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	73,  // 68: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	61,  // 69: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	61,  // 70: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	61,  // 71: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	32,  // 72: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	61,  // 73: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	65,  // 74: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	63,  // 75: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	64,  // 76: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	65,  // 77: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	61,  // 78: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	61,  // 79: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	65,  // 80: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	61,  // 81: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	61,  // 82: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 83: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	61,  // 84: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	35,  // 85: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 86: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32,  // 87: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	34,  // 88: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	61,  // 89: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	61,  // 90: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	61,  // 91: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	61,  // 92: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	61,  // 93: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	61,  // 94: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	61,  // 95: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	61,  // 96: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32,  // 97: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	61,  // 98: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	61,  // 99: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	65,  // 100: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	38,  // 101: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	39,  // 102: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32,  // 103: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	74,  // 104: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	61,  // 105: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	65,  // 106: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	74,  // 107: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	75,  // 108: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	76,  // 109: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	51,  // 110: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 111: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 112: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	61,  // 113: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	40,  // 114: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	61,  // 115: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	40,  // 116: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	65,  // 117: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 118: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 119: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	119, // [119:120] is the sub-list for method output_type
+	118, // [118:119] is the sub-list for method input_type
+	118, // [118:118] is the sub-list for extension type_name
+	118, // [118:118] is the sub-list for extension extendee
+	0,   // [0:118] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -29,7 +29,8 @@ const (
 // Meta is what a metadata server offers to clients and stores.
 type MetaClient interface {
 	// Calls carries any number of requests at once, answered in any order. The
-	// changes of one caller on one stream are numbered in the order that they were sent.
+	// changes of one caller on one stream are numbered in the order that they were sent,
+	// unless one has to wait, as for a recall or for its receipts.
 	Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Replies], error)
 }
 
@@ -61,7 +62,8 @@ type Meta_CallsClient = grpc.BidiStreamingClient[Requests, Replies]
 // Meta is what a metadata server offers to clients and stores.
 type MetaServer interface {
 	// Calls carries any number of requests at once, answered in any order. The
-	// changes of one caller on one stream are numbered in the order that they were sent.
+	// changes of one caller on one stream are numbered in the order that they were sent,
+	// unless one has to wait, as for a recall or for its receipts.
 	Calls(grpc.BidiStreamingServer[Requests, Replies]) error
 	mustEmbedUnimplementedMetaServer()
 }

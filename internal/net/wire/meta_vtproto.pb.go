@@ -42,6 +42,13 @@ func (m *Requests) CloneVT() *Requests {
 		}
 		r.Awaited = tmpContainer
 	}
+	if rhs := m.Receipts; rhs != nil {
+		tmpContainer := make([]*Receipt, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Receipts = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -553,6 +560,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.CachedFor = m.CachedFor
 	r.Made = m.Made.CloneVT()
 	r.SequencedIn = m.SequencedIn
+	r.AwaitedReceipts = m.AwaitedReceipts
 	r.Leased = m.Leased.CloneVT()
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1254,6 +1262,7 @@ func (m *Upload) CloneVT() *Upload {
 	r.Id = m.Id.CloneVT()
 	r.Size = m.Size
 	r.Checksum = m.Checksum
+	r.ReceiptsFollow = m.ReceiptsFollow
 	if rhs := m.Receipts; rhs != nil {
 		tmpContainer := make([]*Receipt, len(rhs))
 		for k, v := range rhs {
@@ -1511,6 +1520,23 @@ func (this *Requests) EqualVT(that *Requests) bool {
 	}
 	if this.Echo != that.Echo {
 		return false
+	}
+	if len(this.Receipts) != len(that.Receipts) {
+		return false
+	}
+	for i, vx := range this.Receipts {
+		vy := that.Receipts[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Receipt{}
+			}
+			if q == nil {
+				q = &Receipt{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2837,6 +2863,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.SequencedIn != that.SequencedIn {
 		return false
 	}
+	if this.AwaitedReceipts != that.AwaitedReceipts {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3706,6 +3735,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 	if string(this.Inline) != string(that.Inline) {
 		return false
 	}
+	if this.ReceiptsFollow != that.ReceiptsFollow {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3974,6 +4006,18 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Receipts) > 0 {
+		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Receipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
 	}
 	if m.Echo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Echo))
@@ -5514,6 +5558,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitedReceipts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedReceipts))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SequencedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SequencedIn))
@@ -7638,6 +7689,16 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiptsFollow {
+		i--
+		if m.ReceiptsFollow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Inline) > 0 {
 		i -= len(m.Inline)
 		copy(dAtA[i:], m.Inline)
@@ -8187,6 +8248,12 @@ func (m *Requests) SizeVT() (n int) {
 	}
 	if m.Echo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Echo))
+	}
+	if len(m.Receipts) > 0 {
+		for _, e := range m.Receipts {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9024,6 +9091,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.SequencedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SequencedIn))
 	}
+	if m.AwaitedReceipts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedReceipts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9699,6 +9769,9 @@ func (m *Upload) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReceiptsFollow {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10050,6 +10123,40 @@ func (m *Requests) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Receipts = append(m.Receipts, &Receipt{})
+			if err := m.Receipts[len(m.Receipts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13613,6 +13720,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SequencedIn |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedReceipts", wireType)
+			}
+			m.AwaitedReceipts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedReceipts |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17991,6 +18117,26 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				m.Inline = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptsFollow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReceiptsFollow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

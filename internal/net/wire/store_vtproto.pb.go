@@ -194,6 +194,7 @@ func (m *UploadHeader) CloneVT() *UploadHeader {
 	r.Blob = m.Blob.CloneVT()
 	r.Growing = m.Growing
 	r.User = m.User
+	r.TellPrimary = m.TellPrimary
 	if rhs := m.Forward; rhs != nil {
 		tmpVal := *rhs
 		r.Forward = &tmpVal
@@ -720,6 +721,9 @@ func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 		return false
 	}
 	if this.User != that.User {
+		return false
+	}
+	if this.TellPrimary != that.TellPrimary {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1615,6 +1619,16 @@ func (m *UploadHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TellPrimary {
+		i--
+		if m.TellPrimary {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.User != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.User))
@@ -2604,6 +2618,9 @@ func (m *UploadHeader) SizeVT() (n int) {
 	}
 	if m.User != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.User))
+	}
+	if m.TellPrimary {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4051,6 +4068,26 @@ func (m *UploadHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TellPrimary", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TellPrimary = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -316,7 +316,7 @@ func (s *server) change(c call) {
 			c.from.joinLeases(s.holder.Now(), o.leases)
 		}
 		o.rehearse(c)
-		if u := awaitedUpload(c.Request); u != nil && !u.Staged {
+		if u := awaitedUpload(c.Request); u != nil {
 			o.changeWithReceipts(c, u)
 		} else {
 			o.change(c, maxRepairs)

@@ -27,15 +27,14 @@ import (
 type office struct {
 	*server
 	*sessions.Manager
-	epoch       uint64
-	began       time.Time
-	ctx         context.Context
-	end         context.CancelFunc
-	repairer    *repair.Repairer
-	valve       *valve.Valve
-	receipts    receipts.Table
-	confirmable chan []*wire.Receipt
-	linkUse     [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
+	epoch    uint64
+	began    time.Time
+	ctx      context.Context
+	end      context.CancelFunc
+	repairer *repair.Repairer
+	valve    *valve.Valve
+	receipts receipts.Table
+	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
 	// The clients' changes that have been answered, and their nanoseconds.
 	changes, changesTook atomic.Int64
 	// storeStreams has, by name, the context of the stream on which each store last
@@ -56,7 +55,6 @@ func newOffice(s *server, epoch uint64) *office {
 	o.ctx, o.end = context.WithCancel(s.ctx)
 	_, last := s.ledger.Last()
 	o.resumable = wait.NewBell()
-	o.confirmable = make(chan []*wire.Receipt, 1<<16)
 	o.leases = leases.New[*job](s.holder.Now(), leases.Config{Epoch: epoch, First: last, Resumable: o.resumable.Ring})
 	o.valve = valve.New(s.grid.Tuning)
 	o.Manager = sessions.New(o, s.grid.Tuning, s.log)
@@ -70,7 +68,6 @@ func (o *office) run() {
 	duties.Go(o.announce)
 	duties.Go(o.confirm)
 	duties.Go(o.regulate)
-	duties.Go(o.confirmStaged)
 	duties.Go(func() { o.Manager.Run(o.ctx) })
 	duties.Go(func() { o.repairer.Run(o.ctx) })
 	for seat := range roster.Witness {
@@ -175,12 +172,6 @@ func (o *office) change(c call, repairs int) {
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
-			if u := awaitedUpload(c.Request); u.GetStaged() && reply.Failure == nil {
-				if reply.Layout != nil {
-					reply.Layout.Sites = uint32(env.Sites)
-				}
-				o.receipts.Await(u.Id, func(r []*wire.Receipt) { o.confirmable <- r })
-			}
 			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.arrived)), int64(c.awaitedReceipts)
 			if c.GetSetLock() != nil && reply.Failure == nil {
 				o.Heard(c.Session) // so that a lock is good for the whole of session_timeout

@@ -3,9 +3,6 @@ package meta
 import (
 	"time"
 
-	"github.com/twinfs/twinfs/internal/meta/catalog"
-	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -43,25 +40,4 @@ func (o *office) changeWithReceipts(c call, u *wire.Upload) {
 		u.Receipts, c.awaitedReceipts = receipts, time.Since(c.arrived)
 		o.change(c, maxRepairs)
 	})
-}
-
-// confirmStaged enters the copies of staged saves, many to a transaction.
-func (o *office) confirmStaged() {
-	for {
-		var all []*wire.Receipt
-		select {
-		case <-o.ctx.Done():
-			return
-		case first := <-o.confirmable:
-			all = append(all, first...)
-		}
-		time.Sleep(2 * time.Millisecond)
-		for len(o.confirmable) > 0 {
-			all = append(all, <-o.confirmable...)
-		}
-		o.submit(&job{
-			run:  func(tx kv.Txn, env namespace.Env) { _, _ = catalog.AddCopies(tx, env.Env, all) },
-			done: func(error) {},
-		})
-	}
 }

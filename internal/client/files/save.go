@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"time"
 
@@ -310,9 +309,6 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 		return nil, nil, err
 	}
 	reply, err := s.send(ctx, req)
-	if err == nil && len(uploads) == 1 && uploads[0].result.Staged {
-		err = e.finished(ctx, e.uploading(s.logs[0], target{ino: v.ino}))
-	}
 	if err != nil {
 		v.mu.Lock()
 		s.draft.sent = false
@@ -384,26 +380,18 @@ func (s *save) hurry(session *metaclient.Session, t target) *wire.Upload {
 		return nil
 	}
 	e, l := s.view.engine, s.logs[0]
-	limit := e.router.InlineLimit()
-	if savePath == "far" && e.router.PrimaryIsFar() {
-		limit = min(limit, 256)
-	}
-	if small := l.offer(session, limit); small != nil || savePath == "plain" {
+	if small := l.offer(session, e.router.InlineLimit()); small != nil {
 		return small
 	}
 	// Later changes may pass a save that waits for receipts. A shared view holds those back
 	// by itself, but the caller of a private one may give up, and save something newer.
 	// Beside the primary there is no time to gain: the receipts pass the client on their way.
-	if s.view.private || e.router.Sites() != wire.BothSites || !e.router.PrimaryIsFar() && savePath != "staged" && savePath != "all" {
+	if s.view.private || e.router.Sites() != wire.BothSites || !e.router.PrimaryIsFar() {
 		return nil
 	}
 	small := l.offer(session, storeclient.SmallBlob)
 	if small != nil {
 		small.Inline, small.ReceiptsFollow = nil, true
-		v := s.view
-		v.mu.Lock()
-		small.Staged = savePath == "staged" && v.base.generation() == 0
-		v.mu.Unlock()
 		e.uploadBesideSave(l, t)
 	}
 	return small
@@ -457,5 +445,3 @@ func (s *save) topUp(uploads []*upload) {
 		}
 	}
 }
-
-var savePath = os.Getenv("SAVE_PATH")

@@ -60,7 +60,6 @@ type saving struct {
 	named map[BlobID]int // their indexes, if there are several
 
 	fingerprinted int // extents
-	staged        bool
 }
 
 func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.Edit) error {
@@ -120,7 +119,6 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		b.Inline = s.env.Sites
 		return b, nil
 	}
-	s.staged = u.Staged
 	for _, r := range u.Receipts {
 		if r.GetCopy() == nil || !s.env.Seal.CheckReceipt(r) || !b.matches(r) {
 			return nil, wire.Errorf(wire.Unauthorized, "a receipt is forged, or is not for upload %v to inode %d", b.ID, s.ino)
@@ -213,7 +211,7 @@ func (s *saving) checkSafety(stored uint64) error {
 		if b.live = s.liveAfter(b); b.live == 0 {
 			continue
 		}
-		if b.Inline == 0 && !s.staged && !b.covers(s.env.Sites, anyCopy) {
+		if b.Inline == 0 && !b.covers(s.env.Sites, anyCopy) {
 			return wire.Errorf(wire.NeedsCopy, "upload %v has %d valid copies, which do not cover sites %02b",
 				b.ID, len(b.Copies), s.env.Sites)
 		}

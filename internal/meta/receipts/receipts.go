@@ -90,7 +90,7 @@ func (t *Table) Await(id *wire.BlobID, done func([]*wire.Receipt)) {
 	}
 	defer t.mu.Unlock()
 	w := &waiter{done: done}
-	w.timer = time.AfterFunc(10*Patience, func() {
+	w.timer = time.AfterFunc(Patience, func() {
 		t.forget(b, w)
 		done(nil)
 	})

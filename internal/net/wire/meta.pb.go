@@ -3571,7 +3571,6 @@ type Upload struct {
 	// The bytes are still on their way to the stores, which will send the primary their receipts.
 	// The save waits briefly for those, and later changes may pass it. Only for a save's one upload.
 	ReceiptsFollow bool `protobuf:"varint,6,opt,name=receipts_follow,json=receiptsFollow,proto3" json:"receipts_follow,omitempty"`
-	Staged         bool `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3644,13 +3643,6 @@ func (x *Upload) GetInline() []byte {
 func (x *Upload) GetReceiptsFollow() bool {
 	if x != nil {
 		return x.ReceiptsFollow
-	}
-	return false
-}
-
-func (x *Upload) GetStaged() bool {
-	if x != nil {
-		return x.Staged
 	}
 	return false
 }
@@ -4517,15 +4509,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\x04R\x06length\x12\x16\n" +
 	"\x06append\x18\x06 \x01(\bR\x06append\"C\n" +
 	"\x0eEndRangeLeases\x121\n" +
-	"\x06leases\x18\x01 \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x06leases\"\xe4\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2\x19.twinfs.v1.RangeLeaseNameR\x06leases\"\xcc\x01\n" +
 	"\x06Upload\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.twinfs.v1.BlobIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12.\n" +
 	"\breceipts\x18\x04 \x03(\v2\x12.twinfs.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06inline\x18\x05 \x01(\fR\x06inline\x12'\n" +
-	"\x0freceipts_follow\x18\x06 \x01(\bR\x0ereceiptsFollow\x12\x16\n" +
-	"\x06staged\x18\a \x01(\bR\x06staged\"\x84\x02\n" +
+	"\x0freceipts_follow\x18\x06 \x01(\bR\x0ereceiptsFollow\"\x84\x02\n" +
 	"\x04Edit\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.twinfs.v1.Edit.KindR\x04kind\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +

@@ -1263,7 +1263,6 @@ func (m *Upload) CloneVT() *Upload {
 	r.Size = m.Size
 	r.Checksum = m.Checksum
 	r.ReceiptsFollow = m.ReceiptsFollow
-	r.Staged = m.Staged
 	if rhs := m.Receipts; rhs != nil {
 		tmpContainer := make([]*Receipt, len(rhs))
 		for k, v := range rhs {
@@ -3737,9 +3736,6 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if this.ReceiptsFollow != that.ReceiptsFollow {
-		return false
-	}
-	if this.Staged != that.Staged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7693,16 +7689,6 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Staged {
-		i--
-		if m.Staged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.ReceiptsFollow {
 		i--
 		if m.ReceiptsFollow {
@@ -9784,9 +9770,6 @@ func (m *Upload) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReceiptsFollow {
-		n += 2
-	}
-	if m.Staged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -18154,26 +18137,6 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReceiptsFollow = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Staged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Staged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,9 +85,14 @@ func (p *primary) hangs(now time.Duration, seat roster.Seat) bool {
 	return p.laggard.Has(seat) && p.waited(now, p.syncedAt(seat)) > hang
 }
 
+// ownDiskStalls reports whether others would do better. The neighbour's disk may hang with
+// this one, as when they share an array, so it need not be among them if the other site is whole.
 func (p *primary) ownDiskStalls(now time.Duration) bool {
-	own := p.journal.Synced()
-	for seat := range p.waitFor.Without(p.Seat).All() {
+	own, others := p.journal.Synced(), p.waitFor.Without(p.Seat)
+	if p.waitFor == roster.Servers {
+		others = others.Without(p.Seat ^ 1)
+	}
+	for seat := range others.All() {
 		if p.peers[seat].synced <= own {
 			return false
 		}

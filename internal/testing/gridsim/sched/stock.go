@@ -5,12 +5,10 @@ package sched
 // Available reports whether this program was built with the Overlay.
 const Available = false
 
-const needsOverlay = "sched: this program was built without the overlay"
-
 type group struct{}
 
 // Run panics. See patched.go.
-func Run(uint64, func()) { panic(needsOverlay) }
+func Run(uint64, func()) { panic("sched: this program was built without the overlay") }
 
 // Fingerprint returns zero. See patched.go.
 func Fingerprint() uint64 { return 0 }
@@ -18,5 +16,5 @@ func Fingerprint() uint64 { return 0 }
 func newGroup(any) *group     { return nil }
 func enter(*group) *group     { return nil }
 func currentOwner() any       { return nil }
-func setStopped(*group, bool) { panic(needsOverlay) }
-func setClock(*group, int64)  { panic(needsOverlay) }
+func setStopped(*group, bool) {}
+func setClock(*group, int64)  {}

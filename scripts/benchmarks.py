@@ -133,11 +133,11 @@ def both_sites(own, cases, *flags):
 
 
 def own_directories():
-    return both_sites("true", [(2000, 5), (5000, 5), (10000, 5), (20000, 30)])
+    return both_sites("true", [(2000, 4), (4000, 4), (10000, 4), (20000, 4), (20000, 30)])
 
 
 def shared_directories():
-    return both_sites("false", [(1000, 5), (4000, 5), (10000, 60)])
+    return both_sites("false", [(500, 4), (2000, 4), (10000, 4), (10000, 60)])
 
 
 def median_ms(call, count=40):

@@ -139,6 +139,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [comparing-with-a-local-disk](comparing-with-a-local-disk.md): random calls on several mounts find the old mount's wrong answers within 48 cases, and found three in the new.
 - [what-random-faults-missed](what-random-faults-missed.md): fifty million calls had shown no loss; stricter judges and reading then found many.
 - [broken-invariants](broken-invariants.md): servers check themselves, and one bug must not stop all four in turn.
+- [the-whole-grid-in-virtual-time](the-whole-grid-in-virtual-time.md): the real servers and clients under a seeded scheduler; what it found, and what it has not.
 - [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
 - [reading-the-stores-afresh](reading-the-stores-afresh.md): six bugs that random faults of disks had missed, most of them an old record undoing a new one.
 - [checking-changed-fault-tests](checking-changed-fault-tests.md): which changes to fault tests lost strictness, and how it was restored.

@@ -1,0 +1,84 @@
+# The whole grid in virtual time
+
+## The problem
+The exact simulation runs the roster and replication. It leaves out over half of the servers and every client, and nearly all bugs were there.
+
+## The options
+- **`testing/synctest` as it is** (reasoned). Its clock stands still while any goroutine waits for a mutex, and Pebble, TLS and the
+  roster all hold one across I/O. So no disk could be slow or hang. It cannot pause or kill a node, nor replay a run.
+- **Rewriting the system against a scheduler of our own** (reasoned). gRPC and Pebble would stay outside it.
+- **synctest's bubble, with about 30 edits to the runtime,** given to `go build -overlay`. Chosen. One goroutine runs at a time, picked by
+  the seed. Goroutines and timers belong to a process, which can be stopped, and has its own time of day. No production code is
+  changed but for four seams: the network, the kernel, `/proc` and the spool. The price is a second build, and edits to check at each
+  release of Go; a test says when they no longer fit.
+
+Each seed has a process of its own, so a killed node needs no cleaning up and no seed depends on the last.
+Pebble's crashable file system was not used: it copies a whole file at each sync, and tears no page.
+
+## Making it exact
+Taking turns was not enough. These were found by comparing two runs' turns, or by reading the runtime:
+
+| source | cure |
+|---|---|
+| maps keyed by pointers are walked in the order of addresses | all pointers hash alike |
+| a `select` sets its timers in the order of its channels' addresses | channels are numbered |
+| pools, weak caches and timers' clean-up depend on when the collector runs | pools are kept, and maps draw nothing from the seed's stream |
+| what a package draws during `init` | it comes from a fixed stream; before that, 4 seeds of 15 went differently |
+| gRPC retries in a loop that never blocks | a goroutine that spins is made to yield |
+
+After that, all 78 seeds that were run twice scheduled every goroutine alike. So a failing seed should always fail again; the two that were
+replayed on another machine, from a new build, did.
+
+## What it found
+| bug | cure |
+|---|---|
+| An unreadable sector under a voter's stamp or roster kept it out until an operator came. | It is treated as a flipped bit is, if the rest of the disk works. |
+| `status` called a server up, and all files safe, just after it had restarted on an old disk. | Up means level with a primary since it started. |
+| A user's hard-linked file that could not be saved failed the rename of any directory on that mount. | Only a file known to be below it can. |
+| A file whose two intact copies had come back stayed unreadable in `status`, and unrepaired, for a minute. | A copy that is taken back is proved at once. |
+| With both disks of the lease holder's site hung, the primary never resigned. | It no longer waits for its neighbour to do better. |
+| `fstat` showed a recalled save's size after another mount's truncation. | It waits for the save's answer. |
+| A store whose disk hung held saves up for 20 s. | A disk that stands still for 5 s is failing. |
+
+The last two were also met, and were cured, through other tests.
+
+## Planted bugs
+Seeds were drawn as usual, with no choice of faults, but for the one row that says so. Each count is one short run.
+
+| fix taken out | seeds that found it | by |
+|---|---|---|
+| a dead disk is noticed | 6 of 77 | `status` never blames the disk |
+| a disk is taken back after an empty one | 4 of 70 | files stay unreadable |
+| a store erases nothing as it starts | 1 of 33 | a site's last copy is gone from its disks |
+| a close counts no dead store | 1 of 183, after 0 of 91 with an earlier mix | the disks in service lack the file |
+| an empty witness vouches for nobody | 0 of 97; 1 of 56 with only `disaster` | two histories, and wrong answers |
+| a brief heal keeps the cut-off site's reads | 2 of 356; 2 of 183 with only `chaos` | a flagged read gives `EIO` |
+| a lost lock stops a new descriptor's save | 3 of 32 | the save succeeds |
+| [a late change is refused](changes-that-arrive-late.md) | 9 of 103 | a confirmed save is undone |
+
+## Coverage
+80 seeds reached 85.5% of the 22,759 statements in the servers and the client. They never, or hardly, reach the cache of contents on a
+local disk, tokens' scopes, the mount's agent, mounting itself, metrics, the mapping of a centre's users, catching up from the index of
+changed keys, the list of stores in a large grid, stores that are too busy, and the paths for files of many MiB.
+
+## What was wrong in the judges
+- A file created in a held directory counted as a confirmed change before its close.
+- No time-out fires in virtual time, so a search for an order could run for ever. It is now bounded by steps, and pruned.
+- `status` could be asked so soon after a heal that a drop which was under way came after it. An episode now lasts a second longer.
+- The model of shared files does not know that an append may pass another mount's across a write between them, nor that it misses an unsaved
+  write whose lease a fault has ended. Such appends are not made. The second differs from a local disk, though no byte is lost.
+
+## The last run, and what is open
+The goal was 20,000 seeds and 1,000 hours with no failure. It has not been met: a seed costs 35 to 45 s of a small machine's core, and the
+profile is flat. The last run, just before the cure for two hung disks, had 3,090 seeds, 151 hours and 51 million calls. Six seeds failed. The
+results of six more machines, about 500 seeds, were lost, probably because they held failures' traces. No seed lost a confirmed change.
+These kinds of failure, from that run and those near it, are open. About one seed in 300 meets one, so CI will too.
+
+| seen | what is known |
+|---|---|
+| A call takes over 60 s while all of a site's disks hang. | A look-up stays with a server that answers pings, for its whole minute. A sole site's changes wait up to 10 minutes. |
+| A save waits over 60 s for a file's repair, in `chaos`. | That may be the documented wait, and the judge too strict. |
+| A file that is open, and has been removed, gives `ESTALE` after its mount has been paused for 10 to 14 s. | The one examined had a grace of 5 s. Probably the hold had not been reported yet. |
+| Copies are still owed a minute after several stores have had the wrong disk. | Not examined. |
+| A site's stores lose their last copy of a file that can still be read. | Not examined. The bytes may have been dead already, or still in the journal. |
+| A save is marked single-site, or gives `EIO`, outside a fault that allows it; a stepped clock is blamed for a failover. | Not examined. Earlier ones were a fault's tail, after its episode had ended. |

@@ -121,7 +121,7 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 		// A first attempt that failed can safely run again. Once there has been a
 		// retry, an earlier copy may still be on its way, and must fail too.
 		kind := wire.KindOf(err)
-		if !req.Retry || kind == wire.NeedsCopy || kind == wire.NeedsRepair || kind == wire.Held || kind == wire.Recalling {
+		if !req.Retry || mayRunAgain(req, kind) {
 			return err
 		}
 		o = outcome{id: req.Id, failure: uint32(kind) + 1}
@@ -131,6 +131,16 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 		storeNumber(tx, floorKey, floor)
 	}
 	return err
+}
+
+// mayRunAgain reports whether a failure leaves a change's id open. A save that did not wait for the
+// stores is not tried again under its id, and a late copy could find the room or receipts that it lacked.
+func mayRunAgain(req *wire.Request, failure wire.Kind) bool {
+	if failure == wire.NeedsCopy {
+		hurried := func(u *wire.Upload) bool { return u.GetReceiptsFollow() || len(u.GetInline()) > 0 }
+		return !slices.ContainsFunc(wire.SaveIn(req).GetUploads(), hurried)
+	}
+	return failure == wire.NeedsRepair || failure == wire.Held || failure == wire.Recalling
 }
 
 // attempt makes a change and its reply.

@@ -102,6 +102,29 @@ func TestASaveThatNeedsCopiesMayComeAgain(t *testing.T) {
 	c.must(err)
 }
 
+// Its client sends the save again under a new id, so the old one must be over for good.
+func TestALateFirstAttemptFailsAsItsRetryDidForWantOfCopies(t *testing.T) {
+	for name, hinder := range map[string]func(*grid, *wire.Upload){
+		"no room in the journal": func(g *grid, _ *wire.Upload) { g.env.NoInline = true },
+		"late receipts":          func(_ *grid, u *wire.Upload) { u.Inline, u.ReceiptsFollow = nil, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGrid(t)
+			c := g.root
+			first := c.request(c.appendOf(c.create("f", 0o644).Attr.Ref(), nil, "x"))
+			retry := first.CloneVT()
+			retry.Retry = true
+			hinder(g, retry.GetSave().Uploads[0])
+			_, err := c.send(retry)
+			failsWith(t, err, wire.NeedsCopy)
+
+			g.env.NoInline = false
+			_, err = c.send(first)
+			failsWith(t, err, wire.NeedsCopy)
+		})
+	}
+}
+
 func TestOutcomesAreBounded(t *testing.T) {
 	c := newGrid(t).root
 	touch := &wire.SetAttr{File: c.ref("")}

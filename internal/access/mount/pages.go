@@ -19,6 +19,8 @@ func (fs *fileSystem) addMapper(f *openFile) {
 	defer n.mapping.Unlock()
 	if n.mappers++; n.mappers == 1 {
 		n.pages.Store(f.NewPages(func(r ranges.Range) { fs.kernel.DropPages(n.id, r) }))
+	} else {
+		n.pages.Load().Join(f.Handle)
 	}
 }
 

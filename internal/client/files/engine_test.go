@@ -30,6 +30,7 @@ func TestOnAGrid(t *testing.T) {
 		"holes are found by seeking":                              seeking,
 		"chmod and utimes commit, after what was written":         attrsAfterWrites,
 		"mapped pages keep what others saved between their bytes": mappedPages,
+		"mapped pages follow the view of the latest open":         pagesOutlastTheirView,
 		"a chmod may come while the file is being opened":         chmodInMidOpen,
 		"a put appears whole, even if it loses a race":            puts,
 		"an abandoned put does not undo a later one":              abandonedPut,
@@ -257,6 +258,27 @@ func mappedPages(t *testing.T, g *grid, here, _ *Engine) {
 	if pieces, _, _ := first.view.locate(0, int64(size)); len(pieces) > 2*machines {
 		t.Errorf("the file is in %d pieces", len(pieces))
 	}
+}
+
+// A file can be opened again after its last handle has closed, but before its Pages have.
+func pagesOutlastTheirView(t *testing.T, g *grid, here, there *Engine) {
+	ctx := t.Context()
+	closed := g.create(t, here, []byte("old"))
+	writer := reopen(t, there, closed, readWrite)
+	pages := closed.NewPages(func(ranges.Range) {})
+	defer pages.Close()
+	check(t, closed.Close(ctx))
+	h := reopen(t, here, writer, readWrite)
+	pages.Join(h)
+
+	check(t, writer.WriteAt(ctx, []byte("new"), 0))
+	mapped := make([]byte, pageSize)
+	_, err := pages.Read(ctx, h, mapped, 0)
+	check(t, err)
+	copy(mapped, "old")
+	check(t, pages.WriteBack(ctx, h, mapped[:3], 0))
+	check(t, pages.Save(ctx))
+	wantSaved(t, there, writer, []byte("old"))
 }
 
 func chmodInMidOpen(t *testing.T, g *grid, here, there *Engine) {

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
@@ -31,8 +32,8 @@ const (
 // mapLeases has the one mapping lease that Pages have at a time, and the reads that wait for it.
 // Its lock comes after Pages.mu, and is not held while waiting.
 type mapLeases struct {
-	opener *Handle   // lends its right to write
-	waited wait.Bell // a read has begun to wait
+	opener atomic.Pointer[Handle] // the latest, which lends its view and its right to write
+	waited wait.Bell              // a read has begun to wait
 
 	mu      sync.Mutex
 	current *mapLease
@@ -162,7 +163,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 
 func (p *Pages) newLease() *mapLease {
 	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{})}
-	l.RangeLease = p.engine.router.NewRangeLease(p.leases.opener.view.ino, true, func() {
+	l.RangeLease = p.engine.router.NewRangeLease(p.leases.opener.Load().view.ino, true, func() {
 		p.engine.spawn(func() { p.retire(l) })
 	})
 	return l
@@ -173,7 +174,7 @@ func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 	m, first := &p.leases, !isClosed(l.begun)
 	l.asking = make(chan struct{})
 	p.engine.spawn(func() {
-		term, live, err := m.opener.takeMapLease(p.engine.ctx, l, first)
+		term, live, err := m.opener.Load().takeMapLease(p.engine.ctx, l, first)
 		m.mu.Lock()
 		l.term, l.refused = term, err != nil
 		if first {
@@ -295,7 +296,7 @@ func (p *Pages) giveWayIfStuck(l *mapLease) {
 			return
 		case <-time.After(stallAfter / 2):
 		}
-		write, resize := p.leases.opener.view.waitingCall()
+		write, resize := p.leases.opener.Load().view.waitingCall()
 		switch stuck += stallAfter / 2; {
 		case !write && !resize, p.writtenBack.Load() != before, p.merging.Load(), !l.Recalled():
 			stuck = 0

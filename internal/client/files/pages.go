@@ -63,11 +63,17 @@ type dirtyPage struct {
 // NewPages returns the Pages of a file that the handle has open for writing. They outlast the handle.
 func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
 	e := h.view.engine
-	return &Pages{
+	p := &Pages{
 		engine: e, dropPages: dropPages, twins: newTwins(e.scratch), dirty: map[int64]*dirtyPage{},
-		leases: mapLeases{opener: h, waited: wait.NewBell(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
+		leases: mapLeases{waited: wait.NewBell(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
+	p.Join(h)
+	return p
 }
+
+// Join is for each later handle that could map the file. The earlier ones may all have
+// closed by then, and their view is not this one's.
+func (p *Pages) Join(h *Handle) { p.leases.opener.Store(h) }
 
 // Close drops the twins. Call it once nothing can be written back, after a last Save.
 func (p *Pages) Close() {

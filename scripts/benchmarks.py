@@ -325,7 +325,7 @@ def until_failure(results):
 
 def main(binary, *names):
     global twinfs, loader
-    twinfs, loader = os.path.abspath(binary), os.path.abspath(os.environ.get("LOAD", binary))
+    twinfs, loader = os.path.abspath(binary), os.path.abspath(os.environ.get("LOAD", binary + "-test"))
     for row in ROWS:
         if not names or row.__name__ in names:
             print(row.__name__, " | ".join(until_failure(row())), flush=True)

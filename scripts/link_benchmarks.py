@@ -31,7 +31,7 @@ class Grid:
         self.plot = []
 
     def bench(self, *words):
-        return json.loads(subprocess.check_output([*self.command, "bench", *words, "--json", "--keep", *self.plot], stderr=subprocess.PIPE))
+        return json.loads(subprocess.check_output([self.command[0] + "-test", *self.command[1:], "bench", *words, "--json", "--keep", *self.plot], stderr=subprocess.PIPE))
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ func TestTheLinksPolicySurvivesAFailover(t *testing.T) {
 // The storm checks every byte itself, and fails if any save does.
 func TestAStormOutlivesItsCoordinators(t *testing.T) {
 	gridtest.Long(t)
+	gridtest.Tools(t) // built now, and not while the test waits for the storm
 	g := gridtest.Start(t, "--mbit=200")
 	done := make(chan error)
 	go func() {

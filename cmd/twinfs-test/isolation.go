@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +15,7 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/isolation"
 )
 
-func isolationCommand() *cobra.Command {
+func isolationCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "isolation [LOAD...]",
 		Short: "Measure one user's saves while another does her worst",
@@ -33,7 +32,6 @@ func isolationCommand() *cobra.Command {
 	cmd.AddCommand(actCommand())
 	var o isolation.Options
 	flags := cmd.Flags()
-	flags.StringVar(&o.Twinfs, "twinfs", "", "the twinfs `program` (otherwise the one beside this)")
 	flags.StringVar(&o.Dir, "dir", os.TempDir(), "the `folder` in which to make the grids")
 	flags.DurationVar(&o.RTT, "rtt", 9*time.Millisecond, "round trip between sites")
 	flags.DurationVar(&o.For, "for", 20*time.Second, "the least length of each measurement")
@@ -43,8 +41,9 @@ func isolationCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if o.Actor = []string{self, "isolation", "act"}; o.Twinfs == "" {
-			o.Twinfs = filepath.Join(filepath.Dir(self), "twinfs")
+		o.Actor = []string{self, "isolation", "act"}
+		if o.Twinfs, err = a.program(); err != nil {
+			return err
 		}
 		results, err := measureLoads(cmd, o, args)
 		if *asJSON {

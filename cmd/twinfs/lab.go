@@ -51,7 +51,7 @@ which means only its servers. Each command returns once it has taken effect.`,
 		v.onTargets(lab.Wipe, "Kill them and lose their data; they keep their names and credentials"),
 		v.onDisks("save-disk", "Copy a target's disks, pausing it meanwhile", (*lab.Remote).SaveDisk),
 		v.onDisks("rollback", "Kill a target and put its saved disks back", (*lab.Remote).Rollback),
-		v.disk(), v.cut(), v.link(), v.ps(), v.load(),
+		v.disk(), v.cut(), v.link(), v.ps(),
 		v.verb("heal", "End every cut", 0, 0, func(ctx context.Context, r *lab.Remote, _ []string) error { return r.Heal(ctx) }),
 	)
 	return cmd

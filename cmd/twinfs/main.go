@@ -56,7 +56,7 @@ func register(group string, build func(*app) *cobra.Command) {
 }
 
 func main() {
-	paceCollector()
+	procs.PaceCollector()
 	procs.Most()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for an orderly end. A second one is not caught.

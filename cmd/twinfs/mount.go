@@ -36,7 +36,7 @@ type mountFlags struct {
 	place   string
 
 	cacheDir               string
-	cacheSize, cacheMemory sizeFlag
+	cacheSize, cacheMemory config.SizeFlag
 }
 
 func mountCommand(a *app) *cobra.Command {

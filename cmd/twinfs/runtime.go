@@ -18,11 +18,10 @@ const fewStores = 16
 func suitRuntime(grid *config.Grid, name, role string) (stop func()) {
 	switch {
 	case role == config.RoleMeta:
-		leastRoom.Store(metaRoom)
-		preferHugePages(grid.Tuning.Cache())
+		procs.LeaveRoom(procs.MetaRoom)
+		procs.PreferHugePages(grid.Tuning.Cache())
 	case role == config.RoleStore && storesBeside(grid, name) > fewStores:
-		leastRoom.Store(huddledRoom)
-		aimCollector()
+		procs.LeaveRoom(procs.HuddledRoom)
 		return procs.Huddle()
 	}
 	procs.WidenDescriptors()

@@ -222,11 +222,20 @@ func (g *Grid) Config() *config.Grid {
 	return grid
 }
 
-// Command returns a twinfs command that acts on this grid.
-func (g *Grid) Command(args ...string) *exec.Cmd { return g.command(context.Background(), args) }
+// Command returns a command that acts on this grid: one of twinfs, or bench or check of twinfs-test.
+func (g *Grid) Command(args ...string) *exec.Cmd {
+	return g.command(context.Background(), g.program(args), args)
+}
 
-func (g *Grid) command(ctx context.Context, args []string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, Binary(g.t), args...)
+func (g *Grid) program(args []string) string {
+	if len(args) > 0 && (args[0] == "bench" || args[0] == "check") {
+		return Tools(g.t)
+	}
+	return Binary(g.t)
+}
+
+func (g *Grid) command(ctx context.Context, program string, args []string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = append(os.Environ(), "TWINFS_CONFIG="+g.ConfigPath(), "TWINFS_SITE=", "TWINFS_CREDENTIAL=",
 		"GORACE=atexit_sleep_ms=0")
 	return cmd
@@ -235,9 +244,10 @@ func (g *Grid) command(ctx context.Context, args []string) *exec.Cmd {
 // Try runs a twinfs command and returns its standard output. If it fails, the
 // error's text is its standard error.
 func (g *Grid) Try(args ...string) (string, error) {
+	program := g.program(args) // which may take a while to build
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
-	output, err := g.command(ctx, args).Output()
+	output, err := g.command(ctx, program, args).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && len(exit.Stderr) > 0 && ctx.Err() == nil {
 		err = errors.New(strings.TrimSpace(string(exit.Stderr)))
 	}

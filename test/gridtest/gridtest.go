@@ -54,26 +54,33 @@ func Main(m *testing.M) {
 	os.Exit(code)
 }
 
-var build = sync.OnceValues(func() (string, error) {
+// The programs are built when they are first needed, side by side.
+var (
+	twinfs     = sync.OnceValues(func() (string, error) { return build("twinfs") })
+	twinfsTest = sync.OnceValues(func() (string, error) { return build("twinfs-test") })
+)
+
+func build(name string) (string, error) {
 	if scratch == "" {
 		return "", fmt.Errorf("TestMain must call gridtest.Main")
 	}
-	path := filepath.Join(scratch, "twinfs")
+	path := filepath.Join(scratch, name)
+	source := "github.com/twinfs/twinfs/cmd/" + name
 	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", path}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
 	}
-	if output, err := exec.Command("go", append(args, "github.com/twinfs/twinfs/cmd/twinfs")...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building twinfs: %w\n%s", err, output)
+	if output, err := exec.Command("go", append(args, source)...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", name, err, output)
 	}
-	return path, touchSources()
-})
+	return path, touchSources(source)
+}
 
 // touchSources makes the binary's sources inputs of the test. Without that,
 // `go test` would repeat a cached result after a change to a server.
-func touchSources() error {
+func touchSources(source string) error {
 	const format = `{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}`
-	files, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, "github.com/twinfs/twinfs/cmd/twinfs").Output()
+	files, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", format, source).Output()
 	for file := range bytes.Lines(files) {
 		os.Stat(string(bytes.TrimSpace(file)))
 	}
@@ -84,7 +91,18 @@ func touchSources() error {
 // test has it.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	return built(t, twinfs)
+}
+
+// Tools is Binary, for twinfs-test.
+func Tools(t testing.TB) string {
+	t.Helper()
+	return built(t, twinfsTest)
+}
+
+func built(t testing.TB, program func() (string, error)) string {
+	t.Helper()
+	path, err := program()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -106,6 +106,28 @@ func TestImportsRunDownwards(t *testing.T) {
 	}
 }
 
+// The program that runs a real grid must not be able to fill it with made-up users or files.
+func TestTwinfsHasNoChecksOrBenchmarks(t *testing.T) {
+	forTheLab := regexp.MustCompile(`^internal/testing/(lab|faultfs)(/|$)`) // `twinfs up` and `twinfs lab`
+	imports := map[string][]string{}
+	for name, file := range heads(t) {
+		for _, spec := range file.Imports {
+			if dir, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module); ours {
+				imports[path.Dir(name)] = append(imports[path.Dir(name)], dir)
+			}
+		}
+	}
+	for linked := []string{"cmd/twinfs"}; len(linked) > 0; linked = linked[1:] {
+		for _, dir := range imports[linked[0]] {
+			if strings.HasPrefix(dir, "internal/testing/") && !forTheLab.MatchString(dir) {
+				t.Errorf("twinfs links %s, through %s; that belongs in twinfs-test", dir, linked[0])
+			}
+			linked = append(linked, dir)
+		}
+		delete(imports, linked[0])
+	}
+}
+
 func TestTheTwoCheckersShareNoCode(t *testing.T) {
 	for name, text := range files(t, ".go") {
 		shared := strings.HasPrefix(name, "internal/testing/faults/") || strings.HasPrefix(name, "internal/testing/adapter/")

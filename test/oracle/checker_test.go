@@ -1,7 +1,7 @@
 // Package oracle is the second of the two checkers. It works through mounts, the Go client
 // and the gateway, and knows only what the documents promise.
 //
-// `twinfs check` records racing calls and searches for an order afterwards. Here each name
+// `twinfs-test check` records racing calls and searches for an order afterwards. Here each name
 // has one author at a time, who changes it through one client after another. So all that
 // the name can hold is known at each moment, and every answer is judged on the spot. The
 // two share the table of faults and the client adapter, but no code that judges, so that

@@ -1,5 +1,5 @@
 // Package faults is the one table of the faults that a grid must survive, and the
-// injector that inflicts them. `twinfs check`, the simulation, the tests and the
+// injector that inflicts them. `twinfs-test check`, the simulation, the tests and the
 // benchmark of pauses all use it.
 //
 // A fault goes from a healthy grid to a healthy grid, and its steps wait for what the

@@ -19,8 +19,8 @@ func benchMetaCommand(a *app) *cobra.Command {
 		Short: "Measure the metadata servers alone: nine reads in ten, with no cache in the way",
 		Long: "Measure the metadata servers alone: nine reads in ten, with no cache in the way.\n" +
 			"Clients are at both sites unless --site is given. Every answer is checked.",
-		Example: "  twinfs bench meta\n  twinfs bench meta --site northgate --server northgate-meta1",
-		Args:    argCount(0, 0),
+		Example: "  twinfs-test bench meta\n  twinfs-test bench meta --site northgate --server northgate-meta1",
+		Args:    cobra.NoArgs,
 	}
 	o := bench.MetadataOptions{Seed: rand.Uint64()}
 	flags := cmd.Flags()
@@ -30,7 +30,7 @@ func benchMetaCommand(a *app) *cobra.Command {
 	flags.IntVar(&o.Workers, "workers", 1024, "parallel callers")
 	flags.DurationVar(&o.Limit, "limit", 10*time.Second, "how long to measure for")
 	flags.BoolVar(&o.Uniform, "uniform", false, "with --loaded, read every file equally often")
-	loaded := flags.Int("loaded", 0, "read among the `COUNT` files of twinfs lab load, by their whole paths")
+	loaded := flags.Int("loaded", 0, "read among the `COUNT` files of twinfs-test load, by their whole paths")
 	clients := flags.Int("clients", 8, "clients, each with its own connections, that the callers share")
 	keep := flags.Bool("keep", false, "leave the files on the grid")
 	asJSON := flags.Bool("json", false, "print JSON")

@@ -2,18 +2,16 @@ package main
 
 import (
 	"fmt"
-	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/testing/bulk"
 )
 
-func (v *labVerbs) load() *cobra.Command {
+func loadCommand(a *app) *cobra.Command {
 	var away string
 	cmd := &cobra.Command{
 		Use:   "load COUNT",
@@ -22,21 +20,18 @@ func (v *labVerbs) load() *cobra.Command {
 
 The files have real metadata and no contents: they can be listed, overwritten and
 removed, but not read. First run the grid and save enough for every store to have
-held a copy, as ` + "`twinfs bench --size 1MiB --files 200`" + ` does.
+held a copy, as ` + "`twinfs-test bench --size 1MiB --files 200`" + ` does.
 
 With --away, it adds to a load that has just been made, as an outage would: only the
 other site's servers get the new files, and each is owed a copy.`,
-		Example: "  twinfs lab load 10000000 --dir twinfs-grid",
-		Args:    argCount(1, 1),
+		Example: "  twinfs-test load 10000000 --config twinfs-grid/cluster.toml",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			files, err := strconv.Atoi(args[0])
 			if err != nil || files < 1 {
 				return fmt.Errorf("%q is not a number of files", args[0])
 			}
-			if v.dir != "" {
-				v.app.configPath = filepath.Join(v.dir, config.FileName)
-			}
-			grid, err := v.app.grid()
+			grid, err := a.grid()
 			if err != nil {
 				return err
 			}

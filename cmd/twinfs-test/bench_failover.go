@@ -23,7 +23,7 @@ func benchFailoverCommand(a *app) *cobra.Command {
 		Short: "Break a grid from `twinfs up`, and measure the pauses that programs see",
 		Long: "Break a grid from `twinfs up` again and again, while programs at both sites sync and read\n" +
 			"files, and measure their longest calls. All the faults take about 20 minutes:\n\n  " + strings.Join(names, "\n  "),
-		Example:   "  twinfs bench failover " + names[0],
+		Example:   "  twinfs-test bench failover " + names[0],
 		ValidArgs: names,
 		Args:      cobra.OnlyValidArgs,
 	}

@@ -23,8 +23,8 @@ func benchCrowdCommand(a *app) *cobra.Command {
 
 It needs the grid's authority.pem, and its users and stores stay in the grid's tables.
 A client takes four descriptors and a store seven, so run several for a large crowd.`,
-		Example: "  twinfs bench crowd --clients 2500 --stores 250 --name a --for 5m",
-		Args:    argCount(0, 0),
+		Example: "  twinfs-test bench crowd --clients 2500 --stores 250 --name a --for 5m",
+		Args:    cobra.NoArgs,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&c.Clients, "clients", 1000, "clients, each with a session")

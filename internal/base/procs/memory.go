@@ -1,4 +1,4 @@
-package main
+package procs
 
 import (
 	"cmp"
@@ -18,11 +18,11 @@ import (
 const (
 	// Most nodes hold little and allocate much, and would collect dozens of times a second.
 	usualRoom = 96 << 20
-	// For one of many stores on a machine.
-	huddledRoom = 24 << 20
-	// All contents that ride in the journal pass through a metadata server's heap, and
+	// HuddledRoom is for one of many stores on a machine.
+	HuddledRoom = 24 << 20
+	// MetaRoom is for a metadata server. All contents that ride in the journal pass through its heap, and
 	// each of its collections holds up saves.
-	metaRoom = 320 << 20
+	MetaRoom = 320 << 20
 	// Without cgo a metadata server's cache is on the heap, and would be paid for twice.
 	// It holds few pointers, so collecting more often is cheap.
 	mostRoom = 1 << 30
@@ -31,10 +31,16 @@ const (
 // leastRoom replaces usualRoom if it is set.
 var leastRoom atomic.Uint64
 
-// paceCollector sets the collector's target now, and again after each collection.
-func paceCollector() {
+// PaceCollector sets the collector's target now, and again after each collection.
+func PaceCollector() {
 	aimCollector()
-	runtime.AddCleanup(new([32]byte), func(struct{}) { paceCollector() }, struct{}{})
+	runtime.AddCleanup(new([32]byte), func(struct{}) { PaceCollector() }, struct{}{})
+}
+
+// LeaveRoom lets at least so many bytes of garbage build up between two collections.
+func LeaveRoom(bytes uint64) {
+	leastRoom.Store(bytes)
+	aimCollector()
 }
 
 // aimCollector leaves an operator's GOGC alone.
@@ -53,15 +59,15 @@ func garbagePercent(live uint64) int {
 	return max(25, int(100*min(max(live, cmp.Or(leastRoom.Load(), usualRoom)), mostRoom)/live))
 }
 
-// preferHugePages asks for huge pages under the heap that a server with a large cache
+// PreferHugePages asks for huge pages under the heap that a server with a large cache
 // will grow into. Its look-ups mostly wait for memory, and in good part for page tables.
 // Go has no setting for this, but the advice outlasts the array that it is given for, and
 // the heap reuses those addresses.
-func preferHugePages(cacheBytes int64) {
+func PreferHugePages(cacheBytes int64) {
 	if cacheBytes < mostRoom {
 		return
 	}
-	size := int(cacheBytes + mostRoom + metaRoom)
+	size := int(cacheBytes + mostRoom + MetaRoom)
 	var array strings.Builder // unlike make, it never clears its memory, so none is spent
 	array.Grow(size)
 	array.WriteByte(0)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -9,22 +8,18 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/access/treecopy"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/check"
 	"github.com/twinfs/twinfs/internal/testing/faults"
 )
-
-func init() { register(groupLab, checkCommand) }
 
 func checkCommand(a *app) *cobra.Command {
 	var o check.Options
@@ -43,14 +38,14 @@ at both sites, through mounts, gateways and the Go client, while faults strike o
 another. The record and the logs of a failure are kept.
 
 The faults are: ` + strings.Join(known, ", ") + ".",
-		Example: "  twinfs check --for 5m\n  twinfs check --seed 7 --faults site-dies,link-cut",
-		Args:    argCount(0, 0),
+		Example: "  twinfs-test check --for 5m\n  twinfs-test check --seed 7 --faults site-dies,link-cut",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if o.Faults, err = faults.Named(names...); err != nil {
-				return fmt.Errorf("%w; `twinfs check --help` lists them", err)
+				return fmt.Errorf("%w; `twinfs-test check --help` lists them", err)
 			}
 			o.Seed, o.Out = cmp.Or(o.Seed, 1+rand.Uint64N(1e9)), cmd.OutOrStdout()
-			return runCheck(cmd.Context(), gridDir, o, tuning)
+			return a.runCheck(cmd.Context(), gridDir, o, tuning)
 		},
 	}
 	flags := cmd.Flags()
@@ -64,7 +59,7 @@ The faults are: ` + strings.Join(known, ", ") + ".",
 	return cmd
 }
 
-func runCheck(ctx context.Context, gridDir string, o check.Options, tuning []string) error {
+func (a *app) runCheck(ctx context.Context, gridDir string, o check.Options, tuning []string) error {
 	if o.Workers < 1 {
 		return errors.New("give --workers 1 or more")
 	}
@@ -76,7 +71,12 @@ func runCheck(ctx context.Context, gridDir string, o check.Options, tuning []str
 	h, err := recordTo(filepath.Join(dir, "record.jsonl"), func(r *check.Recorder) error {
 		if gridDir == "" {
 			gridDir = filepath.Join(dir, "grid")
-			stop, err := startGrid(gridDir, tuning)
+			// A short grace period brings deletion into even a short run.
+			flags := []string{"--set=grace=10s"}
+			for _, setting := range tuning {
+				flags = append(flags, "--set="+setting)
+			}
+			stop, err := a.startGrid(gridDir, flags...)
 			if err != nil {
 				return err
 			}
@@ -91,40 +91,6 @@ func runCheck(ctx context.Context, gridDir string, o check.Options, tuning []str
 		return fmt.Errorf("seed %d: %w; the record and logs are in %s", o.Seed, err, dir)
 	}
 	return os.RemoveAll(dir)
-}
-
-// startGrid runs `twinfs up` as a child. Were the lab in this process, each node
-// that it started would inherit the workers' open files, and close them.
-func startGrid(dir string, tuning []string) (stop func(), err error) {
-	self, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	// A short grace period brings deletion into even a short run.
-	up := exec.Command(self, "up", "--dir", dir, "--set=grace=10s")
-	for _, setting := range tuning {
-		up.Args = append(up.Args, "--set="+setting)
-	}
-	up.Stderr = os.Stderr
-	up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	runtime.LockOSThread() // Pdeathsig follows the thread
-	output, err := up.StdoutPipe()
-	if err == nil {
-		err = up.Start()
-	}
-	if err != nil {
-		return nil, err
-	}
-	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if strings.HasPrefix(lines.Text(), "ready") {
-			return func() {
-				up.Process.Signal(syscall.SIGTERM)
-				io.Copy(io.Discard, output)
-				up.Wait()
-			}, nil
-		}
-	}
-	return nil, fmt.Errorf("the grid did not start: %w", up.Wait())
 }
 
 func recordTo(path string, work func(*check.Recorder) error) (*check.History, error) {
@@ -172,18 +138,22 @@ func newRecording(a *app, cmd *cobra.Command, out string) *recording {
 	return r
 }
 
+func (r *recording) gridPath() string {
+	return "/" + strings.TrimLeft(strings.TrimPrefix(r.gridFolder, treecopy.Scheme), "/")
+}
+
 // run connects to a folder of a mount in each way that the flags ask for, and records some work.
 func (r *recording) run(ctx context.Context, folder string, work func([]*adapter.Client, *check.Recorder) error) error {
 	site := r.app.site
 	clients := []*adapter.Client{adapter.Mount(r.name, site, adapter.Local(folder))}
 	if r.gridFolder != "" {
-		c, err := r.app.client(ctx, false)
+		c, err := r.app.client(ctx)
 		if err != nil {
 			return err
 		}
 		defer c.Close()
 		// Ctrl-C must let calls end, since one that was abandoned may happen at any time.
-		clients = append(clients, adapter.Library(context.WithoutCancel(ctx), r.name+"-client", site, c, gridPath(r.gridFolder)))
+		clients = append(clients, adapter.Library(context.WithoutCancel(ctx), r.name+"-client", site, c, r.gridPath()))
 	}
 	if r.gateway != "" {
 		if r.gridFolder == "" || r.certificate == "" || r.app.credential == "" {
@@ -193,7 +163,7 @@ func (r *recording) run(ctx context.Context, folder string, work func([]*adapter
 		if err != nil {
 			return err
 		}
-		url := strings.TrimSuffix(r.gateway, "/") + gridPath(r.gridFolder)
+		url := strings.TrimSuffix(r.gateway, "/") + r.gridPath()
 		c, err := adapter.DialGateway(r.name+"-gateway", site, url, r.app.credentialPath(grid), r.certificate)
 		if err != nil {
 			return err
@@ -218,8 +188,8 @@ func recordCommand(a *app) *cobra.Command {
 Run one on each mount, all on the same new folder. When the faults have stopped,
 run audit, and give all the records to judge. Ctrl-C ends it early, in good order.
 The record of one that was killed can be judged too.`,
-		Example: "  twinfs check record /grid/trial --site northgate --for 10m --out n1.jsonl",
-		Args:    argCount(1, 1),
+		Example: "  twinfs-test check record /grid/trial --site northgate --for 10m --out n1.jsonl",
+		Args:    cobra.ExactArgs(1),
 	}
 	recording := newRecording(a, cmd, "record.jsonl")
 	duration := cmd.Flags().Duration("for", time.Minute, "how long to work")
@@ -244,8 +214,8 @@ func auditCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "audit FOLDER RECORD...",
 		Short:   "Read back all that some records changed, as one more record",
-		Example: "  twinfs check audit /grid/trial --out audit.jsonl n1.jsonl s1.jsonl",
-		Args:    argCount(2, -1),
+		Example: "  twinfs-test check audit /grid/trial --out audit.jsonl n1.jsonl s1.jsonl",
+		Args:    cobra.MinimumNArgs(2),
 	}
 	recording := newRecording(a, cmd, "audit.jsonl")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -267,8 +237,8 @@ func judgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "judge RECORD...",
 		Short:   "Check records against the promises; it needs those of every client",
-		Example: "  twinfs check judge --skew 30ms --allow single-site n1.jsonl s1.jsonl audit.jsonl",
-		Args:    argCount(1, -1),
+		Example: "  twinfs-test check judge --skew 30ms --allow single-site n1.jsonl s1.jsonl audit.jsonl",
+		Args:    cobra.MinimumNArgs(1),
 	}
 	skew := cmd.Flags().Duration("skew", 0, "how far the recording machines' clocks may differ, such as 30ms")
 	asJSON := cmd.Flags().Bool("json", false, "print the verdict as JSON")

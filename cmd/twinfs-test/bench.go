@@ -14,8 +14,6 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/bench"
 )
 
-func init() { register(groupGrid, benchCommand) }
-
 const benchHelp = `Measure a file system through its mounts. Contents are new each run and do not
 compress, and every byte is read back and checked through other mounts.
 
@@ -27,13 +25,13 @@ It writes through the mounts of a grid from ` + "`twinfs up`" + ` at one site (-
 through those at the other, and then removes its files. With --on and --from it
 runs on any file system, and leaves its folder behind.`
 
-const benchExamples = `  twinfs bench
-  twinfs bench --workers 1 --dirs 1 --files 500
-  twinfs bench --workers 512 --dirs 1 --files 200000 --limit 120s
-  twinfs bench --workers 512 --dirs 64 --files 200000 --census --size 64KiB --rate 10000
-  twinfs bench mix --workers 256 --files 20000 --dirs 200
-  twinfs bench append --dirs 1 --files 300 --size 1GiB
-  twinfs bench --on /gfarm/near --from /gfarm/far --settle 5s`
+const benchExamples = `  twinfs-test bench
+  twinfs-test bench --workers 1 --dirs 1 --files 500
+  twinfs-test bench --workers 512 --dirs 1 --files 200000 --limit 120s
+  twinfs-test bench --workers 512 --dirs 64 --files 200000 --census --size 64KiB --rate 10000
+  twinfs-test bench mix --workers 256 --files 20000 --dirs 200
+  twinfs-test bench append --dirs 1 --files 300 --size 1GiB
+  twinfs-test bench --on /gfarm/near --from /gfarm/far --settle 5s`
 
 func benchCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
@@ -41,7 +39,7 @@ func benchCommand(a *app) *cobra.Command {
 		Short:   "Measure saves through mounts, checking every byte at the other site",
 		Long:    benchHelp,
 		Example: benchExamples,
-		Args:    argCount(0, 1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	cmd.AddCommand(benchMetaCommand(a), benchFailoverCommand(a), benchCrowdCommand(a), stormCommand(a), catchUpCommand(a))
 	o := bench.Options{Workload: "save"}
@@ -125,7 +123,7 @@ func (a *app) chooseMounts(o *bench.Options) error {
 }
 
 func (a *app) removeFromGrid(ctx context.Context, folder string) error {
-	c, err := a.client(ctx, false)
+	c, err := a.client(ctx)
 	if err != nil {
 		return err
 	}

@@ -30,14 +30,14 @@ func stormCommand(a *app) *cobra.Command {
 Writers save large files flat out, and finish those begun before --limit. Every byte
 is then read back at the other site. Run as root, the bystander and the rivals are
 users of their own. Given several mounts, the bystander has the last to itself.`,
-		Example: `  twinfs lab link --mbit 500 && twinfs bench storm --plot storm.svg
-  twinfs bench storm --rivals 2 --size 8MiB
-  twinfs bench storm --at-peak 'twinfs lab wipe northgate northgate-mount' --settle 5s --keep`,
+		Example: `  twinfs lab link --mbit 500 && twinfs-test bench storm --plot storm.svg
+  twinfs-test bench storm --rivals 2 --size 8MiB
+  twinfs-test bench storm --at-peak 'twinfs lab wipe northgate northgate-mount' --settle 5s --keep`,
 	}
 	s := bench.Storm{Options: bench.Options{Size: 64 << 20, LeastSize: 8 << 20}, AsOthers: os.Geteuid() == 0}
 	flags := cmd.Flags()
 	flags.IntVar(&s.Workers, "workers", 64, "writers")
-	flags.Var((*sizeFlag)(&s.LeastSize), "least-size", "the smallest file, if that is below --size")
+	flags.Var((*config.SizeFlag)(&s.LeastSize), "least-size", "the smallest file, if that is below --size")
 	flags.DurationVar(&s.Limit, "limit", 10*time.Second, "start no new file after this long")
 	flags.DurationVar(&s.Settle, "settle", 0, "wait before reading back")
 	flags.Float64Var(&s.Bystander, "bystander", 50, "small files saved a second")
@@ -65,8 +65,8 @@ func catchUpCommand(a *app) *cobra.Command {
 
 Every byte is then read back at that site. On a grid that is not from ` + "`twinfs up`" + `,
 give --on, --from, --stop and --start.`,
-		Example: `  twinfs bench catchup --files 1000000 --plot catchup.svg
-  twinfs lab link --mbit 500 && twinfs bench catchup --files 5000 --size 128KiB --live-mbit 250`,
+		Example: `  twinfs-test bench catchup --files 1000000 --plot catchup.svg
+  twinfs lab link --mbit 500 && twinfs-test bench catchup --files 5000 --size 128KiB --live-mbit 250`,
 	}
 	u := bench.CatchUp{Options: bench.Options{Size: 4 << 10}, LiveSize: 1 << 20}
 	flags := cmd.Flags()
@@ -75,7 +75,7 @@ give --on, --from, --stop and --start.`,
 	flags.BoolVar(&u.Census, "census", false, "draw sizes up to --size from a real file system's census")
 	flags.DurationVar(&u.Limit, "limit", 10*time.Minute, "the longest that the site is away")
 	flags.Float64Var(&u.LiveMbit, "live-mbit", 0, "saves to offer during the copying, in Mbit/s")
-	flags.Var((*sizeFlag)(&u.LiveSize), "live-size", "the size of those")
+	flags.Var((*config.SizeFlag)(&u.LiveSize), "live-size", "the size of those")
 	stop := flags.String("stop", "", "a shell `command` that stops the other site")
 	start := flags.String("start", "", "a shell `command` that starts it")
 	return a.courseCommand(cmd, &u.Options, func(ctx context.Context, g *gauged) (*bench.Course, error) {
@@ -92,13 +92,13 @@ func (a *app) courseCommand(cmd *cobra.Command, o *bench.Options, run func(conte
 	flags := cmd.Flags()
 	flags.StringSliceVar(&o.On, "on", nil, "`mounts` to write through")
 	flags.StringSliceVar(&o.From, "from", nil, "`mounts` to read back through (default: those of --on)")
-	flags.Var((*sizeFlag)(&o.Size), "size", "the size of the largest file")
+	flags.Var((*config.SizeFlag)(&o.Size), "size", "the size of the largest file")
 	flags.IntVar(&o.Dirs, "dirs", 64, "directories that share the files")
 	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of names, sizes and contents (default: new each run)")
 	keep := flags.Bool("keep", false, "leave the files on the grid")
 	asJSON := flags.Bool("json", false, "print JSON, with the series over time")
 	plot := flags.String("plot", "", "draw the series in this SVG `file`")
-	cmd.Args = argCount(0, 0)
+	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !flags.Changed("seed") {
 			o.Seed = rand.Uint64()
@@ -223,22 +223,4 @@ func waitingShell(ctx context.Context, line string) (run func(context.Context) e
 		return nil
 	}
 	return run, func() { _ = finish() }, nil
-}
-
-// A sizeFlag is a number of bytes, which may be given with a unit.
-type sizeFlag int
-
-func (s *sizeFlag) Type() string { return "size" }
-
-func (s *sizeFlag) String() string {
-	if *s%(1<<20) == 0 {
-		return fmt.Sprint(int(*s>>20), "MiB")
-	}
-	return fmt.Sprint(int(*s))
-}
-
-func (s *sizeFlag) Set(text string) error {
-	n, err := config.ParseSize(text)
-	*s = sizeFlag(n)
-	return err
 }

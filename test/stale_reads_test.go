@@ -66,13 +66,15 @@ func TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas(t *testing.T) {
 	}
 	check := func(when string) {
 		t.Helper()
+		for way, want := range had {
+			if got, err := os.ReadFile(filepath.Join(south, way, "f")); !bytes.Equal(got, want) {
+				t.Errorf("%s, the file changed by %s has %d bytes (%v), and not the %d that the site had", when, way, len(got), err, len(want))
+			}
+		}
 		fresh := g.Client(gridtest.South) // the mount may answer from its cache
 		for way, want := range had {
 			if got, err := fresh.ReadFile(t.Context(), way+"/f"); !bytes.Equal(got, want) {
 				t.Errorf("%s, a new client finds %d bytes (%v) in the file changed by %s, and not %d", when, len(got), err, way, len(want))
-			}
-			if got, err := os.ReadFile(filepath.Join(south, way, "f")); !bytes.Equal(got, want) {
-				t.Errorf("%s, the file changed by %s has %d bytes (%v), and not the %d that the site had", when, way, len(got), err, len(want))
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/cluster/roster"
 	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
@@ -189,7 +190,9 @@ func (j *judge) window(w faults.Window) {
 	for _, c := range j.History.Calls {
 		switch {
 		case c.Start-j.skew < w.Start || w.End < c.End+j.skew:
-		case c.Op == Empty && isOwnName(c.Path): // a plain create in a held directory, which only the close makes safe
+		case c.Op == Empty && isOwnName(c.Path) && c.Start-j.skew < w.Start+int64(roster.Lease):
+			// A plain create in a held directory is safe only at its close, which is judged as a Save.
+			// A hold is used under a cache lease, and none outlasts the write lease that the fault met.
 		case c.confirmed() && w.ReadOnly:
 			j.broke(Durable, "confirmed with nowhere safe to put it: %v", c)
 		case c.confirmed():

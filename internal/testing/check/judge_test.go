@@ -33,6 +33,7 @@ func torn(c *Call)     { c.Torn = "wrong from byte 9" }
 func absent(c *Call) { c.Absent = true }
 func unsent(c *Call) { c.Unsent = true }
 func partly(c *Call) { c.Partial = true }
+func unique(c *Call) { c.Path = "new/f" }
 
 func inPlace(size int) func(*Call)   { return func(c *Call) { c.Size, c.InPlace = size, true } }
 func replacing(size int) func(*Call) { return func(c *Call) { c.Size = size } }
@@ -143,6 +144,9 @@ var histories = []struct {
 
 	{"one site writes in a cut", sound, calls(at(1, 2, Save, 7), at(3, 20, Save, 8, south)).with(faults.Window{End: ms(10), Split: true})},
 	{"both sites write in a cut", OneWriter, calls(at(1, 2, Save, 7), at(3, 4, Save, 8, south)).with(faults.Window{End: ms(10), Split: true})},
+	{"a create under a hold, as a fault begins", sound, calls(at(1, 2, Empty, 0, unique)).with(faults.Window{End: ms(10), ReadOnly: true})},
+	{"a create once every lease is over", Durable, calls(at(1700, 1701, Empty, 0, unique)).with(faults.Window{End: ms(2000), ReadOnly: true})},
+	{"the close of a create under a hold", Durable, calls(at(1, 2, Empty, 0, unique), at(3, 4, Save, 7, unique)).with(faults.Window{End: ms(10), ReadOnly: true})},
 	{"a save with too few machines", Durable, calls(at(1, 2, Save, 7)).with(faults.Window{End: ms(10), ReadOnly: true})},
 	{"a quiet single-site save", Marked, calls(at(101, 102, Mark, 0, marked("north"))).in(aPause)},
 	{"a mark names a dead site", Marked, calls(at(1, 2, Mark, 0, marked("north", "south"))).with(faults.Window{End: ms(10), Down: "south"})},

@@ -98,8 +98,11 @@ func (r *run) guardWithLock(ctx context.Context, mount *adapter.Client) {
 		if lock.Flock(unix.LOCK_EX|unix.LOCK_NB) == nil && asked == r.lockTurns {
 			r.lockTurns++
 			turn := r.lockTurns
-			// It tries again for a while, as a program that outlasts a cut would.
-			for try, saved := 0, false; try < 20 && !saved && wait.Sleep(ctx, rand.N(8*time.Second)); try++ {
+			// It tries again for a while, as a program that outlasts a cut would. A long rest lets
+			// the lock be lost, and the cut healed, before the first try.
+			rest := oneOf(8*time.Second, 40*time.Second)
+			for try, saved := 0, false; try < 20 && !saved && wait.Sleep(ctx, rand.N(rest)); try++ {
+				rest = 8 * time.Second
 				overtaken := r.lockTurns != turn
 				if saved = overwrite(mount, name) == nil; saved && overtaken && life == r.machine(mount.Name).life {
 					r.trace.failf("%s saved %s under a lock that another mount had since taken", mount.Name, name)

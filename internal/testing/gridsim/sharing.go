@@ -121,9 +121,9 @@ func (s *sharing) openOne() (err error) {
 }
 
 func (s *sharing) write(f *sharedFile, offset int64, length int) error {
-	c := visibility.Change{Kind: visibility.Write, Offset: offset, Data: make([]byte, length)}
+	c := visibility.Change{Kind: visibility.Write, Offset: offset, Data: randomBytes(length)}
 	for i := range c.Data { // a byte's low six bits are the number of its call, so that a story can be read
-		c.Data[i] = byte(len(s.story)+1) | byte(i%3)<<6
+		c.Data[i] = byte(len(s.story)+1) | c.Data[i]&0xc0
 	}
 	if f.flags&unix.O_APPEND != 0 {
 		c.Kind = visibility.Append
@@ -169,13 +169,13 @@ func (s *sharing) read(f *sharedFile, offset int64, length int) error {
 	return s.judge(f, s.model.View(f.Mount).CheckRead(offset, length, data[:n]))
 }
 
-// judge reports a wrong answer, unless it was flagged. Or a mount may have had to save early, and
-// failed: it then drops those writes, and says so at the next fsync or close.
+// judge reports a wrong answer, unless it was flagged. Or the reader's mount may have had to save early, and
+// failed: it then drops those writes, and says so at the next fsync or close. Another mount's failure is no excuse.
 func (s *sharing) judge(f *sharedFile, wrong error) error {
 	if wrong == nil {
 		return nil
 	}
-	if flag, err := f.Getxattr(f.thread, "user.twinfs.stale"); err == nil && string(flag) == "0" && !s.anySaveFails() {
+	if flag, err := f.Getxattr(f.thread, "user.twinfs.stale"); err == nil && string(flag) == "0" && !s.anySaveFails(f.Mount) {
 		for _, line := range s.story {
 			s.trace.printf("    %s: %s", s.name, line)
 		}
@@ -189,8 +189,8 @@ func (s *sharing) judge(f *sharedFile, wrong error) error {
 	return wrong
 }
 
-func (s *sharing) anySaveFails() bool {
-	return slices.ContainsFunc(s.open, func(f *sharedFile) bool { return f.Sync(f.thread) != nil })
+func (s *sharing) anySaveFails(m visibility.Mount) bool {
+	return slices.ContainsFunc(s.open, func(f *sharedFile) bool { return f.Mount == m && f.Sync(f.thread) != nil })
 }
 
 // runs says which call's bytes begin at which offsets.

@@ -51,7 +51,7 @@ A second reviewer, who wrote none of them, read these against the tests as they 
 
 ## After the leases
 
-Another reviewer, who wrote none of these, read them. The restorations below have not had a second reader.
+Another reviewer, who wrote none of these, read them. The restorations below have since had [a second reader](#after-the-whole-grid-simulation).
 
 | commit | outcome |
 |---|---|
@@ -66,6 +66,26 @@ Another reviewer, who wrote none of these, read them. The restorations below hav
 | *Count a call to a client that is already dead as refused* | Stricter wherever the judge asks |
 | *Order overlapping writes of different mounts with range leases* | Changes no judge: one signature, and two more requests in a list |
 | repair's rig accepts a listing with no epoch | Only from a read-only disk. The real store accepts it from any |
+
+## After the whole-grid simulation
+
+One reviewer read these and wrote *Restore strictness that the latest changes to fault tests had lost*. Another, who wrote none of them, read all of them
+again, and that restoration too: it only narrows excuses and puts checks back. Seeds 1 to 32 pass with it.
+
+| commit | outcome |
+|---|---|
+| *Mend what the simulation's judges got wrong, and run new seeds in CI* | **Weaker in four ways, and restored.** CI had lost its fixed seeds. Any mount's failed save excused a wrong read. Written bytes were no longer random. A lock's holder no longer rested long enough for its lock to be lost and the cut healed before it first saved |
+| the same: a fault's episode lasts at least a second after its mending | **An added wait, and justified.** The test was wrong to take the status as final, since it [shows only what the servers have noticed](../docs/promises.md#4-single-site-saves-need-the-witness-and-are-marked). In that second the fault's own errors and flags are still allowed, but never a loss or an unflagged old answer. Real grids do not wait |
+| the same: the rest | Leaving a repeated `chmod` out of the search takes explanations away, so it can hide nothing. Sharers skip two kinds of append that the model cannot place: **that is a gap,** though appends with `fsync` are still judged through every fault |
+| *Read back through a client that has cached nothing* | Stricter, but the new client went first, so the mount was no longer the first to read at the cut-off site. It is again |
+| the judge's excuse for a plain create in a held directory | **Too wide:** it lasted for the whole fault, and now only as long as a lease can |
+| *Let a brief heal come over a narrow link, so that contents lag behind records* | Stricter. Unannounced, a change of the link no longer counts as an outage, which had excused failed reads |
+| *Give up a store that has copies, in the test of a read-only disk's last copies*; *Open the victim's session after the attack has been prepared* | Each test was wrong in its set-up. The faults, limits and checks are the same |
+| *Count a tool's changes only once the primary has answered them all* | As strict: it takes off exactly the one change that it adds |
+| *Start a storm's --at-peak shell before the writers open their files* | The load was wrong, since its fork saved half-written files. The check is the same, and the site is destroyed sooner |
+| *Restore four checks that changed tests had lost*; *Have the exact simulation hold reads to every commit*; *Check a silent writer's own view*; *Make the recorded recall meet another mount's lease*; *Keep stores through mappings in order with other mounts' writes* | Stricter |
+| *Run the second checker in two halves in CI*; *Give the mapping leases' cost, and run their stress test with the long ones* | CI still runs every test |
+| *Keep what packages draw during init the same in every simulated run*; *Test a stamp on a bad sector* | No judge changes |
 
 ## What it taught
 

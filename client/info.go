@@ -134,7 +134,7 @@ func (d *Dir) ReadDir(ctx context.Context, name string) iter.Seq2[*Info, error] 
 }
 
 // nameOnly reports whether an entry is from a directory that may not be searched.
-func (i *Info) nameOnly() bool { return i.attr.GetTicket() == 0 }
+func (i *Info) nameOnly() bool { return i.attr.GetSignature() == 0 }
 
 // A listing is a position in a directory.
 type listing struct {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -35,7 +35,7 @@ func (d *Dir) RemoveAll(ctx context.Context, name string) error {
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := removal{crew: crew.New(), fail: fail}
+	r := removal{workers: parallel.New(), fail: fail}
 	r.tree(ctx, dir, &Info{name: string(last), attr: top.attr}, 0)
 	return context.Cause(ctx)
 }
@@ -45,8 +45,8 @@ func absent(err error) bool { return errors.Is(err, wire.NotFound) && !errors.Is
 
 // A removal is one call of RemoveAll.
 type removal struct {
-	crew *crew.Crew
-	fail context.CancelCauseFunc
+	workers *parallel.Group
+	fail    context.CancelCauseFunc
 }
 
 func (r *removal) check(ctx context.Context, dir *Dir, name string, err error) {
@@ -84,9 +84,9 @@ func (r *removal) empty(ctx context.Context, at *place, depth int) error {
 		case child.nameOnly():
 			return wire.AccessDenied
 		case child.IsDir():
-			r.crew.Branch(&children, func() { r.tree(ctx, &at.Dir, child, depth+1) })
+			r.workers.Branch(&children, func() { r.tree(ctx, &at.Dir, child, depth+1) })
 		default:
-			r.crew.Leaf(ctx, &children, 1, func() { r.check(ctx, &at.Dir, child.name, at.remove(ctx, child.name, false)) })
+			r.workers.Leaf(ctx, &children, 1, func() { r.check(ctx, &at.Dir, child.name, at.remove(ctx, child.name, false)) })
 		}
 	}
 	return ctx.Err()
@@ -122,7 +122,7 @@ func (r *removal) removeEntries(ctx context.Context, at *place) (*wire.Ref, erro
 		case child == nil:
 			return nil, err
 		case !child.IsDir():
-			r.crew.Leaf(ctx, &files, 1, func() { r.check(ctx, &at.Dir, "", at.remove(ctx, child.name, false)) })
+			r.workers.Leaf(ctx, &files, 1, func() { r.check(ctx, &at.Dir, "", at.remove(ctx, child.name, false)) })
 			continue
 		}
 		if err := at.remove(ctx, child.name, true); errors.Is(err, wire.NotEmpty) {

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -98,7 +98,7 @@ func (d *Dir) EmptyTrash(ctx context.Context, name string) (int64, error) {
 	defer fail(nil)
 	var discarded atomic.Int64
 	var group sync.WaitGroup
-	workers := crew.New()
+	workers := parallel.New()
 	for t, err := range d.toChange().Trash(ctx, name) {
 		if err != nil {
 			fail(err)
@@ -146,7 +146,7 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &restoration{client: d.client, crew: crew.New(), fail: fail, inside: map[uint64]map[string]Trashed{}}
+	r := &restoration{client: d.client, workers: parallel.New(), fail: fail, inside: map[uint64]map[string]Trashed{}}
 	var top Trashed
 	err = above.eachTrashed(ctx, whole, func(t Trashed) bool {
 		switch {
@@ -166,10 +166,10 @@ func (d *Dir) Restore(ctx context.Context, name string, o RestoreOptions) (done 
 
 // A restoration is one call of Restore.
 type restoration struct {
-	client *Client
-	crew   *crew.Crew
-	fail   context.CancelCauseFunc
-	inside map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
+	client  *Client
+	workers *parallel.Group
+	fail    context.CancelCauseFunc
+	inside  map[uint64]map[string]Trashed // by directory, then name; complete before any work starts
 
 	files, left atomic.Int64
 }
@@ -229,7 +229,7 @@ func (r *restoration) around(ctx context.Context, top *Dir) {
 		for _, t := range names {
 			where = path.Dir(t.Path)
 		}
-		r.crew.Branch(&dirs, func() {
+		r.workers.Branch(&dirs, func() {
 			switch at, err := top.walk(ctx, where, false); {
 			case err == nil && at.kind == syscall.S_IFDIR && at.ref.Ino == parent:
 				r.contents(ctx, at.ref)
@@ -263,9 +263,9 @@ func (r *restoration) contents(ctx context.Context, dir *wire.Ref) {
 			}
 		}
 		if len(r.inside[t.Inode]) > 0 {
-			r.crew.Branch(&children, restore)
+			r.workers.Branch(&children, restore)
 		} else {
-			r.crew.Leaf(ctx, &children, 1, restore)
+			r.workers.Leaf(ctx, &children, 1, restore)
 		}
 	}
 }

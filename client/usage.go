@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/base/crew"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -30,7 +30,7 @@ func (d *Dir) Usage(ctx context.Context, name string) (u Usage, err error) {
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	m := &measure{client: d.client, crew: crew.New(), fail: fail, counted: map[uint64]bool{}}
+	m := &measure{client: d.client, workers: parallel.New(), fail: fail, counted: map[uint64]bool{}}
 	if top.IsDir() {
 		if err := m.addProjects(ctx, at.ref); err != nil {
 			return Usage{}, err
@@ -44,9 +44,9 @@ func (d *Dir) Usage(ctx context.Context, name string) (u Usage, err error) {
 
 // A measure is one call of Usage.
 type measure struct {
-	client *Client
-	crew   *crew.Crew
-	fail   context.CancelCauseFunc
+	client  *Client
+	workers *parallel.Group
+	fail    context.CancelCauseFunc
 
 	mu      sync.Mutex
 	sum     Usage
@@ -88,8 +88,8 @@ func (m *measure) contents(ctx context.Context, dir *wire.Ref) {
 	for l := (listing{at: &place{Dir: Dir{client: m.client, ref: dir}}}); ; {
 		child, err := l.next(ctx)
 		switch {
-		// A directory that may be read but not searched gives names, with no tickets.
-		case errors.Is(err, wire.AccessDenied), child != nil && child.attr.Ticket == 0:
+		// A directory that may be read but not searched gives names, with no handle signatures.
+		case errors.Is(err, wire.AccessDenied), child != nil && child.attr.Signature == 0:
 			m.mu.Lock()
 			m.sum.Unreadable++
 			m.mu.Unlock()
@@ -100,7 +100,7 @@ func (m *measure) contents(ctx context.Context, dir *wire.Ref) {
 		case child == nil:
 			return
 		case m.add(child.attr) && child.IsDir():
-			m.crew.Branch(&children, func() { m.contents(ctx, child.attr.Ref()) })
+			m.workers.Branch(&children, func() { m.contents(ctx, child.attr.Ref()) })
 		}
 	}
 }

@@ -40,7 +40,7 @@ writes for 3.5 and 3.7 s, and half a minute later for 2.3 at most. Telling the m
 ## The idle primary
 
 It went from 0.57 and 0.60 of a core to between 0.47 and 0.50. Windows of 10 s had shown 0.35 and 0.38, but so short a window can miss a collection, which
-costs over a second. The gains were a [patrol](many-stores-on-one-machine.md) in place of two timers for each connection, and the smaller buffers.
+costs over a second. The gains were a [idle sweeper](many-stores-on-one-machine.md) in place of two timers for each connection, and the smaller buffers.
 A client whose open files have not changed reports every 3.5 s, and not 1.75, so its locks outlast a cut of 26 s and not 28.
 
 What is left is flat: about 100 µs for each of 4,000 messages a second.

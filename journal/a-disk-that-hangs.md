@@ -16,7 +16,7 @@ it after 0.3 s: its clients may hold leases on directories for 0.25 s, and nobod
 
 With `strace` holding up a real server's syncs, a `mkdir` took 1.8 s for a follower, but at first 3.3 s for the
 primary. The primary used to say that its disk hung only after those 0.3 s. By then it was blocked in writing the next
-roster, and its silence was waited out as well. The others also gave it its turn to stand, which cost 0.5 s. The
+membership, and its silence was waited out as well. The others also gave it its turn to stand, which cost 0.5 s. The
 simulation had missed both, as only journals stalled there. Now the primary reports its disk in the same message with
 which it resigns. On an overloaded machine, five trials went from 3.8 to 4.5 s, to 1.9 to 2.7 s. No limit was
 shortened, so busy disks are treated as before.

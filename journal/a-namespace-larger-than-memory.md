@@ -45,13 +45,13 @@ was not run.
 After the long outage, a server took 11 to 22 s to start. Pebble's Open begins any compaction that is due, and then waits
 for it before it looks for obsolete files. A freshly loaded namespace has none due, so the earlier runs never saw that.
 
-A concurrency of zero during Open would divide by zero in Pebble, and its default scheduler cannot be wrapped. The ledger
+A concurrency of zero during Open would divide by zero in Pebble, and its default scheduler cannot be wrapped. The database
 now has a scheduler of its own, which grants nothing until Open has returned. The same disk then opened in 0.2 s. A
 store's index is opened the old way; it is far smaller, and was not measured with a compaction due.
 
 ## The cost of a look-up
 
-A whole path is 19 keys. At a million files the ledger's cache of single keys, its *rows*, holds most of them. At 100
+A whole path is 19 keys. At a million files the database's cache of single keys, its *rows*, holds most of them. At 100
 million they cannot, and the profile puts half of all time in Pebble's Get. It is spread thin, much of it in comparisons
 and counters that wait for memory: reading and decompressing blocks is only 12%.
 

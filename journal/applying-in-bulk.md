@@ -1,6 +1,6 @@
-# Making it cheap to ride in the journal
+# Making it cheap to go inline in the journal
 
-A p99 of three round trips needs nearly every small file [to ride in the journal](contents-in-the-journal.md), and riding
+A p99 of three round trips needs nearly every small file [to go inline in the journal](contents-in-the-journal.md), and going inline
 was rationed above 48 MiB/s, about 3,700 files a second. We had blamed the disk. A test of the disk alone, with four
 journals at 130 MB/s and six stores' writes beside them, gave waits of 1.5 ms at the median and 13 at p99: tight, but not
 the limit. Timing each stage showed saves waiting for the sequencer instead, and for processors.
@@ -22,16 +22,16 @@ The code before these is at c64426a. With [fewer wakings](fewer-wakings.md), the
 Two more choices were reasoned, and not measured apart:
 
 - **Settling is not paced.** A new grid's pacer started at 32 MB/s, and we suspected it of holding settling back and so narrowing the
-  valve. The valve has already fitted those bytes to the link. But after a far store's absence a backlog may cross at once.
+  admission control. Admission control has already fitted those bytes to the link. But after a far store's absence a backlog may cross at once.
 - **A read goes to the near server with the fewest calls in flight,** not to each in turn, which keeps look-ups from behind saves.
 
 ## That was too much for a slow disk
 
 With the disk held to 400 MB/s, 10,000 files offered a second then gave 5,839, with a p99 of 3.6 s. The old ration gave
-9,574 and 233 ms. The valve watched the quickest commit, and a throttled disk stalls in fits with quick commits between.
+9,574 and 233 ms. Admission control watched the quickest commit, and a throttled disk stalls in fits with quick commits between.
 
-So the valve now learns. When the average commit is 20 ms late, the stores would be no slower, and the valve cuts the rate
-to 60% of what rode. The rate recovers by 4% a second. On the same disk that gave 9,818 a second, and p99 was 571 ms: one
+So admission control now learns. When the average commit is 20 ms late, the stores would be no slower, and admission control cuts the rate
+to 60% of what went inline. The rate recovers by 4% a second. On the same disk that gave 9,818 a second, and p99 was 571 ms: one
 stall of about a second, which then drained. A grid whose disks are known to be slow can set `inline_rate` and never meet
 that stall.
 

@@ -12,8 +12,8 @@ A check that has never failed may be unable to. So 25 guards were removed, one a
 | a follower acknowledges before its sync | 1 | 12 stories |
 | no fsync of the journal | | `TestTornTailIsCutAndNeverComesBack` and two more |
 | no fsync of a pack; of a large copy | | `TestPowerLossAtAnyMomentKeepsEveryPromise`, each in 0.2 s |
-| no fsync of the roster's file | | \* `TestContentsAreSyncedBeforeTheyGetTheNameAndTheNameAfter` |
-| a voter acknowledges a roster without saving it | none | \* `TestARosterSurvivesAPowerCutAsItIsCommitted` |
+| no fsync of the membership's file | | \* `TestContentsAreSyncedBeforeTheyGetTheNameAndTheNameAfter` |
+| a voter acknowledges a membership without saving it | none | \* `TestAMembershipSurvivesAPowerCutAsItIsCommitted` |
 | a follower takes an older epoch | 353 | \* `TestAFollowerRefusesADeposedPrimary` |
 | a store takes an older epoch | | `TestDeposedPrimaryIsRefusedEvenAfterPowerLoss` |
 | the write lease never ends | 1 | 22 stories |

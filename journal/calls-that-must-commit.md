@@ -6,21 +6,21 @@ call for. `strace -T` shows it, since a call that commits takes 11 ms at the lea
 | for each file | calls that must commit | paid before | now |
 |---|---|---|---|
 | `cp -r` | create with `O_EXCL`, `close` | 2 | 2 |
-| `tar x` | the same; its `utimes`, `chown` and `chmod` ride in the save | 2 | 2 |
+| `tar x` | the same; its `utimes`, `chown` and `chmod` go inline in the save | 2 | 2 |
 | `rsync -a` | those two, then `utimes`, `chmod` and `rename` of the closed file | 6 | 5 |
 
-`rsync` calls `fchmod` between its create and its first write. A change of attributes could ride only in a
+`rsync` calls `fchmod` between its create and its first write. A change of attributes could go inline only in a
 save that already had something in it. Now the process that made a file may begin one with such a change. By the same
 rule an empty file in an archive should cost two commits where it cost four (not measured).
 
 **The trap.** `close` does not wait for the kernel's release, so a handle outlives its program's use of it. Had we
 asked only whether the handle was there, a `chmod` just after `close` could have returned before it was safe. So
-after the first flush, changes of attributes no longer ride.
+after the first flush, changes of attributes no longer go inline.
 
 **What is left.**
 
 - From the other site each commit is two round trips: to the primary, and the journal back.
-- The `close` of a file too large to ride in the journal (64 KiB at most) is two, as its contents go first.
+- The `close` of a file too large to go inline in the journal (64 KiB at most) is two, as its contents go first.
 - `rsync` reopens the file read-only for its last `chmod`. Putting that off would only move the wait to the `close`.
 
 `test/posix/commits_test.go` counts the changes that each tool causes, and `scripts/benchmarks.py` counts the calls

@@ -9,7 +9,7 @@ another client had been told was safe. A test that aims at this lost 31 confirme
 
 Several hours of audits had not shown it. The judges allow a call with an unknown outcome to take effect at any later time, as
 linearizability does. A person does not: they see the failure, and save again from another machine. We had believed that hanging up was
-enough, and that the *floor* covered the rest. The floor fences only the same client's earlier changes, and only once it sends another.
+enough, and that the *low-water mark* covered the rest. The low-water mark fences only the same client's earlier changes, and only once it sends another.
 
 The options were reasoned, and only the last was built:
 

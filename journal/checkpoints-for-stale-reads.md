@@ -23,7 +23,7 @@ An earlier fix had stopped the primary from streaming to a site that it cannot h
 An older state is asked by name, then by whole path, then by inode. Those are ordinary requests, so both the latest state and the older one must allow the caller.
 Which names exist is always the latest state's word: a file that is known to be removed does not come back.
 
-- **When.** The primary marks its messages to a server that the roster does not list. The server takes no record after such a mark until it has its
+- **When.** The primary marks its messages to a server that the membership does not list. The server takes no record after such a mark until it has its
   checkpoint. We first thought of "any record taken without a lease", which needs no mark, but that would put a flush into every failover.
 - **What.** The checkpoint includes the journal's uncommitted end, [as flagged answers do](stale-reads-show-the-tail.md).
 - **Until when.** Until the site lacks nothing that the other could give it (`catalog.Behind`). The same test holds back deletion at that site.

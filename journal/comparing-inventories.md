@@ -2,7 +2,7 @@
 
 ## The problem
 
-The catalog inferred what a disk held from about ten fields: a floor, a swept mark, spans of lost serials, a count of writes,
+The catalog inferred what a disk held from about ten fields: a low-water mark, a swept mark, spans of lost serials, a count of writes,
 spared uploads and more. All assumed that a store's disks are prefixes of one history. A review broke that four ways, each with a test:
 
 - A real disk that returned after an empty one was never taken back: 40 of 40 files lost, with 80 intact copies.

@@ -4,7 +4,7 @@ The same blob can reach a store twice: a client retries after a pause, repair ra
 on purpose. A store gives each copy a number, its *serial*. The catalog records a copy as (store, serial), and sweeps
 away serials that it does not know. What should the second upload do? The options were reasoned, not measured.
 
-- **Give the old serial again.** It may be below the sweep's floor, or a deletion for it may be on its way. The client
+- **Give the old serial again.** It may be below the sweep's low-water mark, or a deletion for it may be on its way. The client
   would then be refused for ever, or commit a copy that is about to vanish.
 - **Give the one copy a new serial.** If the old serial was committed, the sweep finds a serial that the catalog does not
   know, and deletes the only bytes. A late duplicate, or anyone with a write grant, could destroy a saved copy.

@@ -21,7 +21,7 @@ starts a second copy. Options:
 We took the last. Its limit: after a *finished* copy whose source has since changed, `cp` behaves as cp does and
 nests. That is the job of `twinfs sync`, which never nests.
 
-**Speed.** A save waits for the link, so 512 are kept in flight (`internal/base/crew`). Large files weigh up to 32 of
+**Speed.** A save waits for the link, so 512 are kept in flight (`internal/base/parallel`). Large files weigh up to 32 of
 those places, so that 16 share the link rather than 512.
 
 One run each, of 100,000 files of 4 KiB in 100 directories, with `twinfs up` (9 ms) on a busy 32-core machine:

@@ -8,7 +8,7 @@ need not be safe before `close`, so two ways of answering sooner were built.
   the change in flight, and so sends it again after a failover. The save follows on the same stream.
 - **At the mount** (kept). The kernel's look-up just before the create brings a *vacancy*: the name is
   free, the caller may take it, and the file would get this owner, group and mode. The mount numbers the
-  inode. The creation rides with the first save, or goes alone after 10 ms. Nothing is reserved: if
+  inode. The creation goes inline with the first save, or goes alone after 10 ms. Nothing is reserved: if
   the name is taken by then, the handle opens that file, as `O_CREAT` would have.
 
 Single runs of 2 to 4 s on 32 cores, 9 ms round trip, files of 4 KiB (census sizes for one writer):

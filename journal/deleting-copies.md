@@ -6,11 +6,11 @@ was reasoned, then tested against a model; none of it is a matter of speed.
 
 - **Receipts that expire** would make saved data depend on clocks, and would fail a slow writer's first gigabyte.
 - **Deleting when the session ends** leaks for as long as a mount runs.
-- **Chosen: a floor for each store.** A store numbers its copies, and its *floor* is the number up to which their fate
+- **Chosen: a low-water mark for each store.** A store numbers its copies, and its *low-water mark* is the number up to which their fate
   has been decided. The primary's *sweep* lists the copies that are a grace period old. One transaction raises the
-  floor over them, and decides the fate of each that the catalog does not know. Such a copy is taken back into use if
-  a blob lacks one, spared if its writer is alive and holds the file, and otherwise dead. Below the floor only spared
-  uploads can be committed, and nothing above the floor is deleted.
+  low-water mark over them, and decides the fate of each that the catalog does not know. Such a copy is taken back into use if
+  a blob lacks one, spared if its writer is alive and holds the file, and otherwise dead. Below the low-water mark only spared
+  uploads can be committed, and nothing above the low-water mark is deleted.
 
 Taking copies back is what makes it safe to give a store up: if it returns with the last copy of a blob, the file can
 be read again.
@@ -28,5 +28,5 @@ the store is given up or rolled back further. They cost space, and are never rea
 **Later.** That gap is closed. The catalog keeps the number of the write that made a store's last deletion, and sweeps
 a disk that has made fewer: see [breaking-it-on-purpose.md](breaking-it-on-purpose.md).
 
-**Later still.** The floor, the spared uploads and the count of writes are gone. Copies were still deleted on inference, and
+**Later still.** The low-water mark, the spared uploads and the count of writes are gone. Copies were still deleted on inference, and
 some were the last: see [comparing-inventories.md](comparing-inventories.md).

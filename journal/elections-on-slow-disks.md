@@ -6,16 +6,16 @@ client gave up. The first guess was the processors. With 8 and then 40 busy loop
 machine's disk is slow too. With 50 ms added to each `fsync` it failed at once, with the same words, and at 150 ms the grid never had a first primary.
 
 ## The cause
-A change of roster is about ten writes, one after another, of two `fsync`s each. The simulation's took no time. On a slow disk two timers ran out first:
+A change of membership is about ten writes, one after another, of two `fsync`s each. The simulation's took no time. On a slow disk two timers ran out first:
 
 - The candidate began again after 200 ms, to make up for lost messages, and threw away the votes that were on their way.
 - The next in line stood after 500 ms, though it had just voted for the first, and its higher term undid that election.
 
-The first timer doubled, but only to 1.6 s, where it was the same for every seat. So any failover could leave the grid read-only for as long as its disks were busy.
+The first timer doubled, but only to 1.6 s, where it was the same for every member. So any failover could leave the grid read-only for as long as its disks were busy.
 
 ## Options
 1. **Longer timers** would slow every failover that loses a message, and only move the cliff. Not tried.
-2. **Fewer writes.** The term's empty entry and its commit could share the roster's. That would help by a constant. Not tried.
+2. **Fewer writes.** The term's empty entry and its commit could share the membership's. That would help by a constant. Not tried.
 3. **Judge by progress.** Chosen. A candidate's timer runs only once a majority has echoed its last message, since a voter answers before it echoes.
    And a voter that has given its vote does not stand for a lease's length, or until the winner asks for the lease. That is Raft's own rule, which was lost with its ticks.
 
@@ -24,7 +24,7 @@ The cost is that a candidate which dies between being voted for and winning dela
 ## The result
 Seconds until saves go on, in the simulation (`TestAnElectionOnSlowDisksIsLeftToFinish`, first seed):
 
-| a write of the roster takes | all restart: before | after | the primary dies: before | after |
+| a write of the membership takes | all restart: before | after | the primary dies: before | after |
 |---|--:|--:|--:|--:|
 | 20 ms | 1.9 | 1.9 | 2.0 | 2.0 |
 | 50 ms | 3.8 | 2.2 | 3.8 | 2.6 |

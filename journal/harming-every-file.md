@@ -9,7 +9,7 @@ with the node stopped and with it running: over 200 harms on 15 grids. A stopped
 When `status` next says that all is safe, every file is read with nothing running but what depends on that node.
 
 `status` is held to the truth only from the end of the next scrub, since no node can know of rot that it has not read. Checkpoints last only while a site catches up,
-so the ledger's own test harms those.
+so the database's own test harms those.
 
 ## What it needed
 - **A scrub of the metadata.** Pebble checks a block when it reads it, and most are never read. Rot would have waited until the server was needed to restore another.
@@ -18,5 +18,5 @@ so the ledger's own test harms those.
 - **A checkpoint that knows its own position.** Pebble takes damage at the end of a manifest for a torn write, and opens an earlier state without a word.
 
 ## What failed
-The first version stopped when an earlier harm had done away with a kind of file: a ledger that was fetched afresh has no tables yet, and a store with damaged copies keeps no stamp.
+The first version stopped when an earlier harm had done away with a kind of file: a database that was fetched afresh has no tables yet, and a store with damaged copies keeps no stamp.
 Such a kind now gets its turn on a new grid.

@@ -3,10 +3,10 @@
 The journal's size is fixed, but a site may be away for days. Before a segment that somebody still needs is dropped, its
 keys go into an index in Pebble. Updating the index with every record would double the writes of a healthy grid; this
 way a healthy grid pays nothing. The index is written as ingested tables, which are durable at once, so dropping a segment
-needs no flush for it. An export first adds the rest of the journal to the index and then reads only that, which gives
+needs no flush for it. A snapshot first adds the rest of the journal to the index and then reads only that, which gives
 key order in bounded memory with one mechanism.
 
-`BenchmarkCatchUp` in internal/meta/ledger: export and import in one process, 400,000 files of 5 keys, 8 threads of a busy
+`BenchmarkCatchUp` in internal/meta/metadb: export and import in one process, 400,000 files of 5 keys, 8 threads of a busy
 machine, single runs.
 
 | | files a second |
@@ -37,15 +37,15 @@ read. The index held only keys, so each value was looked up in the state. Scatte
 own, which has to be read and decompressed. That was reasoned from the code and the counts, not profiled.
 
 Parallel look-ups would only have hidden that cost, and not from a real disk. Instead the index now holds values of up to
-512 bytes, and an export reads it straight through. It is larger for that, and only during an outage. After a crash it may be
-ahead of what is known to be committed, so an entry newer than the export still goes to the state. The two cases
+512 bytes, and a snapshot reads it straight through. It is larger for that, and only during an outage. After a crash it may be
+ahead of what is known to be committed, so an entry newer than the snapshot still goes to the state. The two cases
 now take 1.1 s and 1.3 s. The machine was busy both times, and more so for the 37 s.
 
 `BenchmarkLongOutage` then gave 124,000 files a second for 2 million files, and a profile put 9 s of its 16 in sorting the
 journal before the first chunk. Six goroutines now do that, and six write the importer's tables. Forty million files then
 went at 510,000 a second, on a busy machine. The two sizes were not both run before and after.
 
-An export reads the whole index, however little is asked for. If the journal wrapped while one ran, the follower would need
+A snapshot reads the whole index, however little is asked for. If the journal wrapped while one ran, the follower would need
 another as long, and might never arrive. Skipping blocks by their newest record would cure that, but Pebble does not show
 values to the collectors of block properties. So the journal may outgrow its limit, up to the size of the state, while a
 follower is making progress. This was reasoned, and has a test, but was never seen on a grid.

@@ -1,7 +1,7 @@
 # The journal crosses the link twice
 
 ## The problem
-The far site has two metadata servers, so every record crosses the link twice. Small files ride in the
+The far site has two metadata servers, so every record crosses the link twice. Small files go inline in the
 journal, so that is contents too.
 
 ## Options
@@ -26,7 +26,7 @@ runs second does better.
 ## Why twice
 The relay saves 12% of the link's bytes under this load and no time. Against that it makes one follower depend
 on the other and on the path between them: with that path cut, the second would be dropped although the primary
-reaches it. Small files are a tiny share of a real link's bytes, and when the link is full they stop riding in the
+reaches it. Small files are a tiny share of a real link's bytes, and when the link is full they stop going inline in the
 journal anyway.
 
 ## Beside it: the primary's one thread
@@ -34,4 +34,4 @@ With nine reads in ten, four servers managed 158,000 to 173,000 operations a sec
 Half of the servers' time went in Pebble look-ups, most of them for the same few keys, or for keys that were not there.
 A cache of rows in front of Pebble, and running a change once beforehand on its stream's own goroutine when the
 sequencer is behind, gave 191,000 to 228,000, with changes at 30 ms. The cache's first version kept a put that a
-delete in the same record had undone. The ledger's model test caught that at once.
+delete in the same record had undone. The database's model test caught that at once.

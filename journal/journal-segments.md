@@ -2,7 +2,7 @@
 
 Every save waits for a journal sync on four servers. A sync that grows a file also commits the file system's metadata.
 
-`BenchmarkSync` in internal/meta/ledger/journal: write 8 KiB and fdatasync, ext4 on a virtual disk shared with other work, three runs.
+`BenchmarkSync` in internal/meta/metadb/journal: write 8 KiB and fdatasync, ext4 on a virtual disk shared with other work, three runs.
 
 | segment | microseconds |
 |---|---|

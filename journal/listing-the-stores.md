@@ -26,7 +26,7 @@ connections. Three things were wrong with that, all found by reading:
 - Clients' windows overlap by chance. A client now jumps to another after an upload of 16 MiB or more. At first it jumped
   after every 16 MiB in all. With 100 stores a site on one busy machine, that saved 1,350 to 1,490 files a second of up to 1 MiB,
   and the present rule 1,520 to 1,770. A build from before all these changes, and many others, saved 1,920 to 2,210.
-- Settling chose its two stores independently, and so in time connected every pair. It now keeps to the windows.
+- Destaging chose its two stores independently, and so in time connected every pair. It now keeps to the windows.
 
 These changes were expected to make throughput linear in the stores, and did not: see [the figures](../docs/scale.md).
 Reads, and repair's fetches, still connect to whichever store has the copy, and hang up after a minute's rest.
@@ -35,7 +35,7 @@ Reads, and repair's fetches, still connect to whichever store has the copy, and 
 
 For a few seconds its stores are still listed as up, and a reader there spent 1.5 s on each that it tried. On 101 machines
 that made the longest call 3.3 s, of which the failover was 1.8. With hundreds of stores a reader would never learn them all.
-So once a site leaves the roster, reads try it last, until they have a list made 5 s later.
+So once a site leaves the membership, reads try it last, until they have a list made 5 s later.
 
 **Later.** One save still took 3.3 s there. Reading the code showed a way: a save that is in flight needs a second copy at the site that
 is left, and that was fetched from the client's own, dead, site. It now comes from the other. In three runs on 249 machines, no

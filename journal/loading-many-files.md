@@ -1,7 +1,7 @@
 # Loading a hundred million files
 
 The first loader wrote a sorted run for each project of 100,000 files, merged the runs on one goroutine, and copied the
-ledger three times. Ten million files took 2 min 14 s. A hundred million would have needed over 20 minutes, and scratch
+database three times. Ten million files took 2 min 14 s. A hundred million would have needed over 20 minutes, and scratch
 space for every key uncompressed.
 
 No merge is needed. A project is one session, so its inodes are consecutive, and so are its copies' serials. In each large

@@ -1,4 +1,4 @@
-# A site's two servers share one export
+# A site's two servers share one snapshot
 
 After a long outage each returning server fetched the changes for itself. The primary read its index twice, and the same
 bytes crossed the link twice: 9.8 GB each, for 40 million files.
@@ -7,13 +7,13 @@ Three ways were considered. Only the last was built, so the first two are reason
 
 1. **The second server fetches from the first, afterwards.** An import leaves no index, so that would be the whole
    state, however little had changed. The site would also run on one server for twice as long.
-2. **The first keeps the export on disk for the second.** That serves a latecomer too, but needs disk in proportion to
+2. **The first keeps the snapshot on disk for the second.** That serves a latecomer too, but needs disk in proportion to
    the outage, and a rule for when to drop it.
-3. **The first passes each chunk on as it comes** (`meta/ferry`). It asks for the changes since the older of the two.
+3. **The first passes each chunk on as it comes** (`meta/snapshot`). It asks for the changes since the older of the two.
 
-The third keeps nothing, and the protocol does not know of it. The second server gets an export that it could have
+The third keeps nothing, and the protocol does not know of it. The second server gets a snapshot that it could have
 fetched itself, with the same checksums and the same checks. If anything goes wrong it does fetch for itself, from the
-start. Each waits 2 s for the other, unless the roster says that the other is in sync. So servers that boot further apart
+start. Each waits 2 s for the other, unless the membership says that the other is in sync. So servers that boot further apart
 than that still fetch separately, as do one with an empty disk and one without. A link that heals brings both at once.
 
 Chunks are now compressed with S2, on a goroutine of their own. Unlike [contents](pacing-the-link.md), keys in order
@@ -28,8 +28,8 @@ The [live journal](journal-crosses-twice.md) still crosses twice. There a relay 
 ## Making the outage
 
 Saving 40 million files takes over an hour, so `twinfs lab load --away` makes them with the real rules, a project on each
-processor, and appends them to one site's journal. The ledger then turns that journal into the index, as usual. It took
-18 minutes on 8 cores. The projects' debts share one counter, which is why the catalog has `SkipPlaces` and `AddTotals`.
+processor, and appends them to one site's journal. The database then turns that journal into the index, as usual. It took
+18 minutes on 8 cores. The projects' missing copies share one counter, which is why the catalog has `SkipPlaces` and `AddTotals`.
 
 The files are all new, at 245 bytes each. An overwrite was 350 in the short outage. A real outage's index would also hold
-deletes for keys that came and went, such as contents that rode in the journal.
+deletes for keys that came and went, such as contents that went inline in the journal.

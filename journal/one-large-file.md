@@ -27,7 +27,7 @@ Each taken out again in turn: single runs of 2 GiB, on a quiet 32-core AMD machi
 
 The last of the first row's four runs had `GOMAXPROCS=4`. The 366 was the machine's first: its first gibibyte went at 250 MB/s and its second
 at 650. The slow reads were mostly the first after a pause. We take both for untouched memory, but did not prove it, so the read column
-settles little. On a shared Intel machine the same program wrote 870 to 950 and read about 1,500.
+destages little. On a shared Intel machine the same program wrote 870 to 950 and read about 1,500.
 
 The benchmark's own row gains less, as its program makes and checks every byte between calls. Its reads hardly gained.
 

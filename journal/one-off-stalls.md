@@ -9,7 +9,7 @@ steps against one clock. Figures are from a virtual machine of 32 cores, three r
 | About 2 s into the load, in 11 runs of 12: commits of 60 to 80 ms. | Starting a journal file took 30 ms, with the data in memory too. It was `open`: Linux doubles a full table of descriptors, and waits for every processor first. | Each node widens its table as it starts. The next 12 runs, on a busier host, did not show it. |
 | A mount's first create. | It waited for the mount's session to be committed, holding the directory's lock. | A mount opens its session as it starts. |
 | The first 15 ms in a directory that mounts share. | The first name from a second mount ended the [delegation](creating-early.md) by writing the directory's inode. Every look-up there then waited for that commit, and all leases through it were recalled. | The mark that ends a delegation now has its own key, which only the maker's lease depends on. |
-| After any hiccup of 70 ms, in 2 of 6 runs on a new grid at 10,000 a second. | The [valve](applying-in-bulk.md) took it for a slow disk, and sent a third of the saves by the stores for the rest of the run: p99 63 ms, against 39 in the next run on that grid. | The valve waits for six late ticks, and forgets one each second. A slow disk is found an eighth of a second later. |
+| After any hiccup of 70 ms, in 2 of 6 runs on a new grid at 10,000 a second. | The [admission control](applying-in-bulk.md) took it for a slow disk, and sent a third of the saves by the stores for the rest of the run: p99 63 ms, against 39 in the next run on that grid. | Admission control waits for six late ticks, and forgets one each second. A slow disk is found an eighth of a second later. |
 
 The last three were changed together, in a build that also had timing probes. With them, p99 at 5,000 a second was 29, 29 and 29 ms, against 55, 36 and 34. At
 7,000 the first stall hid any difference.

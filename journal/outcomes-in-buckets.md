@@ -1,25 +1,25 @@
 # Remembering outcomes without deleting them
 
 **Problem.** A retried change must happen once, so each change stores its outcome until
-the client's *floor*, the oldest change that it still waits for, passes it. At 20,000
+the client's *low-water mark*, the oldest change that it still waits for, passes it. At 20,000
 saves a second that is as many short-lived records, and transactions run one at a time.
 
 **Options** (reasoned, not measured):
 
-- *A key for each change, deleted by a scan up to the floor.* The scan crosses the
+- *A key for each change, deleted by a scan up to the low-water mark.* The scan crosses the
   tombstones of earlier deletes, on the hottest path.
-- *The same, deleting each id from the old floor to the new.* No scan, but a tombstone
-  for every change, and a client that jumps its floor chooses how much work is done.
+- *The same, deleting each id from the old low-water mark to the new.* No scan, but a tombstone
+  for every change, and a client that jumps its low-water mark chooses how much work is done.
 - *All in the session's value.* With thousands in flight, every record carries them all.
 - *256 buckets for each session, by the id's low byte.* Writing to a bucket drops what
-  the floor has passed. One Get and one Put, and Pebble compacts overwrites away.
+  the low-water mark has passed. One Get and one Put, and Pebble compacts overwrites away.
 
 **Choice.** Buckets. With one change in flight, the bucket is 21 bytes of a 244-byte
-record for a create with a save, and the floor 13 (`BenchmarkCreateAndSave`).
+record for a create with a save, and the low-water mark 13 (`BenchmarkCreateAndSave`).
 
-**Wrong first guess.** We meant to keep the floor inside each bucket, which is enough
+**Wrong first guess.** We meant to keep the low-water mark inside each bucket, which is enough
 for exactly-once and saves a key. But a straggler that the client had given up on could
-then still run after later changes. So the floor has a key of its own.
+then still run after later changes. So the low-water mark has a key of its own.
 
 **A trap.** A retry's reply is rebuilt from the present state, and nothing makes a retry
 resemble its original. Rebuilt from the request, a create for reading that was repeated

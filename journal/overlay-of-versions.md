@@ -7,7 +7,7 @@ kilobytes of garbage a transaction (reasoned, not built). Instead the overlay ke
 each a hash table and a skip list with one writer and no lock for readers. A view is a record number, a list of layers
 and a Pebble snapshot that it shares with others. A layer is dropped whole once it is applied.
 
-Measured with the benchmarks in internal/meta/ledger, on 2 million keys and 8 threads of a machine that was busy with other
+Measured with the benchmarks in internal/meta/metadb, on 2 million keys and 8 threads of a machine that was busy with other
 work:
 
 | | |

@@ -4,7 +4,7 @@ A site may return to 40 million changed files. The list must cost no memory, sur
 endangered first, and not slow down as it is worked off. The options below were reasoned, not measured.
 
 **What is listed.** A list of what is short *for the present mode* would have to be rewritten whenever a site comes or
-goes. So a blob's need depends only on its own record: endangered, unsettled, at one site, untidy, or lost. Each need
+goes. So a blob's need depends only on its own record: endangered, undestaged, at one site, untidy, or lost. Each need
 has a queue. In single-site mode the queue of one-site blobs is simply not read. A blob that is overwritten leaves its
 queue, so a file changed a hundred times is copied once.
 
@@ -16,8 +16,8 @@ skipped is remembered as one span, and gets further passes that take turns with 
 counts the stores that are down or have just lost copies. While both are zero a save believes the counts. Otherwise it
 looks at the file's blobs.
 
-**Bytes that are at both sites stay there.** Settling an inline blob, or merging blobs, while a site is away would
-leave the result at one site. The other would then drop what it had by catching up. So settling and merging wait for it
+**Bytes that are at both sites stay there.** Destaging an inline blob, or merging blobs, while a site is away would
+leave the result at one site. The other would then drop what it had by catching up. So destaging and merging wait for it
 to return.
 
 **Measured.** 100,000 files of 4 KiB were saved while Southmere was down, on `twinfs up` at 9 ms. After it rejoined,

@@ -1,6 +1,6 @@
 # The stores send their receipts straight to the primary
 
-**Problem.** A save that cannot [ride in the journal](contents-in-the-journal.md) took two round trips and more: 26 ms for 256 KiB at 9 ms.
+**Problem.** A save that cannot [go inline in the journal](contents-in-the-journal.md) took two round trips and more: 26 ms for 256 KiB at 9 ms.
 From the far site, half of that is needless. The bytes cross to the primary's site, the receipt crosses back, and the client sends it across again.
 
 **Design.** A client away from the primary sends its save at the same moment as the bytes, and each store sends its receipt to the primary.
@@ -22,11 +22,11 @@ that it is at a centre, so one that prefers the primary's site misses its gain.
 | ms | 4 KiB | 64 KiB | 256 KiB | an append with `fsync` |
 |---|---|---|---|---|
 | before | 12.3 | 13.5 | 26.1 (26.0 to 27.7) | 11.4 |
-| **for what cannot ride** | 12.2 | 12.8 | **16.1** (15.7 to 16.3) | 11.7 |
+| **for what cannot go inline** | 12.2 | 12.8 | **16.1** (15.7 to 16.3) | 11.7 |
 | for all of the far site's saves | 13.7 | 14.5 | 16.4 | 13.1 |
 
 The last row takes half of the files out of the journal, and so cuts a file's bytes on the link from 3.6 to 2.1 times its size. But it is slower,
-and at 3,000 files a second it takes a third more processor time, so small saves still ride. Under load, with files up to 64 KiB, the kept row cannot be told from the first. (One run of the first
+and at 3,000 files a second it takes a third more processor time, so small saves still go inline. Under load, with files up to 64 KiB, the kept row cannot be told from the first. (One run of the first
 fell behind at 10,000 files a second, while the machine's host was busy.)
 
 From a centre, 256 KiB took 30 ms if it preferred the other site, and 45 if the primary's, in two runs on a busy machine.

@@ -1,9 +1,9 @@
-# A voter is replaced through the configuration, and not through the roster
+# A voter is replaced through the configuration, and not through the membership
 
 A replacement needs two things: everyone must find it, and nobody may listen to the old machine. Two processes in one
-seat could vote twice.
+member could vote twice.
 
-The roster or the namespace would be the natural place to say so. But the case that matters most has no majority: one
+The membership or the namespace would be the natural place to say so. But the case that matters most has no majority: one
 site is down and a server at the other is dead, so nothing can be committed until the replacement votes. The witness
 has no namespace either. What is left is the operator's word, so it goes in `cluster.toml`, which every process
 re-reads. The price is that the file must be copied, and that a machine which misses it still trusts the old one.

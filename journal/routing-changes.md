@@ -6,10 +6,10 @@ reorder them. All of this is reasoned, and held by the scripted tests in
 `internal/client/metaclient`; none of it was measured.
 
 **A straggler on an old stream.** A paused primary wakes and reads what was sent
-long ago. A change's id and its session's *floor* (the oldest change that the
-client still waits for) keep it from running, but only if the floor has passed
+long ago. A change's id and its session's *low-water mark* (the oldest change that the
+client still waits for) keep it from running, but only if the low-water mark has passed
 it. If a caller could abandon change 5 while 4 is pending, change 6 would carry
-floor 4, and 5 could land after 6. We considered holding 6 back until 4 ends,
+low-water mark 4, and 5 could land after 6. We considered holding 6 back until 4 ends,
 which stalls everything behind one Ctrl-C. Instead a change that has been sent is
 never taken out of the queue by its caller: it is sent again, in order, until it
 has an outcome. The router gives changes up only from the oldest on.

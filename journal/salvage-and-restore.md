@@ -2,7 +2,7 @@
 
 **Salvage.** A forced promotion makes a stale site primary, so the two sites' histories diverge, and the losing site's is
 given up. `twinfs salvage` must find the files that only the lost history has. Comparing the whole diverged namespace with the
-grid's would list every file that the grid has changed or deleted since, and would cost a scan. The diverged ledger already
+grid's would list every file that the grid has changed or deleted since, and would cost a scan. The diverged database already
 knows which keys it changed while the other site was away: that is how it would have caught that site up. So salvage visits
 only those inodes. Generations cannot tell whether contents differ, since each side may have saved once more; the extents can.
 
@@ -23,7 +23,7 @@ index, once.
 
 **Restore.** `twinfs restore` starts a grid again from a backup. Keeping the backup's list of epochs looked natural. But two
 journals are taken to agree wherever their epochs do, and four empty servers that are started by mistake set up a new grid
-with an epoch 1 of its own. So a restored ledger claims that all its records are of one new epoch, and anything else is seen
+with an epoch 1 of its own. So a restored database claims that all its records are of one new epoch, and anything else is seen
 to have diverged.
 
 That epoch must be above any that a store has seen, and no server that knows the highest may be left. Adding a fixed number to

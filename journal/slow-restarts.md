@@ -10,7 +10,7 @@ The first guess was the journal, which fills a 16 MiB segment with zeros and syn
 whole test was the runtime clearing memory for one `make`, the row cache, which is 768 MiB on a large machine.
 
 Go need not clear memory that is fresh from the kernel, so a first start was quick. It does clear addresses that the heap has used before.
-That is so whenever a process opens a ledger again: in these tests, after a disk is mended, and after a ledger is set aside.
+That is so whenever a process opens a database again: in these tests, after a disk is mended, and after a database is set aside.
 By reading, it is also so at every start with a large cache, as `preferHugePages` takes those addresses first.
 
 ## Options

@@ -14,7 +14,7 @@ an open file and a loop of overwrites were enough to fill the stores. All below 
   and retains up to the user's quota again. Beyond that the newest go: a reader keeps the generation that it opened, and a writer's `close` fails.
   Waiting would not help either, since only that user's own `close` frees the space.
 
-A hold also needs the file's ticket, so nobody can keep a file that they could not look up.
+A hold also needs the file's handle signature, so nobody can keep a file that they could not look up.
 
 ## A reader pays only for what it has seen
 

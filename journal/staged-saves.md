@@ -9,7 +9,7 @@ fails, as an experiment", with the script for these figures. It is not sound: re
 So its costs are a lower bound.
 
 **Measured** with every node on one machine of 32 cores, at 9 ms, in three alternating runs. Loads are census sizes up to 64 KiB, from four mounts at both
-sites, each in its own directories, for 4 to 6 s. The costs include settling. Both columns have [receipts to the primary](receipts-go-to-the-primary.md).
+sites, each in its own directories, for 4 to 6 s. The costs include destaging. Both columns have [receipts to the primary](receipts-go-to-the-primary.md).
 
 | | in the journal | staged |
 |---|---|---|
@@ -29,11 +29,11 @@ sites, each in its own directories, for 4 to 6 s. The costs include settling. Bo
 | flat out | 10,800 to 11,600 a second | 10,900 to 11,400 |
 
 **The choice is the journal.** The main job is judged by the p99 of small saves, and there even the lower bound is no better at 3,000 files a second, and worse at 10,000.
-The likely reason is that a staged file has its own messages to and from two stores, where riding shares a record with its neighbours and settles in bulk.
-That was not profiled. Staging wins clearly on disk and link, and for 64 to 256 KiB. But when disks or link run short the valve already
+The likely reason is that a staged file has its own messages to and from two stores, where going inline shares a record with its neighbours and destages in bulk.
+That was not profiled. Staging wins clearly on disk and link, and for 64 to 256 KiB. But when disks or link run short admission control already
 sends saves to the stores, at the price of a trip at the primary's site, and of none at the other.
 
-**What would reopen it:** a run on separate machines, which was not made. There the stores have processors of their own, while all that rides passes through the primary.
+**What would reopen it:** a run on separate machines, which was not made. There the stores have processors of their own, while all that goes inline passes through the primary.
 
 **The half that was not built:**
 - Whoever needs a staged file's size or bytes must wait, and no cache may keep it.
@@ -49,5 +49,5 @@ sends saves to the stores, at the price of a trip at the primary's site, and of 
 | Commit with the near receipt, and let the client wait for the far one. | Others can read the file before it is safe. If the site then dies, what they read gives `EIO`. |
 | Keep the save unnumbered until the receipts come. | It is sound, and [kept](receipts-go-to-the-primary.md). But at the primary's site the bytes cross, the receipt returns, and only then does the record set out. |
 
-**Wrong guess.** Earlier figures had the stores' path a third cheaper in processor time than riding, so staging was expected to be cheaper too.
-Those figures are from before riding was [applied in bulk](applying-in-bulk.md).
+**Wrong guess.** Earlier figures had the stores' path a third cheaper in processor time than going inline, so staging was expected to be cheaper too.
+Those figures are from before going inline was [applied in bulk](applying-in-bulk.md).

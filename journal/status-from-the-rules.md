@@ -6,13 +6,13 @@ witness is not enough, which is true with two sites in sync and false with one. 
 and was tested against made-up answers. So the tests showed that it said what we meant, and not that we were right.
 
 ## Options (reasoned)
-1. **Add the two missing cases.** There are 32 sets of stopped voters for each roster, and we had been wrong about a common one.
+1. **Add the two missing cases.** There are 32 sets of stopped voters for each membership, and we had been wrong about a common one.
 2. **Have the command try a save.** It would be true, but a status must not write, and it could not say what would help.
 3. **Compute both answers, from the servers' own rules.** Chosen.
 
 - **Saves.** `wire.Sites.CoveredBy`, which the primary applies to a save's receipts, is applied to the stores that are up and have room. `init` warns by the
   same test. A store that has only just fallen silent makes the answer "unknown".
-- **Remedies.** `replica.Outlook` tries every set of stopped voters, and reports the smallest that would be enough. It calls the roster's own rule for when a
+- **Remedies.** `replication.Outlook` tries every set of stopped voters, and reports the smallest that would be enough. It calls the membership's own rule for when a
   restarted voter may vote. It restates the rule for who may become primary, in five lines, since the real one needs a live replica.
 
 ## How it is held to the truth
@@ -25,5 +25,5 @@ starts each part of that set, and compares: 356 cases. Our first version was wro
 `TestTheStatusSaysWhatSavesAndReadsMeet` takes a real grid through the faults of stores, gateways and a sole site, and tries a save after each status.
 
 ## What it does not know
-It assumes that a stopped voter comes back on the disk that it had, and that no change of the roster was under way. Where the silent voters are themselves enough to go on,
+It assumes that a stopped voter comes back on the disk that it had, and that no change of the membership was under way. Where the silent voters are themselves enough to go on,
 it now says that they may be taking writes. While any store does not answer, it no longer says that every file is safe at both sites.

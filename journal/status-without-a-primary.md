@@ -12,7 +12,7 @@ read-only whatever that view says: only a server under the lease can vouch for a
 
 The status's wording is a pure function of the answers, so each fault has a test that needs no grid.
 
-**A wrong guess.** At first a primary that heard every voter ended the wait, and the roster's word was taken for who was
+**A wrong guess.** At first a primary that heard every voter ended the wait, and the membership's word was taken for who was
 in sync. But a node can be wiped and started again faster than it is missed. For 40 to 400 ms the status then said that
 all was up and safe, and a script that took the other site away on that word got `EIO` for all 300 files.
 

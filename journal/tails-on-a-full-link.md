@@ -38,11 +38,11 @@ clients' changes take, and holds back its batches while that is well above the b
 
 | | files a second | link used | live p99, against quiet |
 |---|---|---|---|
-| no brake | 24,700 | 94% | 4.5 times |
+| no throttle | 24,700 | 94% | 4.5 times |
 | braking at 4 ms above the best (`4381fb5`) | 3,900 | 57% | 1.1 |
 | at 8 ms, with the experiment below | 17,000 | 81% | 1.7 |
 
-The second row was blamed on noise, and so 8 ms was kept. That was probably wrong. The brake let repair grow only to twice
+The second row was blamed on noise, and so 8 ms was kept. That was probably wrong. The throttle let repair grow only to twice
 what was in flight, and looked just after a batch had ended, when nothing was. An idle grid at 500 Mbit/s then copied 4,000
 files a second, which showed the fault; mended (`dc475cc`), it copied 12,000. The table was not measured again, so 4 ms may
 yet be the better choice.

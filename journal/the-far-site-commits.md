@@ -5,7 +5,7 @@ site. Its request crosses the link, and its record crosses back. At that moment 
 the reply cross again.
 
 **Design.** The primary passes on how much its own site has synced, and the two far servers send each other their acknowledgements. Each then
-makes the primary's own calculation (`cluster/replica/farcommit.go`). There were two ways to get the answer to the client.
+makes the primary's own calculation (`cluster/replication/farcommit.go`). There were two ways to get the answer to the client.
 
 | way | what it needs |
 |---|---|

@@ -82,7 +82,7 @@ the quiet p99, and 85% of the link. At 1% loss the quiet p99 itself varied from 
 ![A catch-up before](../docs/link/catch-up-before.svg) ![A catch-up after](../docs/link/catch-up-after.svg)
 
 Files of 4 KiB under the same live saves were tried in single runs on the relay, with no loss and no "before". Live throughput
-was 100% in each. The first, like all the repeated runs above, has a fault in [repair's brake](tails-on-a-full-link.md)
+was 100% in each. The first, like all the repeated runs above, has a fault in [repair's throttle](tails-on-a-full-link.md)
 that could hold it to 256 files at a time. dc475cc mended that. The rest came after, but on a machine whose load average was about 65.
 
 | files, Mbit/s | copied a second | link used, % | live p99, times |
@@ -103,7 +103,7 @@ change it was given 10, 47 to 48, 88 to 89 and 10% of the link, in three runs.
   shrinks its window to measure the round trip. With Reno, in one run each, the ratios were 1.1 and 1.2, against 1.3 and 1.4.
 - **Live saves at 2,000 Mbit/s, or beside files of 4 KiB,** share processors and one disk with the copying. During one such run
   the cores were 75% busy, commits took 14 ms and not 10, and the link's queue reached 8 ms, since pacing allows more when probes are late.
-  Twice, with packets, the live saves fell behind altogether. Repair's brake softens this at the cost of the link, and does not cure it. Nodes with
+  Twice, with packets, the live saves fell behind altogether. Repair's throttle softens this at the cost of the link, and does not cure it. Nodes with
   machines of their own were not tried.
 - **File data at 2,000 Mbit/s with 0.1% loss** is about 92% in mid-storm. The start, and the last files on one connection each, cost the rest.
 - **1% loss** costs the relay 12 points of 500 Mbit/s and a third of 2,000, as it models Reno. With packets it costs at most 5.

@@ -1,11 +1,11 @@
 # The whole grid in virtual time
 
 ## The problem
-The exact simulation runs the roster and replication. It leaves out over half of the servers and every client, and nearly all bugs were there.
+The exact simulation runs the membership and replication. It leaves out over half of the servers and every client, and nearly all bugs were there.
 
 ## The options
 - **`testing/synctest` as it is** (reasoned). Its clock stands still while any goroutine waits for a mutex, and Pebble, TLS and the
-  roster all hold one across I/O. So no disk could be slow or hang. It cannot pause or kill a node, nor replay a run.
+  membership all hold one across I/O. So no disk could be slow or hang. It cannot pause or kill a node, nor replay a run.
 - **Rewriting the system against a scheduler of our own** (reasoned). gRPC and Pebble would stay outside it.
 - **synctest's bubble, with about 30 edits to the runtime,** given to `go build -overlay`. Chosen. One goroutine runs at a time, picked by
   the seed. Goroutines and timers belong to a process, which can be stopped, and has its own time of day. No production code is
@@ -32,7 +32,7 @@ replayed on another machine, from a new build, did.
 ## What it found
 | bug | cure |
 |---|---|
-| An unreadable sector under a voter's stamp or roster kept it out until an operator came. | It is treated as a flipped bit is, if the rest of the disk works. |
+| An unreadable sector under a voter's stamp or membership kept it out until an operator came. | It is treated as a flipped bit is, if the rest of the disk works. |
 | `status` called a server up, and all files safe, just after it had restarted on an old disk. | Up means level with a primary since it started. |
 | A user's hard-linked file that could not be saved failed the rename of any directory on that mount. | Only a file known to be below it can. |
 | A file whose two intact copies had come back stayed unreadable in `status`, and unrepaired, for a minute. | A copy that is taken back is proved at once. |

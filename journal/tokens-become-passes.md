@@ -2,7 +2,7 @@
 
 ## The problem
 Users arrive with OpenID, WLCG or SciTokens tokens, and through a gateway. Servers know their peers only by
-certificate, and bind sessions, tickets and grants to that. Scopes name paths, but requests name inodes.
+certificate, and bind sessions, handle signatures and grants to that. Scopes name paths, but requests name inodes.
 
 ## Who is the user?
 All reasoned, not measured.
@@ -25,7 +25,7 @@ the signature. It passes on the certificate, which limits a thief to the users w
 ## Where is the file?
 | option | outcome |
 |---|---|
-| Seal the rights into the ticket at look-up | Free at each request, but a file that is moved out of the scope stays within reach. |
+| Seal the rights into the handle signature at look-up | Free at each request, but a file that is moved out of the scope stays within reach. |
 | Resolve scopes to inodes when the pass is made | Fails for paths that do not exist yet, which is the usual case for a job's output. |
 | **Climb to the root at each request** | Chosen. Inodes know their parents. It costs a read for each level, and callers without scopes a comparison. |
 

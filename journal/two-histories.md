@@ -2,8 +2,8 @@
 
 ## The problem
 Southmere was once the only site in sync, and was backed up then. Northgate rejoined, and files were saved. Southmere came back
-from the backup, out of Northgate's reach, beside a witness with an empty disk. Its roster said "sole site", so the three recovered
-by themselves and served old data, unflagged. When the cut healed, Northgate's servers set their ledgers aside without a word to
+from the backup, out of Northgate's reach, beside a witness with an empty disk. Its membership said "sole site", so the three recovered
+by themselves and served old data, unflagged. When the cut healed, Northgate's servers set their databases aside without a word to
 anyone, and its confirmed files were swept from the stores. A site given up by `promote --lose` could do the same.
 
 ## An empty witness
@@ -27,7 +27,7 @@ old. What is left is to notice when the histories meet.
    number and first record. Back up stopped servers, and both histories begin the same epoch at the same record.
 2. **A random number in every epoch,** which would make that comparison exact. It changes the journal's frames, the stores' fence and every
    place that shows an epoch.
-3. **By the rosters.** Chosen, with the first as a second line. Each roster lists its last 64 epochs with their primaries' random boot
+3. **By the memberships.** Chosen, with the first as a second line. Each membership lists its last 64 epochs with their primaries' random boot
    numbers. Raft promises that the more up-to-date of two logs has all that the other has committed. Voters check just that, at the first gossip,
    before any vote or record. So there are no false alarms: the simulation fails if one is raised.
 
@@ -35,7 +35,7 @@ A voter that finds a conflict saves a mark, passes it on, and backs no primary. 
 would avoid the outage. But Raft's terms would pick the winner, as a rule the restored site, whose old answers would go unflagged.
 
 The operator chooses with `promote --lose`, which already sets a history aside, stops deletion and feeds `salvage`. The losing site's
-ledgers are set aside without comparing if they have an epoch from after the parting, since its number proves nothing. A promotion that was forced
+databases are set aside without comparing if they have an epoch from after the parting, since its number proves nothing. A promotion that was forced
 with an empty voter overrules whatever turns up later. One that was not does not: if that site is found to contradict it, it has taken writes since.
 
 ## What a real grid found

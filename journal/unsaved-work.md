@@ -31,10 +31,10 @@ that one reply. If the generation has not changed, it does not wait.
 **Failure.** When a save fails, the draft written behind it is dropped too. Keeping
 it would let the second half of a file commit without the first.
 
-**`chmod` and `utimes`** ride in the save only if they come from the process that
+**`chmod` and `utimes`** go inline in the save only if they come from the process that
 is writing. The owner's `chmod` from another shell, on the output of a job that
 runs for hours, must be safe when it returns. So must one that takes a right from the
-group or others. While those rode too, a program that made a file, set it to 0600 and
+group or others. While those went inline too, a program that made a file, set it to 0600 and
 wrote a secret left it 0644 at other mounts until `close`; another user opened it there,
 waited, and read the secret.
 

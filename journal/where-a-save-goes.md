@@ -24,7 +24,7 @@ that finds eight requests in a row starts another, which ends when it finds none
 | one reader | 9,689 (6,556 in a sandbox's first run) | 2.3 |
 | up to eight | 12,039 | 0.5 |
 
-**Then the sequencer, and everything at once.** The sequencer takes about 77 µs a file, settling included. Its profile is flat: reading keys, the overlay, allocation and
+**Then the sequencer, and everything at once.** The sequencer takes about 77 µs a file, destaging included. Its profile is flat: reading keys, the overlay, allocation and
 the reply each have a tenth to a fifth. The overlay now finds each key from the one before, which was not timed by itself.
 At 10,000 a second the primary uses 3.3 processors, each writing mount 1.7, each store 0.6 and the emulated link 1.2. Reaching 20,000 on one machine needs all of them halved.
 
@@ -45,4 +45,4 @@ The *link* stage grows from 12 ms to 18 with the load. **The guess was that node
 ## Not done
 
 A file still costs eight requests from the kernel, and a large file's bytes are still copied eight times in the mount. Nor does the sequencer run the next
-batch while the last is being added to the ledger, which would give it a sixth more. [The figures](../docs/benchmarks.md#writers-at-both-sites).
+batch while the last is being added to the database, which would give it a sixth more. [The figures](../docs/benchmarks.md#writers-at-both-sites).

@@ -186,7 +186,7 @@ def with_quotas():
 def one_writer():
     with grid() as g:
         for on, read_from in (g.near, g.far), (g.far, g.near):
-            _, ms = load("save", on, read_from, workers=1, dirs=1, files=100, settle="1s", **CENSUS)
+            _, ms = load("save", on, read_from, workers=1, dirs=1, files=100, destage="1s", **CENSUS)
             yield f"save {ms['save']['p50']:.1f} read {ms['read']['p50']:.2f}"
 
 
@@ -301,7 +301,7 @@ def faults(rate=10000):
     """A fault strikes 1 s into a load. A second load is timed from 10 s after it."""
     for target in "northgate-store1", "northgate-meta1", "northgate":
         with grid() as g, ThreadPoolExecutor() as pool:
-            through = pool.submit(steady, g, rate, 10, limit="10s", settle="5s")
+            through = pool.submit(steady, g, rate, 10, limit="10s", destage="5s")
             time.sleep(1.7)  # making the directories takes 0.7 s
             run(*g.command("lab", "kill", target))
             time.sleep(9.3)

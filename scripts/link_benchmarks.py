@@ -59,7 +59,7 @@ def uncapped(g):
 
 
 def destroyed(g):
-    return g.bench("storm", "--limit=12s", "--settle=5s", "--at-peak", g.destroy_near_site)
+    return g.bench("storm", "--limit=12s", "--destage=5s", "--at-peak", g.destroy_near_site)
 
 
 def rivals(g):

@@ -70,7 +70,7 @@ func TestASiteCatchesUpWithAnOutageMadeInBulk(t *testing.T) {
 	g.Stop()
 	g.must(bulk.Outage(g.ctx, g.Config(), missed, gridtest.South))
 	g.Up()
-	// The debts stay, since there are no contents to copy.
+	// The backlog stays, since there are no contents to copy.
 	g.WaitFor("every server to be in sync", func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles == missed })
 	if r := g.fsck("--limit=1"); r.Counts[fsck.Differs]+r.Counts[fsck.Inconsistent] != 0 || r.Counts[fsck.Lost] != loaded+missed {
 		t.Errorf("fsck should miss only the contents: %+v", r)
@@ -108,10 +108,10 @@ func (g *copyGrid) metric(name string) (sum float64) {
 	return sum
 }
 
-// settle waits until the debts meet a condition, for as long as they keep changing.
-func (g *copyGrid) settle(done func(*wire.Debts) bool) {
+// settle waits until the missing copies meet a condition, for as long as they keep changing.
+func (g *copyGrid) settle(done func(*wire.Backlog) bool) {
 	g.t.Helper()
-	for last := (*wire.Debts)(nil); last == nil || !done(last); time.Sleep(200 * time.Millisecond) {
+	for last := (*wire.Backlog)(nil); last == nil || !done(last); time.Sleep(200 * time.Millisecond) {
 		gridtest.Eventually(g.t, "repair to get on", func() error {
 			reply, err := g.router.Do(g.ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: &wire.Upkeep{
 				Op: &wire.Upkeep_SurveyStores{SurveyStores: &wire.SurveyStores{}},
@@ -119,17 +119,17 @@ func (g *copyGrid) settle(done func(*wire.Debts) bool) {
 			if err != nil {
 				return err
 			}
-			debts := reply.Upkeep.Debts
-			if debts.BytesPerSecond, debts.FilesPerSecond = 0, 0; debts.EqualVT(last) {
-				return fmt.Errorf("it is stuck at %v", debts)
+			backlog := reply.Upkeep.Backlog
+			if backlog.BytesPerSecond, backlog.FilesPerSecond = 0, 0; backlog.EqualVT(last) {
+				return fmt.Errorf("it is stuck at %v", backlog)
 			}
-			last = debts
+			last = backlog
 			return nil
 		})
 	}
 }
 
-func settled(d *wire.Debts) bool { return d.Files+d.UntidyBlobs+d.DeadCopies == 0 }
+func settled(d *wire.Backlog) bool { return d.Files+d.UntidyBlobs+d.DeadCopies == 0 }
 
 // A catchUpCost runs from the start of the returning site to the end of all repair.
 type catchUpCost struct{ keysRead, bytesSent float64 }
@@ -149,15 +149,15 @@ func measureCatchUp(b *testing.B, files int, byIndex bool) catchUpCost {
 	}
 	g.atOnce(names, func(name string) error { return writeInPlace(g.ctx, g.north, name, g.files[name], 0o644) })
 	// What Northgate can do alone is no part of catching up.
-	g.settle(func(d *wire.Debts) bool { return d.DeadCopies <= changed && d.UnsettledFiles == 0 })
+	g.settle(func(d *wire.Backlog) bool { return d.DeadCopies <= changed && d.InlineFiles == 0 })
 
-	const keysRead, exported = "twinfs_ledger_keys_read_total", "twinfs_ledger_export_bytes_total"
+	const keysRead, exported = "twinfs_metadb_keys_read_total", "twinfs_metadb_export_bytes_total"
 	keys, state, bytes := g.metric(keysRead), g.metric(exported), g.LinkBytes(gridtest.North, gridtest.South)
 	began = time.Now()
 	g.Start(gridtest.South)
 	g.WaitFor("two-site mode", inMode(status.TwoSite))
 	rejoined := time.Since(began)
-	g.settle(func(d *wire.Debts) bool { return d.SingleSiteFiles == 0 })
+	g.settle(func(d *wire.Backlog) bool { return d.SingleSiteFiles == 0 })
 	safe := time.Since(began)
 	g.settle(settled)
 	cost := catchUpCost{g.metric(keysRead) - keys, float64(g.LinkBytes(gridtest.North, gridtest.South) - bytes)}

@@ -165,15 +165,15 @@ func (g *copyGrid) waitForOneCopyAtEachSite(absent ...string) {
 		if err != nil {
 			return err
 		}
-		debts := reply.Upkeep.Debts
+		backlog := reply.Upkeep.Backlog
 		copies, err := g.census(absent...)
 		var held [2]uint64
 		for _, c := range copies {
 			held[c.store.Site] += c.Size
 		}
-		if err == nil && (held != [2]uint64{want, want} || debts.Files+debts.UntidyBlobs+uint64(debts.StoresInSurvey) > 0) {
-			return fmt.Errorf("the sites hold %v bytes, and the files have %d; debts: %v; copies of no file's size: %v",
-				held, want, debts, g.strays(copies))
+		if err == nil && (held != [2]uint64{want, want} || backlog.Files+backlog.UntidyBlobs+uint64(backlog.StoresInSurvey) > 0) {
+			return fmt.Errorf("the sites hold %v bytes, and the files have %d; backlog: %v; copies of no file's size: %v",
+				held, want, backlog, g.strays(copies))
 		}
 		return err
 	})

@@ -93,7 +93,7 @@ func harmInTurn(t *testing.T, node, how string, strike func(*damageTrial, fileKi
 	for _, kind := range d.kinds() {
 		t.Log("harming the", kind)
 		if !strike(d, kind) {
-			// Earlier harm has done away with it: a new ledger has no tables yet, and a
+			// Earlier harm has done away with it: a new database has no tables yet, and a
 			// store with damaged copies keeps no stamp. It still gets its turn.
 			d.Kill(everyServer...)
 			if d = newDamageTrial(t, node, how); !strike(d, kind) {
@@ -167,8 +167,8 @@ func (d *damageTrial) kinds() (kinds []fileKind) {
 		if setAside.MatchString(pattern) {
 			d.t.Fatalf("%s was set aside before any harm was done", pattern)
 		}
-		if strings.HasPrefix(pattern, "ledger/checkpoints/") {
-			continue // these last only while a site catches up, so the ledger's own tests harm them
+		if strings.HasPrefix(pattern, "database/checkpoints/") {
+			continue // these last only while a site catches up, so the database's own tests harm them
 		}
 		kinds = append(kinds, fileKind{pattern: pattern})
 		if len(files[pattern]) > 1 {
@@ -286,7 +286,7 @@ func (d *damageTrial) metrics() string {
 	return string(page)
 }
 
-var scrubPasses = regexp.MustCompile(`(?m)^twinfs_(?:store|ledger)_scrubs_total (\d+)`)
+var scrubPasses = regexp.MustCompile(`(?m)^twinfs_(?:store|database)_scrubs_total (\d+)`)
 
 // awaitScrub waits for a whole pass that began after the harm. No node can know of rot
 // that it has yet to read, so only from then on is status held to the truth.
@@ -301,7 +301,7 @@ func (d *damageTrial) awaitScrub() {
 			return errors.New("it reports none")
 		}
 		passes, _ := strconv.Atoi(match[1])
-		if least < 0 || passes < least { // it starts from zero with a new ledger
+		if least < 0 || passes < least { // it starts from zero with a new database
 			least = passes
 		}
 		if passes < least+2 {
@@ -341,15 +341,15 @@ func (d *damageTrial) proveSafe() {
 	succeed(d.t, readers.Wait())
 }
 
-func (d *damageTrial) setAsideLedgers() []string {
+func (d *damageTrial) setAsideDatabases() []string {
 	kept, _ := filepath.Glob(filepath.Join(d.Disk(d.node), "damaged-*"))
 	return kept
 }
 
-// checkSetAside sees that status names a ledger that was set aside, and then deletes it
+// checkSetAside sees that status names a database that was set aside, and then deletes it
 // as an operator would.
 func (d *damageTrial) checkSetAside() {
-	kept := d.setAsideLedgers()
+	kept := d.setAsideDatabases()
 	if len(kept) == 0 {
 		return
 	}
@@ -357,7 +357,7 @@ func (d *damageTrial) checkSetAside() {
 	mentions := func(r *status.Report) bool {
 		return strings.Contains(strings.Join(r.ToDo, " "), filepath.Base(kept[len(kept)-1]))
 	}
-	d.WaitFor("word of the damaged ledger", mentions)
+	d.WaitFor("word of the damaged database", mentions)
 	for _, folder := range kept {
 		succeed(d.t, os.RemoveAll(folder))
 	}

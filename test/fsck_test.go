@@ -18,7 +18,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/meta"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -137,13 +137,13 @@ func TestFsckListsByPathWhatIsDamagedOrAtRisk(t *testing.T) {
 	}
 }
 
-// dropKey takes the first key of a table from a stopped server's ledger.
+// dropKey takes the first key of a table from a stopped server's database.
 func (g *copyGrid) dropKey(server string, table byte) {
-	dir := filepath.Join(g.Disk(server), meta.LedgerDir)
-	l, err := ledger.Open(vfs.Default, dir, ledger.Options{})
+	dir := filepath.Join(g.Disk(server), meta.DatabaseDir)
+	l, err := metadb.Open(vfs.Default, dir, metadb.Options{})
 	g.must(err)
 	var keys kv.Changes
-	view, dropped := l.View(ledger.Latest), false
+	view, dropped := l.View(metadb.Latest), false
 	view.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
 		if dropped || key[0] != table {
 			keys = keys.Append(key, value)
@@ -153,7 +153,7 @@ func (g *copyGrid) dropKey(server string, table byte) {
 	})
 	head := &wire.StateHead{Seq: view.Seq(), Epochs: l.Epochs()}
 	g.must(errors.Join(view.Close(), l.Close()))
-	g.must(ledger.Seed(g.ctx, vfs.Default, dir, head, func() (kv.Changes, bool, error) { return keys, true, nil }))
+	g.must(metadb.Seed(g.ctx, vfs.Default, dir, head, func() (kv.Changes, bool, error) { return keys, true, nil }))
 }
 
 func TestFsckFindsTheServerThatDiffersAndTheCopyThatVanished(t *testing.T) {

@@ -46,7 +46,7 @@ func BenchmarkManyFiles(b *testing.B) {
 		names:    bulk.NamesOf(*manyFiles), began: time.Now(),
 	}
 	g.load(*manyFiles, 0)
-	size := diskUse(filepath.Join(g.Disk("northgate-meta1"), "ledger", "state"))
+	size := diskUse(filepath.Join(g.Disk("northgate-meta1"), "database", "state"))
 	g.report("loaded %d files: %s, %d bytes a file", *manyFiles, human.Bytes(size), size/int64(*manyFiles))
 	for end := time.Now().Add(*manySteady); time.Now().Before(end); {
 		g.measureRates()
@@ -80,7 +80,7 @@ func (g *largeGrid) measureRates() {
 		line += fmt.Sprintf("; %s %.0f/s", load[0], r.PerSecond)
 	}
 	g.report("%s; compacted %.0f MB, owing %.0f", line,
-		g.metric("twinfs_ledger_compacted_bytes_total")/2e6, g.metric("twinfs_ledger_compaction_debt_bytes")/2e6)
+		g.metric("twinfs_metadb_compacted_bytes_total")/2e6, g.metric("twinfs_metadb_compaction_debt_bytes")/2e6)
 }
 
 var memoryLines = regexp.MustCompile(`Vm(?:HWM|RSS):\s*(\d+) kB`)
@@ -128,7 +128,7 @@ func (g *largeGrid) overwrite(clients, workers int) (stop func() (files int64, l
 	}
 }
 
-// bringBack starts servers under live load, and times their return to the roster.
+// bringBack starts servers under live load, and times their return to the membership.
 func (g *largeGrid) bringBack(what, target string) (took time.Duration) {
 	stop, began := g.overwrite(1, 64), time.Now()
 	g.Start(target)
@@ -176,11 +176,11 @@ func (g *largeGrid) measureOutage() {
 		g.reportMemory()
 	}
 	files, _ := stop()
-	g.report("overwrote %d files; %d are owed a copy", files, g.Status().CatchUp.Files)
-	exported := g.metric("twinfs_ledger_export_bytes_total")
+	g.report("overwrote %d files; %d lack a copy", files, g.Status().CatchUp.Files)
+	exported := g.metric("twinfs_metadb_export_bytes_total")
 	took := g.bringBack("the site caught up", gridtest.South)
 	g.report("that is %.0f files/s, with %.0f MB of state to each server",
-		float64(files)/took.Seconds(), (g.metric("twinfs_ledger_export_bytes_total")-exported)/2e6)
+		float64(files)/took.Seconds(), (g.metric("twinfs_metadb_export_bytes_total")-exported)/2e6)
 	for line := range strings.Lines(g.Log("southmere-meta1")) {
 		if _, detail, ok := strings.Cut(line, "fetched the state"); ok {
 			g.report("fetched%s", strings.TrimRight(detail, "\n"))

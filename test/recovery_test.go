@@ -30,7 +30,7 @@ func (g *copyGrid) save(name string, data []byte) {
 	g.must(writeInPlace(g.ctx, g.north, name, data, 0o640))
 }
 
-// saveInline makes a file in the root whose bytes ride in the journal.
+// saveInline makes a file in the root whose bytes go inline in the journal.
 func (g *copyGrid) saveInline(name string, data []byte) {
 	g.t.Helper()
 	g.files[name] = data

@@ -103,7 +103,7 @@ func TestASiteThatIsCutOffAgainWhileCatchingUpServesWhatItHas(t *testing.T) {
 	g.Heal()
 	g.WaitHealthy()
 	gridtest.Eventually(t, "the checkpoints to go", func() error {
-		if left, _ := filepath.Glob(g.Disk("*") + "/ledger/checkpoints/*"); len(left) > 0 {
+		if left, _ := filepath.Glob(g.Disk("*") + "/database/checkpoints/*"); len(left) > 0 {
 			return fmt.Errorf("there are still %v", left)
 		}
 		return nil

@@ -23,7 +23,7 @@ removed, but not read. First run the grid and save enough for every store to hav
 held a copy, as ` + "`twinfs-test bench --size 1MiB --files 200`" + ` does.
 
 With --away, it adds to a load that has just been made, as an outage would: only the
-other site's servers get the new files, and each is owed a copy.`,
+other site's servers get the new files, and each lacks a copy.`,
 		Example: "  twinfs-test load 10000000 --config twinfs-grid/cluster.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -98,7 +98,7 @@ has the details.`,
 				return err
 			}
 			defer file.Close()
-			summary, err := backup.Restore(cmd.Context(), grid, args[1], meta.LedgerDir, file, a.quietLog(cmd.Context()))
+			summary, err := backup.Restore(cmd.Context(), grid, args[1], meta.DatabaseDir, file, a.quietLog(cmd.Context()))
 			if err != nil {
 				return err
 			}

@@ -59,7 +59,7 @@ which means only its servers. Each command returns once it has taken effect.`,
 
 // sampleArgs turns a verb's usage into an example.
 var sampleArgs = strings.NewReplacer("TARGET...", "northgate-meta1 southmere", "TARGET [LABEL]", "witness monday", "A B", "northgate southmere",
-	"NODE [OTHER]", "southmere-store1", "NODE [FILE [OFFSET]]", "witness roster 20")
+	"NODE [OTHER]", "southmere-store1", "NODE [FILE [OFFSET]]", "witness membership 20")
 
 func (v *labVerbs) verb(use, short string, minArgs, maxArgs int, act labAction) *cobra.Command {
 	return &cobra.Command{

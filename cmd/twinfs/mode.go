@@ -39,7 +39,7 @@ and clients at both sites go on. New saves are marked single-site.`,
 		Args:    argCount(1, 1),
 	}
 	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, args []string) error {
-		report, err := status.Confine(ctx, grid, router, args[0])
+		report, err := status.ForceSingleSite(ctx, grid, router, args[0])
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func twoSiteCommand(a *app) *cobra.Command {
 		Args:    argCount(0, 0),
 	}
 	return a.operatorCommand(cmd, func(ctx context.Context, grid *config.Grid, router *metaclient.Router, _ []string) error {
-		if _, err := status.Unconfine(ctx, grid, router); err != nil {
+		if _, err := status.AllowBothSites(ctx, grid, router); err != nil {
 			return err
 		}
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "No site is left out now. One that was rejoins as soon as it can; see `twinfs status`.")

@@ -53,7 +53,7 @@ they are deleted.`,
 		if !ok {
 			return fmt.Errorf("the grid has no site %q; choose %s or %s", args[0], r.grid.Sites[0], r.grid.Sites[1])
 		}
-		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseStrays{ReleaseStrays: &wire.ReleaseStrays{Site: uint32(site)}}})
+		_, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
 		return err
 	})
 	return registryFamily("node", "Add, drain and remove stores, and replace any node, on a live grid",
@@ -69,7 +69,7 @@ func (r *registry) upkeep(req *wire.Upkeep) (*wire.UpkeepReply, error) {
 
 func (r *registry) changeStore(change *wire.ChangeStore) (*wire.StoreReport, error) {
 	if node, ok := r.grid.Node(change.Name); ok && node.Role != config.RoleStore {
-		return nil, fmt.Errorf("%s is not a store, and a grid always has five voters; `twinfs node replace %[1]s` gives its seat to another machine", node.Name)
+		return nil, fmt.Errorf("%s is not a store, and a grid always has five voters; `twinfs node replace %[1]s` gives its member to another machine", node.Name)
 	}
 	reply, err := r.upkeep(&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: change}})
 	if err != nil {

@@ -70,7 +70,7 @@ type Term struct {
 	Ends  int64         `json:"ends"`  // on that clock
 }
 
-// Holder returns what grants, tickets and sessions are bound to. It stays the
+// Holder returns what grants, handle signatures and sessions are bound to. It stays the
 // same when a credential is renewed.
 // It differs with a token's subject and scopes, so neither another person with the same
 // account nor a narrower token can use them.

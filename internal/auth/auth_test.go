@@ -144,9 +144,9 @@ func TestSealsCoverEveryField(t *testing.T) {
 	if !seal.CheckGrant(grant) || !seal.CheckReceipt(receipt) || other.CheckGrant(grant) || other.CheckReceipt(receipt) {
 		t.Error("a seal must pass under its own key, and no other")
 	}
-	if ticket := seal.Ticket("user/u", 7); ticket != seal.Ticket("user/u", 7) ||
-		ticket == seal.Ticket("user/v", 7) || ticket == seal.Ticket("user/u", 8) || ticket == other.Ticket("user/u", 7) {
-		t.Error("a ticket must depend on the key, the holder and the inode, and nothing else")
+	if signature := seal.Signature("user/u", 7); signature != seal.Signature("user/u", 7) ||
+		signature == seal.Signature("user/v", 7) || signature == seal.Signature("user/u", 8) || signature == other.Signature("user/u", 7) {
+		t.Error("a handle signature must depend on the key, the holder and the inode, and nothing else")
 	}
 }
 
@@ -159,10 +159,10 @@ func FuzzDecodeCredential(f *testing.F) {
 	})
 }
 
-func BenchmarkTicket(b *testing.B) {
+func BenchmarkSignature(b *testing.B) {
 	seal := NewSeal([]byte("key"))
 	b.ReportAllocs()
 	for b.Loop() {
-		seal.Ticket("admin/admin", 7)
+		seal.Signature("admin/admin", 7)
 	}
 }

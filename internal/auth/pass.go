@@ -212,7 +212,7 @@ func (c *Credential) Refused() {
 }
 
 // renew leaves the old pass in place if it gets no better one. One for another
-// user or other scopes will not do, since the session and tickets are the holder's.
+// user or other scopes will not do, since the session and handle signatures are the holder's.
 func (c *Credential) renew() {
 	r := c.renewal
 	r.mu.Lock()

@@ -11,7 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Seal makes and checks the seals on grants, receipts and tickets: HMAC-SHA256,
+// Seal makes and checks the seals on grants, receipts and handle signatures: HMAC-SHA256,
 // cut to sealLength, under the key that metadata servers and stores share.
 //
 // What is sealed is a purpose, 64-bit numbers whose count is fixed or comes first, and
@@ -25,7 +25,7 @@ type purpose byte
 const (
 	forGrant purpose = iota + 1
 	forReceipt
-	forTicket
+	forSignature
 	forSession
 	forDependencies
 )
@@ -100,9 +100,9 @@ func (s *Seal) CheckReceipt(r *wire.Receipt) bool {
 	return hmac.Equal(sum[:], r.GetSeal())
 }
 
-// Ticket returns the proof that holder was shown an inode.
-func (s *Seal) Ticket(holder string, ino uint64) uint64 {
-	sum := s.sum(forTicket, holder, ino)
+// Signature returns the proof that holder was shown an inode.
+func (s *Seal) Signature(holder string, ino uint64) uint64 {
+	sum := s.sum(forSignature, holder, ino)
 	return binary.LittleEndian.Uint64(sum[:])
 }
 

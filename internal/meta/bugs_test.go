@@ -21,7 +21,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/cluster/witness"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -156,7 +156,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 			return nil
 		})
 	})
-	t.Run("a transaction that writes the ledger's own key", func(t *testing.T) {
+	t.Run("a transaction that writes the database's own key", func(t *testing.T) {
 		g.plant(t, "reserved key", func(primary *server) *server {
 			err := primary.office.Load().Update(t.Context(), func(tx kv.Txn, _ catalog.Env) error {
 				tx.Delete([]byte("\x00position"))
@@ -170,14 +170,14 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	})
 	t.Run("a follower that misplaces a record", func(t *testing.T) {
 		g.plant(t, "cannot follow", func(primary *server) *server {
-			follower := g.runs()[g.Metas()[primary.holder.Seat^1].Name]
-			follower.step(func(*replica.Replica, time.Duration) { follower.ledger.Append([]*wire.Record{{Seq: 1}}) })
+			follower := g.runs()[g.Metas()[primary.holder.ID^1].Name]
+			follower.step(func(*replication.Replica, time.Duration) { follower.database.Append([]*wire.Record{{Seq: 1}}) })
 			return follower
 		})
 	})
 	t.Run("a primary that panics in a step", func(t *testing.T) {
 		g.plant(t, "planted", func(primary *server) *server {
-			primary.step(func(*replica.Replica, time.Duration) { panic("planted") })
+			primary.step(func(*replication.Replica, time.Duration) { panic("planted") })
 			if primary.standing.Load().Current(primary.holder.Now()) {
 				t.Error("it still answers reads")
 			}
@@ -186,7 +186,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	})
 	t.Run("a record that is damaged on its way to every follower", func(t *testing.T) {
 		g.plant(t, "has changed since it was numbered", func(primary *server) *server {
-			primary.step(func(r *replica.Replica, now time.Duration) { proposeAndDamage(t, primary, r, now) })
+			primary.step(func(r *replication.Replica, now time.Duration) { proposeAndDamage(t, primary, r, now) })
 			return primary
 		})
 	})
@@ -206,7 +206,7 @@ func forgetEntryCounts(tx kv.Txn, _ catalog.Env) error {
 }
 
 // proposeAndDamage spoils a record after the primary has checked it, and before it is sent or written.
-func proposeAndDamage(t *testing.T, s *server, r *replica.Replica, now time.Duration) {
+func proposeAndDamage(t *testing.T, s *server, r *replication.Replica, now time.Duration) {
 	propose := func() []byte {
 		draft := kv.NewDraft(nil)
 		draft.Delete([]byte("~unused"))
@@ -219,8 +219,8 @@ func proposeAndDamage(t *testing.T, s *server, r *replica.Replica, now time.Dura
 		return changes
 	}
 	// Having synced something, the journal's writer waits for this step to end.
-	synced := s.ledger.Synced()
-	for propose(); s.ledger.Synced() == synced; {
+	synced := s.database.Synced()
+	for propose(); s.database.Synced() == synced; {
 		time.Sleep(time.Millisecond)
 	}
 	changes := propose()

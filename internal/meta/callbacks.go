@@ -65,7 +65,7 @@ func (s *server) handleLease(c *caller, req *wire.LeaseRequest) {
 func (c *caller) joinLeases(now time.Duration, table *leases.Table[*job]) {
 	if h := c.leaseholder.Load(); h == nil || h.table != table {
 		c.leaveLeases(now)
-		c.leaseholder.Store(&leaseholder{table, table.Join(c.peer.Account(), c.peer.Role == auth.RoleUser, c.wake.Ring)})
+		c.leaseholder.Store(&leaseholder{table, table.Join(c.peer.Account(), c.peer.Role == auth.RoleUser, c.wake.Notify)})
 	}
 }
 

@@ -26,8 +26,8 @@ const (
 
 	// replyBatchBytes is where a batch of replies is split.
 	replyBatchBytes = 1 << 20
-	// reassurance is how often a client that is kept waiting hears from the server.
-	reassurance = 200 * time.Millisecond
+	// keepAlive is how often a client that is kept waiting hears from the server.
+	keepAlive = 200 * time.Millisecond
 	// echoMargin is how much of its echo a change needs left, to reach the sequencer.
 	echoMargin = time.Second
 )
@@ -77,8 +77,8 @@ type caller struct {
 	// parked are the changes that came with an old echo, and wait for a fresh one. On a slow
 	// link they would be as late if they were sent again. Only receive uses it.
 	parked []call
-	// rehearseFrom is when its changes may next be rehearsed, by holder.Now. Only receive uses it.
-	rehearseFrom time.Duration
+	// prefetchFrom is when its changes may next be prefetched, by holder.Now. Only receive uses it.
+	prefetchFrom time.Duration
 
 	number      uint64                      // tells it from the server's other streams
 	leaseholder atomic.Pointer[leaseholder] // nil unless it caches; only receive changes it
@@ -89,7 +89,7 @@ type caller struct {
 
 	committed atomic.Pointer[wire.Position] // to be sent
 
-	wake        wait.Bell
+	wake        wait.Notifier
 	mu          sync.Mutex
 	replies     []*wire.Reply
 	provisional []*wire.Reply // bounded by the requests that are unanswered
@@ -109,7 +109,7 @@ func (c *caller) queue(reply *wire.Reply, cost int64) {
 		c.replies, c.cost = append(c.replies, reply), c.cost+cost
 	}
 	c.mu.Unlock()
-	c.wake.Ring()
+	c.wake.Notify()
 }
 
 func (c *caller) queueProvisional(reply *wire.Reply) {
@@ -118,7 +118,7 @@ func (c *caller) queueProvisional(reply *wire.Reply) {
 		c.provisional = append(c.provisional, reply)
 	}
 	c.mu.Unlock()
-	c.wake.Ring()
+	c.wake.Notify()
 }
 
 // depart gives back what the unsent replies cost. Requests that are still being
@@ -143,7 +143,7 @@ func (c *caller) answered(replies int) {
 		return
 	}
 	if c.quiet.Stop(); c.waiting.Load() > 0 {
-		c.quiet.Reset(reassurance) // a request came in between
+		c.quiet.Reset(keepAlive) // a request came in between
 	}
 }
 
@@ -151,8 +151,8 @@ func (c *caller) answered(replies int) {
 func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
-	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: wait.NewBell(), pinged: true}
-	c.quiet = time.NewTimer(reassurance)
+	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: wait.NewNotifier(), pinged: true}
+	c.quiet = time.NewTimer(keepAlive)
 	defer c.quiet.Stop()
 	c.who, c.memory = limits.Of(c.peer.Holder()), s.limits.memory
 	if err := s.admitStream(c); err != nil {
@@ -161,8 +161,8 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 	}
 	defer s.limits.streams.Release(c.who, 1)
 	defer c.depart()
-	s.audience.join(c)
-	defer s.audience.leave(c)
+	s.subscribers.join(c)
+	defer s.subscribers.leave(c)
 	c.number = s.streams.Add(1)
 	c.holders = &s.lockHolders
 	context.AfterFunc(ctx, func() { s.lockHolders.leave(c) })
@@ -238,7 +238,7 @@ func (s *server) take(c *caller, requests []*wire.Request) error {
 			}
 		}
 		if c.waiting.Add(1) == 1 {
-			c.quiet.Reset(reassurance)
+			c.quiet.Reset(keepAlive)
 		}
 		s.dispatch(next, class, &reads)
 	}
@@ -279,7 +279,7 @@ func (s *server) dispatch(c call, class wire.Class, reads *bundler) {
 			s.change(c)
 		}
 	case wire.ForPrimary, wire.ForServer:
-		s.startAttending(c)
+		s.startHandling(c)
 	default:
 		c.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
 	}
@@ -315,7 +315,7 @@ func (s *server) change(c call) {
 		if wire.HearsRecalls(c.Request) && o.ctx.Err() == nil {
 			c.from.joinLeases(s.holder.Now(), o.leases)
 		}
-		o.rehearse(c)
+		o.prefetch(c)
 		if u := awaitedUpload(c.Request); u != nil {
 			o.changeWithReceipts(c, u)
 		} else {
@@ -343,7 +343,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		c.mu.Unlock()
 
 		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.leaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
-		batch.LastSync = int64(s.ledger.LastSync())
+		batch.LastSync = int64(s.database.LastSync())
 		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
 			told, batch.Standing = now, s.describe(now)
 			toldLimit = batch.Standing.InlineLimit
@@ -360,7 +360,7 @@ func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
 		case <-c.quiet.C:
 			if c.waiting.Load() > 0 {
 				c.queue(nil, 0)
-				c.quiet.Reset(reassurance)
+				c.quiet.Reset(keepAlive)
 			}
 		case <-c.ctx.Done():
 			return context.Cause(c.ctx)
@@ -389,12 +389,12 @@ func split(replies []*wire.Reply) (first, rest []*wire.Reply) {
 }
 
 func (s *server) describe(st *standing) *wire.Standing {
-	epoch, seq := s.ledger.Last()
+	epoch, seq := s.database.Last()
 	described := &wire.Standing{
 		Role: st.Role, Epoch: st.Epoch, Primary: s.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
 		InlineLimit: s.inlineLimit(), Full: st.Full,
-		Lagging: st.Lagging, Checkpoint: s.ledger.OldestCheckpoint(),
+		Lagging: st.Lagging, Checkpoint: s.database.OldestCheckpoint(),
 	}
 	if st.Role > wire.Standing_STALE && !st.Current(s.holder.Now()) {
 		described.Role, described.Writable = wire.Standing_STALE, false

@@ -9,7 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -20,12 +20,12 @@ import (
 // It stands before the replica, and withholds the primary's messages while it works. To
 // the replica they are lost, and the primary sends them again.
 type checkpointer struct {
-	ledger *ledger.Ledger
-	site   int
-	log    *slog.Logger
-	leased func() bool
+	database *metadb.DB
+	site     int
+	log      *slog.Logger
+	leased   func() bool
 
-	wake wait.Bell
+	wake wait.Notifier
 
 	mu    sync.Mutex
 	state checkpointerState
@@ -34,7 +34,7 @@ type checkpointer struct {
 type checkpointerState int
 
 const (
-	// listed: the last word was that the roster lists this server, or there has been none.
+	// listed: the last word was that the membership lists this server, or there has been none.
 	listed checkpointerState = iota
 	// checkpointing: it has been told that it is left out, and takes no record yet.
 	checkpointing
@@ -49,11 +49,11 @@ func (c *checkpointer) admit(m *wire.Append) bool {
 	switch {
 	case c.state == catchingUp && !m.LeftOut:
 		c.state = listed
-	case c.state == listed && m.LeftOut && !c.ledger.Whole():
+	case c.state == listed && m.LeftOut && !c.database.Whole():
 		c.state = catchingUp // it has never answered a read, and has nothing to keep
 	case c.state == listed && m.LeftOut:
 		c.state = checkpointing
-		c.wake.Ring()
+		c.wake.Notify()
 	}
 	return c.state != checkpointing
 }
@@ -73,9 +73,9 @@ func (c *checkpointer) run(ctx context.Context) {
 			c.mu.Unlock()
 		case <-time.After(wait.Lull(time.Second)):
 			leased := c.noteLease()
-			if c.ledger.OldestCheckpoint() > 0 && (leased && c.siteCaughtUp() || c.ledger.NearlyFull()) {
-				c.log.Info("dropping the checkpoints", "disk_nearly_full", c.ledger.NearlyFull())
-				c.ledger.DropCheckpoints()
+			if c.database.OldestCheckpoint() > 0 && (leased && c.siteCaughtUp() || c.database.NearlyFull()) {
+				c.log.Info("dropping the checkpoints", "disk_nearly_full", c.database.NearlyFull())
+				c.database.DropCheckpoints()
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func (c *checkpointer) run(ctx context.Context) {
 // checkpoint gives up at an error: catching up matters more.
 func (c *checkpointer) checkpoint() {
 	began := time.Now()
-	if err := c.ledger.Checkpoint(); err != nil {
+	if err := c.database.Checkpoint(); err != nil {
 		c.log.Error("cannot keep a checkpoint; if this site is cut off while it catches up, some files may be unreadable here", "error", err)
 		return
 	}
@@ -104,7 +104,7 @@ func (c *checkpointer) noteLease() bool {
 }
 
 func (c *checkpointer) siteCaughtUp() bool {
-	view := c.ledger.View(ledger.Committed)
+	view := c.database.View(metadb.Committed)
 	behind, err := catalog.Behind(view, c.site)
 	return errors.Join(err, view.Close()) == nil && !behind
 }

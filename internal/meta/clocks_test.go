@@ -111,7 +111,7 @@ func (g *skewedGrid) dial(dialer *transport.Dialer) *client.Client {
 	return c
 }
 
-var storedContents = bytes.Repeat([]byte("too long to ride in the journal "), 20_000)
+var storedContents = bytes.Repeat([]byte("too long to go inline in the journal "), 20_000)
 
 // begin starts the grid, with the user ada and a file.
 func (g *skewedGrid) begin(off ...time.Duration) *client.Client {

@@ -17,8 +17,8 @@ import (
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -30,45 +30,45 @@ func wantedSpace(t config.Tuning) diskhealth.Space {
 	return diskhealth.Space{Reserve: reserveBytes, Ballast: uint64(min(t.Cache()/8, reserveBytes))}
 }
 
-// damaged starts the name of a folder that holds a ledger which could not be read.
+// damaged starts the name of a folder that holds a database which could not be read.
 const damaged = "damaged"
 
-// setAside keeps a ledger that cannot be used, so that the server can start again
+// setAside keeps a database that cannot be used, so that the server can start again
 // with an empty one and catch up from the others.
-func setAside(holder *seat.Holder, why string, cause error) error {
+func setAside(holder *voter.Process, why string, cause error) error {
 	kept := filepath.Join(holder.Node.Data, why+"-"+time.Now().UTC().Format("20060102T150405.000"))
-	holder.Log.Error("setting the ledger aside, to fetch the namespace from the other servers", "kept", kept, "error", cause)
-	if err := holder.FS.Rename(filepath.Join(holder.Node.Data, LedgerDir), kept); err != nil {
-		return fmt.Errorf("set the ledger aside after %v: %w", cause, err)
+	holder.Log.Error("setting the database aside, to fetch the namespace from the other servers", "kept", kept, "error", cause)
+	if err := holder.FS.Rename(filepath.Join(holder.Node.Data, DatabaseDir), kept); err != nil {
+		return fmt.Errorf("set the database aside after %v: %w", cause, err)
 	}
 	if err := durable.SyncDirVia(holder.FS.OpenDir, holder.Node.Data); err != nil {
 		return err
 	}
-	return seat.ErrAgain
+	return voter.ErrAgain
 }
 
-// damagedLedgers lists the folders that have been set aside for damage.
-func damagedLedgers(holder *seat.Holder) []string {
+// damagedDatabases lists the folders that have been set aside for damage.
+func damagedDatabases(holder *voter.Process) []string {
 	names, _ := holder.FS.List(holder.Node.Data) // the probe will tell of a disk that fails
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, damaged+"-") })
 	slices.Sort(names)
 	return names
 }
 
-// listDamagedLedgers notices when an operator has deleted them. A status request must not
+// listDamagedDatabases notices when an operator has deleted them. A status request must not
 // look for itself, as the disk may hang.
-func (s *server) listDamagedLedgers() {
-	for len(*s.damagedLedgers.Load()) > 0 && wait.Sleep(s.ctx, time.Second) {
-		s.damagedLedgers.Store(new(damagedLedgers(s.holder)))
+func (s *server) listDamagedDatabases() {
+	for len(*s.damagedDatabases.Load()) > 0 && wait.Sleep(s.ctx, time.Second) {
+		s.damagedDatabases.Store(new(damagedDatabases(s.holder)))
 	}
 }
 
 // badSector reports whether the failure that ended a server's last run lies in one file
-// of its ledger: that still cannot be read, though the disk works. Starting again on that
-// ledger would only fail again.
-func badSector(holder *seat.Holder, failure error) bool {
+// of its database: that still cannot be read, though the disk works. Starting again on that
+// database would only fail again.
+func badSector(holder *voter.Process, failure error) bool {
 	read, ok := errors.AsType[*fs.PathError](failure)
-	if !ok || read.Op != "read" || !strings.HasPrefix(read.Path, filepath.Join(holder.Node.Data, LedgerDir)) {
+	if !ok || read.Op != "read" || !strings.HasPrefix(read.Path, filepath.Join(holder.Node.Data, DatabaseDir)) {
 		return false
 	}
 	file, err := holder.FS.Open(read.Path)
@@ -86,13 +86,13 @@ func badSector(holder *seat.Holder, failure error) bool {
 	return true
 }
 
-// watchedJournal is the ledger as the replica sees it, with what the probe knows of its disk.
+// watchedJournal is the database as the replica sees it, with what the probe knows of its disk.
 type watchedJournal struct {
-	*ledger.Ledger
+	*metadb.DB
 	server *server
 }
 
-// DiskStalled implements replica.Journal.
+// DiskStalled implements replication.Journal.
 func (j watchedJournal) DiskStalled() bool { return j.server.holder.Disk.Stalled() }
 
 // storeDiskLasts is how long a store's word on its disk is believed, if it says no more.

@@ -82,7 +82,7 @@ func (w *commitWatch) tell(c *caller) {
 		return
 	}
 	c.committed.Store(w.committed)
-	c.wake.Ring()
+	c.wake.Notify()
 	w.awaited[c] = slices.DeleteFunc(records, func(p *wire.Position) bool { return p.Compare(w.committed) <= 0 })
 	if len(w.awaited[c]) == 0 {
 		delete(w.awaited, c)

@@ -5,28 +5,28 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/invariant"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// standing is a replica.Standing, published for goroutines that take no lock.
+// standing is a replication.Standing, published for goroutines that take no lock.
 type standing struct {
-	replica.Standing
+	replication.Standing
 	// edition rises when anything but the end of the lease changes.
 	edition uint64
 }
 
 type outgoing struct {
-	to      roster.Seat
+	to      membership.ID
 	message *wire.PeerMessage
 }
 
 // step gives the replica one input, and carries out what follows from it.
-func (s *server) step(input func(*replica.Replica, time.Duration)) {
+func (s *server) step(input func(*replication.Replica, time.Duration)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.replica == nil {
@@ -57,14 +57,14 @@ func (s *server) step(input func(*replica.Replica, time.Duration)) {
 func (s *server) abandonReplica(bug error) {
 	s.replica, s.outbox = nil, nil
 	old := s.standing.Load()
-	s.standing.Store(&standing{replica.Standing{Epoch: old.Epoch, Primary: old.Primary, Sites: old.Sites}, old.edition + 1})
+	s.standing.Store(&standing{replication.Standing{Epoch: old.Epoch, Primary: old.Primary, Sites: old.Sites}, old.edition + 1})
 	s.fail(bug)
 }
 
 // request is step for an input that can be refused, as all are by a server that is stopping.
-func (s *server) request(input func(*replica.Replica, time.Duration) error) error {
+func (s *server) request(input func(*replication.Replica, time.Duration) error) error {
 	var err error = wire.WrongServer
-	s.step(func(r *replica.Replica, now time.Duration) { err = input(r, now) })
+	s.step(func(r *replication.Replica, now time.Duration) { err = input(r, now) })
 	return err
 }
 
@@ -96,14 +96,14 @@ func (s *server) publish(now time.Duration) {
 		s.standing.Store(&standing{next, old.edition})
 	default:
 		s.standing.Store(&standing{next, old.edition + 1})
-		s.audience.news.Ring()
+		s.subscribers.news.Notify()
 	}
 }
 
 // host is the server as the replica sees it. Its methods run under server.mu.
 type host server
 
-func (h *host) Send(to roster.Seat, m *wire.PeerMessage) {
+func (h *host) Send(to membership.ID, m *wire.PeerMessage) {
 	if m.Append.GetBeat() {
 		steady := (*server)(h).steadyTime()
 		m.Append.GrantClock, m.Append.GrantTime = steady.Clock, steady.Now
@@ -111,7 +111,7 @@ func (h *host) Send(to roster.Seat, m *wire.PeerMessage) {
 	h.outbox = append(h.outbox, outgoing{to, m})
 }
 
-func (h *host) SaveRoster(log *wire.RosterLog) error { return h.holder.SaveRoster(log) }
+func (h *host) SaveMembership(log *wire.MembershipLog) error { return h.holder.SaveMembership(log) }
 
 func (h *host) WallTime() time.Time { return h.wall() }
 
@@ -120,26 +120,26 @@ func (h *host) HasStore(site int) bool {
 	return o != nil && o.repairer.HasStore(site)
 }
 
-func (h *host) OpenEpoch(r *wire.Roster) ([]byte, error) {
-	view := h.ledger.View(ledger.Latest)
+func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
+	view := h.database.View(metadb.Latest)
 	tx := kv.NewDraft(view)
 	mode := uint32(namespace.ClosedRoot)
 	if h.grid.Tuning.OpenRoot {
 		mode = namespace.OpenRoot
 	}
 	namespace.Format(tx, time.Now().UnixNano(), mode)
-	last, _ := h.ledger.Last()
-	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
+	last, _ := h.database.Last()
+	namespace.Forsake(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
 	return tx.Changes(), view.Close()
 }
 
-func (h *host) Fetch(follower roster.Seat, from uint64, maxBytes int) {
+func (h *host) Fetch(follower membership.ID, from uint64, maxBytes int) {
 	s := (*server)(h)
 	s.tasks.Go(func() {
 		records, err := s.readBehind(follower, from, maxBytes)
-		if err != nil && !errors.Is(err, ledger.ErrTrimmed) {
+		if err != nil && !errors.Is(err, metadb.ErrTrimmed) {
 			s.log.Error("cannot read old records; the follower will fetch the state instead", "from", from, "error", err)
 		}
-		s.step(func(r *replica.Replica, now time.Duration) { r.Fetched(now, follower, from, records) })
+		s.step(func(r *replication.Replica, now time.Duration) { r.Fetched(now, follower, from, records) })
 	})
 }

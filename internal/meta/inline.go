@@ -3,14 +3,14 @@ package meta
 import (
 	"time"
 
+	"github.com/twinfs/twinfs/internal/meta/admission"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/valve"
 )
 
-// regulate works the valve until the office ends.
+// regulate works admission control until the office ends.
 func (o *office) regulate() {
-	ticker := time.NewTicker(valve.Tick)
+	ticker := time.NewTicker(admission.Tick)
 	defer ticker.Stop()
 	for last := time.Now(); ; {
 		select {
@@ -18,24 +18,24 @@ func (o *office) regulate() {
 			return
 		case <-ticker.C:
 		}
-		var unsettled uint64
+		var undestaged uint64
 		err := o.View(o.ctx, func(r kv.Reader) (err error) {
-			unsettled, err = catalog.UnsettledBytes(r)
+			undestaged, err = catalog.InlineBytes(r)
 			return err
 		})
 		if elapsed := time.Since(last); err == nil {
 			last = last.Add(elapsed)
-			o.valve.Adjust(elapsed, valve.Conditions{
-				Unsettled: unsettled, CanSettle: o.repairer.CanSettle(o.Sites()), FullLinkRate: o.fullLinkRate(),
+			o.admission.Adjust(elapsed, admission.Conditions{
+				Undestaged: undestaged, CanDestage: o.repairer.CanDestage(o.Sites()), FullLinkRate: o.fullLinkRate(),
 			})
 		}
 	}
 }
 
-// inlineLimit returns the most bytes that this server wants to ride in a save.
+// inlineLimit returns the most bytes that this server wants to go inline in a save.
 func (s *server) inlineLimit() uint32 {
 	if o := s.office.Load(); o != nil {
-		return o.valve.Limit()
+		return o.admission.Limit()
 	}
 	return 0
 }

@@ -1,12 +1,12 @@
 // Package meta runs a metadata server: it connects the replication protocol, the
-// ledger and the namespace's rules to real sockets, disks and time.
+// database and the namespace's rules to real sockets, disks and time.
 //
-// A read is answered from the ledger by any server. A change goes to the primary's
+// A read is answered from the database by any server. A change goes to the primary's
 // office, whose sequencer runs the rules, numbers the result and answers once it
 // is committed.
 //
 // To follow a request, start at calls.go. A read goes on to readers.go and read.go, a
-// change to office.go and sequencer.go, and anything else to attend.go. host.go is the
+// change to office.go and sequencer.go, and anything else to handle.go. host.go is the
 // replica's side: its clock, its messages, and the start and end of an office.
 //
 // Invariants:
@@ -17,7 +17,7 @@
 //     KeepAlive, heartbeat, ping or returned lease waits for the sequencer or a commit.
 //   - No answer rests on a record that might yet be cut, unless it is flagged.
 //
-// Lock order: server.mu, then the ledger's locks or the lease table's, then a caller's.
+// Lock order: server.mu, then the database's locks or the lease table's, then a caller's.
 package meta
 
 import (
@@ -36,19 +36,19 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
-	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
-	"github.com/twinfs/twinfs/internal/meta/ferry"
 	"github.com/twinfs/twinfs/internal/meta/leases"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/snapshot"
 	"github.com/twinfs/twinfs/internal/net/pace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// LedgerDir is the folder, within a server's data folder, that holds its ledger.
-const LedgerDir = "ledger"
+// DatabaseDir is the folder, within a server's data folder, that holds its database.
+const DatabaseDir = "database"
 
 // server is one life of a metadata server.
 type server struct {
@@ -56,9 +56,9 @@ type server struct {
 	wire.UnimplementedStateServer
 
 	grid         *config.Grid
-	holder       *seat.Holder
-	ledger       *ledger.Ledger
-	ferry        *ferry.Ferry
+	holder       *voter.Process
+	database     *metadb.DB
+	relay        *snapshot.Relay
 	checkpointer checkpointer
 	log          *slog.Logger
 
@@ -77,11 +77,11 @@ type server struct {
 	limits    clientLimits
 	stores    [2]storeNews
 
-	storeDisks     storeDisks
-	damagedLedgers atomic.Pointer[[]string]
+	storeDisks       storeDisks
+	damagedDatabases atomic.Pointer[[]string]
 
 	editions    storelist.Editions
-	audience    *audience
+	subscribers *subscribers
 	lockHolders lockHolders
 	commits     commitWatch
 	streams     atomic.Uint64 // ever opened
@@ -90,10 +90,10 @@ type server struct {
 	office   atomic.Pointer[office] // nil unless it is primary
 
 	mu         sync.Mutex
-	replica    *replica.Replica    // nil before it starts and after it stops
-	lastLeases *leases.Table[*job] // of the present office, or the last
+	replica    *replication.Replica // nil before it starts and after it stops
+	lastLeases *leases.Table[*job]  // of the present office, or the last
 	outbox     []outgoing
-	lags       [roster.Witness]lagGauge
+	lags       [membership.Witness]lagGauge
 }
 
 // Run serves until ctx ends. A primary hands over before it returns. While its disk
@@ -103,17 +103,17 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 }
 
 func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger, wall func() time.Time) error {
-	o := seat.Options{Grid: grid, Name: name, Role: config.RoleMeta, FS: fs, Space: wantedSpace(grid.Tuning), Log: log}
+	o := voter.Options{Grid: grid, Name: name, Role: config.RoleMeta, FS: fs, Space: wantedSpace(grid.Tuning), Log: log}
 	var failure error // of the last run
-	return seat.Supervise(ctx, o, func(ctx context.Context, holder *seat.Holder) error {
+	return voter.Supervise(ctx, o, func(ctx context.Context, holder *voter.Process) error {
 		if last := failure; badSector(holder, last) {
 			failure = nil
 			return setAside(holder, damaged, last)
 		}
 		switch failure = serve(ctx, grid, holder, wall); {
-		case errors.Is(failure, replica.ErrDiverged):
+		case errors.Is(failure, replication.ErrDiverged):
 			return setAside(holder, salvage.Diverged, failure)
-		case errors.Is(failure, ledger.ErrDamaged):
+		case errors.Is(failure, metadb.ErrDamaged):
 			return setAside(holder, damaged, failure)
 		}
 		return failure
@@ -123,33 +123,33 @@ func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 // testHookServing lets tests plant bugs in a running server.
 var testHookServing = func(*server) {}
 
-func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall func() time.Time) error {
+func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall func() time.Time) error {
 	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), limits: newClientLimits()}
-	s.ferry, s.audience = ferry.New(), newAudience()
+	s.relay, s.subscribers = snapshot.New(), newSubscribers()
 	s.wall, s.clocks = wall, gridclock.NewAsker(holder.Dialer)
 	// The server outlives stop for as long as it takes to hand over.
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
 	defer s.fail(nil)
 
-	saved, err := holder.LoadRoster()
+	saved, err := holder.LoadMembership()
 	if err != nil {
 		return err
 	}
-	s.ledger, err = ledger.Open(holder.FS, filepath.Join(holder.Node.Data, LedgerDir), ledger.Options{
+	s.database, err = metadb.Open(holder.FS, filepath.Join(holder.Node.Data, DatabaseDir), metadb.Options{
 		CacheBytes: grid.Tuning.Cache(), JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
-		OnSynced: func() { s.step((*replica.Replica).Synced) }, OnError: s.fail, NearlyFull: holder.Disk.Full,
+		OnSynced: func() { s.step((*replication.Replica).Synced) }, OnError: s.fail, NearlyFull: holder.Disk.Full,
 	})
 	if err != nil {
 		return err
 	}
 	s.checkpointer = checkpointer{
-		ledger: s.ledger, site: holder.Seat.Site(), log: s.log, wake: wait.NewBell(),
+		database: s.database, site: holder.ID.Site(), log: s.log, wake: wait.NewNotifier(),
 		leased: func() bool { return s.standing.Load().Current(holder.Now()) },
 	}
-	c := replica.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log, EndCacheLeases: s.endCacheLeases}
-	r, err := replica.New(c, watchedJournal{s.ledger, s}, (*host)(s), holder.Now())
+	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log, EndCacheLeases: s.endCacheLeases}
+	r, err := replication.New(c, watchedJournal{s.database, s}, (*host)(s), holder.Now())
 	if err != nil {
-		return errors.Join(err, s.ledger.Close())
+		return errors.Join(err, s.database.Close())
 	}
 	stopPacing := s.startPacing()
 	defer stopPacing()
@@ -161,13 +161,13 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &s.clocks.Table, Wall: wall})
 	s.registerTools()
 	s.startReaders()
-	s.tasks.Go(func() { s.audience.run(s.ctx, holder.Now) })
+	s.tasks.Go(func() { s.subscribers.run(s.ctx, holder.Now) })
 	s.tasks.Go(func() { s.clocks.Run(s.ctx) })
 	s.tasks.Go(func() { s.checkpointer.run(s.ctx) })
 	s.tasks.Go(func() { s.retireOn(stop) })
-	s.damagedLedgers.Store(new(damagedLedgers(holder)))
-	s.tasks.Go(s.listDamagedLedgers)
-	s.tasks.Go(func() { s.ledger.Scrub(s.ctx, grid.Tuning.ScrubRate, grid.Tuning.ScrubRest) })
+	s.damagedDatabases.Store(new(damagedDatabases(holder)))
+	s.tasks.Go(s.listDamagedDatabases)
+	s.tasks.Go(func() { s.database.Scrub(s.ctx, grid.Tuning.ScrubRate, grid.Tuning.ScrubRest) })
 	unwatch := holder.Watch(s)
 	testHookServing(s)
 	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
@@ -175,14 +175,14 @@ func serve(stop context.Context, grid *config.Grid, holder *seat.Holder, wall fu
 	unwatch()
 	s.setReplica(nil)
 	s.tasks.Wait()
-	err = s.ledger.Close()
+	err = s.database.Close()
 	if cause := context.Cause(s.ctx); cause != context.Canceled {
 		return cause
 	}
 	return err
 }
 
-func (s *server) setReplica(r *replica.Replica) {
+func (s *server) setReplica(r *replication.Replica) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.replica = r; r != nil {
@@ -194,7 +194,7 @@ func (s *server) tick() {
 	if o := s.office.Load(); o != nil {
 		o.leases.Tick(s.holder.Now())
 	}
-	s.step((*replica.Replica).Tick)
+	s.step((*replication.Replica).Tick)
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
@@ -204,9 +204,9 @@ func (s *server) deliver(m *wire.PeerMessage) {
 	if m.Append != nil && !s.checkpointer.admit(m.Append) {
 		return
 	}
-	s.step(func(r *replica.Replica, now time.Duration) {
+	s.step(func(r *replication.Replica, now time.Duration) {
 		if m.Ack != nil {
-			s.noteLag(r, now, roster.Seat(m.From))
+			s.noteLag(r, now, membership.ID(m.From))
 		}
 		r.Step(now, m)
 	})
@@ -215,7 +215,7 @@ func (s *server) deliver(m *wire.PeerMessage) {
 // handoverPatience is how long followers have to give back their read leases. One
 // that has not by then is probably gone, as when a whole grid is being stopped. Its
 // lease must then run out, which it does as well without this server as with it.
-const handoverPatience = 4 * roster.Beat
+const handoverPatience = 4 * membership.Beat
 
 // retireOn ends the server when stop ends, once it has handed over and been
 // dropped, or it is clear that it will not be.
@@ -226,9 +226,9 @@ func (s *server) retireOn(stop context.Context) {
 	case <-stop.Done():
 	}
 	defer s.fail(nil)
-	s.step((*replica.Replica).Retire)
+	s.step((*replication.Replica).Retire)
 	for awaited, deadline := true, time.Now().Add(handoverPatience); awaited && time.Now().Before(deadline); {
-		time.Sleep(roster.Tick)
-		s.step(func(r *replica.Replica, now time.Duration) { awaited = !r.Standing(now).LeftOut })
+		time.Sleep(membership.Tick)
+		s.step(func(r *replication.Replica, now time.Duration) { awaited = !r.Standing(now).LeftOut })
 	}
 }

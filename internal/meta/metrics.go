@@ -11,9 +11,9 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -45,7 +45,7 @@ type lagGauge struct {
 
 // noteLag is called just before an acknowledgement takes effect. The lag is then at
 // its greatest, so no peak is missed.
-func (s *server) noteLag(r *replica.Replica, now time.Duration, from roster.Seat) {
+func (s *server) noteLag(r *replication.Replica, now time.Duration, from membership.ID) {
 	if lag := r.Lag(now, from); lag > 0 {
 		g := &s.lags[from]
 		if g.acks == nil {
@@ -86,8 +86,8 @@ func (s *server) silentStores() (sites wire.Sites) {
 func (s *server) traffic() *wire.Traffic {
 	t := &wire.Traffic{Boot: s.holder.Boot, LinkBytes: []uint64{s.stores[0].crossed.Load(), s.stores[1].crossed.Load()}}
 	sent, received := transport.Crossed()
-	t.LinkBytes[s.holder.Seat.Site()] += sent
-	t.LinkBytes[1-s.holder.Seat.Site()] += received
+	t.LinkBytes[s.holder.ID.Site()] += sent
+	t.LinkBytes[1-s.holder.ID.Site()] += received
 	var saves dto.Metric
 	if saveSeconds.Write(&saves) == nil {
 		t.Saves = saves.Histogram.GetSampleCount()
@@ -112,11 +112,11 @@ func (s *server) Ready() error {
 // Figures implements monitor.Subject.
 func (s *server) Figures(sheet monitor.Sheet) {
 	var status *wire.Status
-	var peaks [roster.Witness]time.Duration
-	s.step(func(r *replica.Replica, now time.Duration) {
+	var peaks [membership.Witness]time.Duration
+	s.step(func(r *replication.Replica, now time.Duration) {
 		status = r.Status(now)
-		for seat := range roster.Witness {
-			peaks[seat] = s.lags[seat].peak.Note(now, r.Lag(now, seat))
+		for member := range membership.Witness {
+			peaks[member] = s.lags[member].peak.Note(now, r.Lag(now, member))
 		}
 	})
 	if status == nil {
@@ -126,24 +126,24 @@ func (s *server) Figures(sheet monitor.Sheet) {
 	for number, name := range wire.Standing_Role_name {
 		sheet.Flag("twinfs_role", "1 for the server's role.", role == wire.Standing_Role(number), "role", strings.ToLower(name))
 	}
-	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(status.Epoch))
-	sheet.Gauge("twinfs_sites_in_sync", "Sites that the roster counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))
+	sheet.Gauge("twinfs_epoch", "The membership's epoch.", float64(status.Epoch))
+	sheet.Gauge("twinfs_sites_in_sync", "Sites that the membership counts in sync: 1 in single-site mode.", float64(wire.Sites(status.Sites).Count()))
 	sheet.Flag("twinfs_history_conflict", "1 if two histories have met, and an operator must choose one.", status.Conflict)
 	sheet.Flag("twinfs_writable", "1 if this server is primary and takes changes.", status.Writable)
-	for seat, v := range status.Voters {
+	for member, v := range status.Voters {
 		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", v.Heard, "voter", v.Name)
-		if seat < len(peaks) && status.Serving && v.Name != status.Server {
+		if member < len(peaks) && status.Serving && v.Name != status.Server {
 			sheet.Flag("twinfs_follower_in_sync", "1 if commits wait for the follower.", v.InSync, "follower", v.Name)
 			sheet.Gauge("twinfs_journal_lag_seconds", "The age of the oldest record that an in-sync follower lacks.", time.Duration(v.LagNanos).Seconds(), "follower", v.Name)
-			sheet.Gauge("twinfs_journal_lag_max_seconds", "The greatest that lag has been in the last minute or two.", peaks[seat].Seconds(), "follower", v.Name)
+			sheet.Gauge("twinfs_journal_lag_max_seconds", "The greatest that lag has been in the last minute or two.", peaks[member].Seconds(), "follower", v.Name)
 		}
 	}
 	if status.Serving {
 		s.primaryFigures(sheet)
 	}
 	sheet.Flag("twinfs_metadata_full", "1 if this server is primary, and refuses new files for want of room for metadata.", status.Full)
-	sheet.Gauge("twinfs_damaged_ledgers", "Ledgers that this server could not read, and has set aside.", float64(len(*s.damagedLedgers.Load())))
-	ledgerFigures(sheet, s.ledger)
+	sheet.Gauge("twinfs_damaged_databases", "Databases that this server could not read, and has set aside.", float64(len(*s.damagedDatabases.Load())))
+	databaseFigures(sheet, s.database)
 	s.linkFigures(sheet)
 }
 
@@ -156,36 +156,36 @@ func (s *server) primaryFigures(sheet monitor.Sheet) {
 	for site, usable := range o.repairer.UsableStores() {
 		sheet.Gauge("twinfs_usable_stores", "Stores that could take a new copy.", float64(usable), "site", s.grid.Sites[site])
 	}
-	sheet.Flag("twinfs_stores_suffice", "1 if there are the stores that a save needs.", o.repairer.CanSettle(o.Sites()))
-	d, err := o.repairer.Debts(o.ctx)
+	sheet.Flag("twinfs_stores_suffice", "1 if there are the stores that a save needs.", o.repairer.CanDestage(o.Sites()))
+	d, err := o.repairer.Backlog(o.ctx)
 	if err != nil {
 		return
 	}
 	sheet.Gauge("twinfs_single_site_files", "Files that are not whole at both sites.", float64(d.SingleSiteFiles))
 	sheet.Gauge("twinfs_unreachable_files", "Files with a part that no running store holds.", float64(d.UnreachableFiles))
-	sheet.Gauge("twinfs_unsettled_files", "Files whose contents are still in the journal.", float64(d.UnsettledFiles))
-	sheet.Gauge("twinfs_debt_files", "Files that are short of a copy.", float64(d.Files))
-	sheet.Gauge("twinfs_debt_bytes", "The size of the missing copies.", float64(d.Bytes))
+	sheet.Gauge("twinfs_inline_files", "Files whose contents are still in the journal.", float64(d.InlineFiles))
+	sheet.Gauge("twinfs_underreplicated_files", "Files that are short of a copy.", float64(d.Files))
+	sheet.Gauge("twinfs_underreplicated_bytes", "The size of the missing copies.", float64(d.Bytes))
 	sheet.Gauge("twinfs_dead_copies", "Copies that await deletion.", float64(d.DeadCopies))
 }
 
-func ledgerFigures(sheet monitor.Sheet, l *ledger.Ledger) {
+func databaseFigures(sheet monitor.Sheet, l *metadb.DB) {
 	st := l.Stats()
 	for stage, seq := range map[string]uint64{"first": st.First, "applied": st.Applied, "committed": st.Committed, "synced": st.Synced, "last": st.Last} {
-		sheet.Gauge("twinfs_ledger_sequence", "Positions in this server's journal.", float64(seq), "stage", stage)
+		sheet.Gauge("twinfs_metadb_sequence", "Positions in this server's journal.", float64(seq), "stage", stage)
 	}
-	sheet.Gauge("twinfs_ledger_journal_bytes", "The journal's size on disk.", float64(st.JournalBytes))
-	sheet.Gauge("twinfs_ledger_state_bytes", "The namespace's size on disk.", float64(st.StateBytes))
-	sheet.Gauge("twinfs_ledger_unapplied_bytes", "Records held in memory until they are applied.", float64(st.UnappliedBytes))
-	sheet.Gauge("twinfs_ledger_compaction_debt_bytes", "What Pebble has yet to compact.", float64(st.CompactionDebt))
-	sheet.Counter("twinfs_ledger_compacted_bytes_total", "Bytes written by compactions.", float64(st.CompactedBytes))
-	sheet.Gauge("twinfs_ledger_cache_bytes", "The size of the block cache.", float64(st.CacheBytes))
-	sheet.Counter("twinfs_ledger_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))
-	sheet.Counter("twinfs_ledger_cache_misses_total", "Blocks read from disk.", float64(st.CacheMisses))
-	sheet.Counter("twinfs_ledger_keys_read_total", "Keys read from the namespace.", float64(st.KeysRead))
-	sheet.Counter("twinfs_ledger_scrubs_total", "Passes of the scrub over the namespace.", float64(st.Scrubs))
-	sheet.Counter("twinfs_ledger_syncs_total", "Syncs of the journal.", float64(st.Syncs))
-	sheet.Counter("twinfs_ledger_sync_seconds_total", "Time spent in them.", st.SyncTime.Seconds())
-	sheet.Counter("twinfs_ledger_export_bytes_total", "State sent to servers that were catching up.", float64(st.ExportBytesSent))
-	sheet.Counter("twinfs_ledger_import_bytes_total", "State fetched while catching up.", float64(st.ImportBytes))
+	sheet.Gauge("twinfs_metadb_journal_bytes", "The journal's size on disk.", float64(st.JournalBytes))
+	sheet.Gauge("twinfs_metadb_state_bytes", "The namespace's size on disk.", float64(st.StateBytes))
+	sheet.Gauge("twinfs_metadb_unapplied_bytes", "Records held in memory until they are applied.", float64(st.UnappliedBytes))
+	sheet.Gauge("twinfs_metadb_compaction_debt_bytes", "What Pebble has yet to compact.", float64(st.CompactionDebt))
+	sheet.Counter("twinfs_metadb_compacted_bytes_total", "Bytes written by compactions.", float64(st.CompactedBytes))
+	sheet.Gauge("twinfs_metadb_cache_bytes", "The size of the block cache.", float64(st.CacheBytes))
+	sheet.Counter("twinfs_metadb_cache_hits_total", "Blocks found in the cache.", float64(st.CacheHits))
+	sheet.Counter("twinfs_metadb_cache_misses_total", "Blocks read from disk.", float64(st.CacheMisses))
+	sheet.Counter("twinfs_metadb_keys_read_total", "Keys read from the namespace.", float64(st.KeysRead))
+	sheet.Counter("twinfs_metadb_scrubs_total", "Passes of the scrub over the namespace.", float64(st.Scrubs))
+	sheet.Counter("twinfs_metadb_syncs_total", "Syncs of the journal.", float64(st.Syncs))
+	sheet.Counter("twinfs_metadb_sync_seconds_total", "Time spent in them.", st.SyncTime.Seconds())
+	sheet.Counter("twinfs_metadb_export_bytes_total", "State sent to servers that were catching up.", float64(st.ExportBytesSent))
+	sheet.Counter("twinfs_metadb_import_bytes_total", "State fetched while catching up.", float64(st.ImportBytes))
 }

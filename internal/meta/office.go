@@ -9,17 +9,17 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/meta/admission"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/fairqueue"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/leases"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/meta/receipts"
 	"github.com/twinfs/twinfs/internal/meta/repair"
 	"github.com/twinfs/twinfs/internal/meta/sessions"
-	"github.com/twinfs/twinfs/internal/meta/valve"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -27,14 +27,14 @@ import (
 type office struct {
 	*server
 	*sessions.Manager
-	epoch    uint64
-	began    time.Time
-	ctx      context.Context
-	end      context.CancelFunc
-	repairer *repair.Repairer
-	valve    *valve.Valve
-	receipts receipts.Table
-	linkUse  [roster.Witness]atomic.Pointer[wire.LinkUse] // by seat
+	epoch     uint64
+	began     time.Time
+	ctx       context.Context
+	end       context.CancelFunc
+	repairer  *repair.Repairer
+	admission *admission.Controller
+	receipts  receipts.Table
+	linkUse   [membership.Witness]atomic.Pointer[wire.LinkUse] // by member
 	// The clients' changes that have been answered, and their nanoseconds.
 	changes, changesTook atomic.Int64
 	// storeStreams has, by name, the context of the stream on which each store last
@@ -46,17 +46,17 @@ type office struct {
 	numbered, batches chan *batch // to be announced; to be confirmed
 
 	leases    *leases.Table[*job]
-	resumable wait.Bell // rings when a recall has ended
-	resumed   []*job    // the sequencer's own: those that it runs before any in the queue
+	resumable wait.Notifier // rings when a recall has ended
+	resumed   []*job        // the sequencer's own: those that it runs before any in the queue
 }
 
 func newOffice(s *server, epoch uint64) *office {
 	o := &office{server: s, epoch: epoch, began: time.Now(), jobs: fairqueue.New[job](), numbered: make(chan *batch, batchQueue), batches: make(chan *batch, batchQueue)}
 	o.ctx, o.end = context.WithCancel(s.ctx)
-	_, last := s.ledger.Last()
-	o.resumable = wait.NewBell()
-	o.leases = leases.New[*job](s.holder.Now(), leases.Config{Epoch: epoch, First: last, Resumable: o.resumable.Ring})
-	o.valve = valve.New(s.grid.Tuning)
+	_, last := s.database.Last()
+	o.resumable = wait.NewNotifier()
+	o.leases = leases.New[*job](s.holder.Now(), leases.Config{Epoch: epoch, First: last, Resumable: o.resumable.Notify})
+	o.admission = admission.New(s.grid.Tuning)
 	o.Manager = sessions.New(o, s.grid.Tuning, s.log)
 	o.repairer = repair.New(o, s.holder.Dialer, s.grid.Tuning, s.log)
 	return o
@@ -70,8 +70,8 @@ func (o *office) run() {
 	duties.Go(o.regulate)
 	duties.Go(func() { o.Manager.Run(o.ctx) })
 	duties.Go(func() { o.repairer.Run(o.ctx) })
-	for seat := range roster.Witness {
-		duties.Go(func() { o.surveyLink(seat) })
+	for member := range membership.Witness {
+		duties.Go(func() { o.surveyLink(member) })
 	}
 	duties.Wait()
 }
@@ -92,7 +92,7 @@ func (o *office) View(ctx context.Context, do func(kv.Reader) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	view := o.ledger.View(ledger.Committed)
+	view := o.database.View(metadb.Committed)
 	err := o.runOwn(func() error { return do(view) })
 	if err := view.Close(); err != nil {
 		return err
@@ -170,7 +170,7 @@ func (o *office) change(c call, repairs int) {
 	o.submit(&job{
 		from: c.from, who: c.person(), save: wire.SaveIn(c.Request), provisional: provisional,
 		run: func(tx kv.Txn, env namespace.Env) {
-			env.Peer, env.NoInline = c.from.peer, !o.valve.Take(c.Request)
+			env.Peer, env.NoInline = c.from.peer, !o.admission.Take(c.Request)
 			reply, sites = o.runChange(tx, env, c.Request), env.Sites
 			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.arrived)), int64(c.awaitedReceipts)
 			if c.GetSetLock() != nil && reply.Failure == nil {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/monitor"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/pace"
@@ -25,19 +25,19 @@ func (s *server) startPacing() (stop func()) {
 }
 
 // paceCatchUp waits until bytes may go to a server that is behind.
-func (s *server) paceCatchUp(ctx context.Context, to roster.Seat, bytes int) error {
-	if to.Site() == s.holder.Seat.Site() {
+func (s *server) paceCatchUp(ctx context.Context, to membership.ID, bytes int) error {
+	if to.Site() == s.holder.ID.Site() {
 		return nil
 	}
 	return s.pacer.Wait(ctx, pace.Flow{Class: pace.Awaited}, bytes)
 }
 
 // readBehind reads old records for a follower, as fast as the link allows.
-func (s *server) readBehind(to roster.Seat, from uint64, maxBytes int) ([]*wire.Record, error) {
-	if to.Site() != s.holder.Seat.Site() {
+func (s *server) readBehind(to membership.ID, from uint64, maxBytes int) ([]*wire.Record, error) {
+	if to.Site() != s.holder.ID.Site() {
 		maxBytes = min(maxBytes, 2*s.pacer.Piece())
 	}
-	records, err := s.ledger.Read(from, maxBytes)
+	records, err := s.database.Read(from, maxBytes)
 	size := 0
 	for _, record := range records {
 		size += record.SizeVT()
@@ -48,8 +48,8 @@ func (s *server) readBehind(to roster.Seat, from uint64, maxBytes int) ([]*wire.
 
 // surveyLink keeps one server's coordinator told of the policy, and notes what it
 // has handed out.
-func (o *office) surveyLink(seat roster.Seat) {
-	conn, err := o.holder.Dialer.Dial(o.grid.Metas()[seat])
+func (o *office) surveyLink(member membership.ID) {
+	conn, err := o.holder.Dialer.Dial(o.grid.Metas()[member])
 	if err != nil {
 		o.log.Error("the link's policy cannot be passed on", "error", err)
 		return
@@ -70,13 +70,13 @@ func (o *office) surveyLink(seat roster.Seat) {
 		ctx, cancel := context.WithTimeout(o.ctx, 8*surveyEvery)
 		use, _ := wire.NewPacingClient(conn).Survey(ctx, policy) // the status shows a server that is down
 		cancel()
-		o.linkUse[seat].Store(use)
+		o.linkUse[member].Store(use)
 	}
 }
 
 func (o *office) linkUses() (uses []*wire.LinkUse) {
-	for seat := range o.linkUse {
-		if use := o.linkUse[seat].Load(); len(use.GetShares()) > 0 {
+	for member := range o.linkUse {
+		if use := o.linkUse[member].Load(); len(use.GetShares()) > 0 {
 			uses = append(uses, use)
 		}
 	}
@@ -86,7 +86,7 @@ func (o *office) linkUses() (uses []*wire.LinkUse) {
 // fullLinkRate returns the rate of the link away from this site if it is full, or zero.
 func (o *office) fullLinkRate() (rate float64) {
 	for _, use := range o.linkUses() {
-		if int(use.From) == o.holder.Seat.Site() && use.Full >= pace.FullFrom {
+		if int(use.From) == o.holder.ID.Site() && use.Full >= pace.FullFrom {
 			rate += use.Rate
 		}
 	}

@@ -7,10 +7,10 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -26,8 +26,8 @@ func (s *server) answerRead(c call) {
 	// All of the journal may be committed, for all that this server knows. That goes for the
 	// primary too, since the far site finds out first. So it waits to hear.
 	env := s.env(c.from.peer, before.Listed)
-	env.Committed.Epoch, env.Committed.Seq = before.Epoch, s.ledger.Committed()
-	view := s.ledger.View(ledger.Latest)
+	env.Committed.Epoch, env.Committed.Seq = before.Epoch, s.database.Committed()
+	view := s.database.View(metadb.Latest)
 	reply := s.runRead(view, env, c.Request)
 	s.readsCold.observe(s.holder.Now() - began)
 	if err := view.Close(); err != nil {
@@ -42,7 +42,7 @@ func (s *server) answerRead(c call) {
 		c.answer(reply)
 	default:
 		s.tasks.Go(func() {
-			ctx, cancel := context.WithTimeout(c.from.ctx, roster.Lease+time.Second)
+			ctx, cancel := context.WithTimeout(c.from.ctx, membership.Lease+time.Second)
 			defer cancel()
 			if view.Wait(ctx) != nil {
 				c.refuse(wire.WrongServer)
@@ -63,8 +63,8 @@ func (s *server) answerStale(c call, st *standing) {
 	}
 	began := s.holder.Now()
 	var reply *wire.Reply
-	view := s.ledger.View(ledger.Latest)
-	err := s.ledger.ReadCheckpoints(func(older []kv.Reader) {
+	view := s.database.View(metadb.Latest)
+	err := s.database.ReadCheckpoints(func(older []kv.Reader) {
 		reply = s.runStaleRead(append([]kv.Reader{view}, older...), s.env(c.from.peer, st.Listed), c.Request)
 	})
 	s.readsCold.observe(s.holder.Now() - began)

@@ -9,8 +9,8 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -18,8 +18,8 @@ import (
 func TestAFollowerDatesGrantsByThePrimarysClock(t *testing.T) {
 	dialer := testgrid.New(t).Dialer(config.Admin)
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{holder: &seat.Holder{Dialer: dialer}, wall: time.Now, clocks: gridclock.NewAsker(dialer)}
-		s.standing.Store(&standing{Standing: replica.Standing{Epoch: 2}})
+		s := &server{holder: &voter.Process{Dialer: dialer}, wall: time.Now, clocks: gridclock.NewAsker(dialer)}
+		s.standing.Store(&standing{Standing: replication.Standing{Epoch: 2}})
 		primary := time.Now().Add(3 * time.Hour)
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 2, GrantTime: primary.UnixNano()}})
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 1, GrantTime: 1}}) // from one that is deposed

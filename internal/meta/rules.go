@@ -13,7 +13,7 @@ func (s *server) runRead(r kv.Reader, env namespace.Env, req *wire.Request) *wir
 }
 
 func (s *server) runStaleRead(states []kv.Reader, env namespace.Env, req *wire.Request) *wire.Reply {
-	return s.contain(env.Peer, func() *wire.Reply { return namespace.ReadStale(states, s.holder.Seat.Site(), env, req) })
+	return s.contain(env.Peer, func() *wire.Reply { return namespace.ReadStale(states, s.holder.ID.Site(), env, req) })
 }
 
 func (s *server) runChange(tx kv.Txn, env namespace.Env, req *wire.Request) *wire.Reply {

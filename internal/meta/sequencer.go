@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/fairqueue"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -60,7 +60,7 @@ func (j *job) turnAway(err error) {
 type batch struct {
 	jobs     []*job
 	seq      uint64 // zero if they wrote nothing
-	view     *ledger.View
+	view     *metadb.View
 	numbered time.Duration
 }
 
@@ -70,24 +70,24 @@ func (o *office) submit(j *job) {
 	}
 }
 
-// rehearse brings a change's keys into the ledger's cache, if the sequencer is busy.
+// prefetch brings a change's keys into the database's cache, if the sequencer is busy.
 // Most of a change's time goes in looking them up, and streams can do that side by side.
 // A creation's are known. Any other change is run, and its result thrown away, which
 // is worth it only when the sequencer is far behind.
-func (o *office) rehearse(c call) {
+func (o *office) prefetch(c call) {
 	farBehind := o.jobs.Len() >= batchJobs/2 && c.cost <= batchBytes
 	began := o.holder.Now()
-	if !farBehind && (c.GetCreate() == nil || len(o.batches) == 0) || began < c.from.rehearseFrom || !o.limits.turns.TryAcquire(c.person(), 1) {
+	if !farBehind && (c.GetCreate() == nil || len(o.batches) == 0) || began < c.from.prefetchFrom || !o.limits.turns.TryAcquire(c.person(), 1) {
 		return
 	}
 	defer func() {
 		o.limits.turns.Release(c.person(), 1)
 		// The stream goes unread meanwhile, so costly changes are mostly left to the sequencer.
 		if took := o.holder.Now() - began; took > batchTime {
-			c.from.rehearseFrom = began + 100*took
+			c.from.prefetchFrom = began + 100*took
 		}
 	}()
-	view := o.ledger.View(ledger.Latest)
+	view := o.database.View(metadb.Latest)
 	defer view.Close()
 	o.contain(c.from.peer, func() *wire.Reply {
 		if !namespace.Prefetch(view, c.Request) {
@@ -155,7 +155,7 @@ func (o *office) runBatch(first *job) {
 		first.turnAway(wire.WrongServer)
 		return
 	}
-	b := &batch{view: o.ledger.View(ledger.Latest)}
+	b := &batch{view: o.database.View(metadb.Latest)}
 	tx, env := &o.draft, o.env(auth.Identity{}, sites)
 	env.Record = b.view.Seq() + 1
 	env.Committed.Epoch, env.Committed.Seq = o.epoch, b.view.Seq() // as it will be, by any reply
@@ -178,7 +178,7 @@ func (o *office) runBatch(first *job) {
 	} else {
 		changes := tx.Changes()
 		err = wire.WrongServer
-		o.step(func(r *replica.Replica, now time.Duration) {
+		o.step(func(r *replication.Replica, now time.Duration) {
 			b.numbered, err = now, wire.Deposed // which stands if the step is abandoned half way
 			b.seq, err = r.Propose(now, o.epoch, changes)
 		})
@@ -204,8 +204,8 @@ func (o *office) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 		return // its first run was charged
 	}
 	took := o.holder.Now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
-	// The valve limits the contents that ride in the journal, for a client that heeds it.
-	bytes := metered.written - min(inlineBytes(j.save), int(o.valve.Limit()))
+	// Admission control limits the contents that go inline in the journal, for a client that heeds it.
+	bytes := metered.written - min(inlineBytes(j.save), int(o.admission.Limit()))
 	o.jobs.Charge(fairqueue.Cost{Took: took, Own: min(took, metered.explained), Bytes: max(bytes, 0)})
 }
 
@@ -226,15 +226,15 @@ func (o *office) nextInBatch(b *batch, tx *kv.Draft, closesAt time.Duration) *jo
 // begin reserves the next record, waiting for room in the window.
 func (o *office) begin() (sites wire.Sites, err error) {
 	for {
-		next := o.ledger.Committed() + 1
+		next := o.database.Committed() + 1
 		err = wire.WrongServer
-		o.step(func(r *replica.Replica, now time.Duration) { sites, err = r.Begin(now, o.epoch) })
-		if !errors.Is(err, replica.ErrWindowFull) || o.ctx.Err() != nil {
+		o.step(func(r *replication.Replica, now time.Duration) { sites, err = r.Begin(now, o.epoch) })
+		if !errors.Is(err, replication.ErrWindowFull) || o.ctx.Err() != nil {
 			return sites, err
 		}
 		// Either a commit or the time-out is a reason to look again.
-		ctx, cancel := context.WithTimeout(o.ctx, roster.Beat)
-		o.ledger.WaitCommitted(ctx, o.epoch, next)
+		ctx, cancel := context.WithTimeout(o.ctx, membership.Beat)
+		o.database.WaitCommitted(ctx, o.epoch, next)
 		cancel()
 	}
 }
@@ -246,14 +246,14 @@ func (o *office) confirm() {
 		// The lease is checked last. A paused primary may wake to find its record
 		// committed, in a grid that has since come to ask more of a save.
 		switch {
-		case b.seq != 0 && (o.ledger.WaitCommitted(o.ctx, o.epoch, b.seq) != nil || !o.leasedAfterStep()):
+		case b.seq != 0 && (o.database.WaitCommitted(o.ctx, o.epoch, b.seq) != nil || !o.leasedAfterStep()):
 			err = wire.Deposed
 		case b.seq == 0 && (b.view.Wait(o.ctx) != nil || !o.leased()):
 			err = wire.WrongServer
 		case b.seq != 0:
 			took := o.holder.Now() - b.numbered
 			commitSeconds.Observe(took.Seconds())
-			o.valve.Committed(took)
+			o.admission.Committed(took)
 		}
 		for _, j := range b.jobs {
 			if err != nil {

@@ -69,17 +69,17 @@ func (c call) act() fmt.Stringer {
 	case *wire.Request_QuotaChange:
 		shown := op.QuotaChange.CloneVT()
 		if shown.GetDir() != nil {
-			shown.Dir.Ticket = 0
+			shown.Dir.Signature = 0
 		}
 		return shown
 	case *wire.Request_Switchover:
 		return op.Switchover
-	case *wire.Request_Confine:
-		return op.Confine
+	case *wire.Request_ForceSingleSite:
+		return op.ForceSingleSite
 	case *wire.Request_Promote:
 		return op.Promote
 	case *wire.Request_Upkeep:
-		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseStrays() != nil || op.Upkeep.GetSetLinkPolicy() != nil {
+		if op.Upkeep.GetChangeStore().GetAction() != wire.ChangeStore_SHOW || op.Upkeep.GetReleaseOrphans() != nil || op.Upkeep.GetSetLinkPolicy() != nil {
 			return op.Upkeep
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/salvage"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -21,16 +21,16 @@ import (
 // registerTools offers the server's side of fsck, salvage and backup.
 func (s *server) registerTools() {
 	standing := func() *wire.Standing { return s.describe(s.standing.Load()) }
-	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, Standing: standing})
+	wire.RegisterFsckServer(s.holder.Server, &fsck.Service{DB: s.database, Dialer: s.holder.Dialer, Admit: s.admitTool, Standing: standing})
 	wire.RegisterSalvageServer(s.holder.Server, &salvage.Service{
-		Ledger: s.ledger, Dialer: s.holder.Dialer, Admit: s.admitTool, FS: s.holder.FS, Dir: s.holder.Node.Data, Ambiguous: s.ambiguous,
+		DB: s.database, Dialer: s.holder.Dialer, Admit: s.admitTool, FS: s.holder.FS, Dir: s.holder.Node.Data, Ambiguous: s.ambiguous,
 	})
-	wire.RegisterBackupServer(s.holder.Server, &backup.Service{Ledger: s.ledger, Admit: s.admitTool})
+	wire.RegisterBackupServer(s.holder.Server, &backup.Service{DB: s.database, Admit: s.admitTool})
 }
 
 func (s *server) ambiguous(epoch uint64) (yes bool) {
-	s.step(func(r *replica.Replica, _ time.Duration) {
-		yes = replica.Ambiguous(r.Roster(), s.holder.Seat.Site(), epoch)
+	s.step(func(r *replication.Replica, _ time.Duration) {
+		yes = replication.Ambiguous(r.Membership(), s.holder.ID.Site(), epoch)
 	})
 	return yes
 }
@@ -38,13 +38,13 @@ func (s *server) ambiguous(epoch uint64) (yes bool) {
 // admitTool lets an administrator read everything, on a server that has it all.
 func (s *server) admitTool(ctx context.Context) error {
 	peer := transport.Peer(ctx)
-	view := s.ledger.View(ledger.Latest)
+	view := s.database.View(metadb.Latest)
 	defer view.Close()
 	err := namespace.Admit(view, peer)
 	switch {
 	case peer.Role != auth.RoleAdmin:
 		err = wire.Errorf(wire.Unauthorized, "only an administrator may read the whole namespace")
-	case !s.ledger.Whole() || view.Seq() == 0:
+	case !s.database.Whole() || view.Seq() == 0:
 		err = wire.Errorf(wire.WrongServer, "%s has no whole namespace yet", s.holder.Node.Name)
 	}
 	method, _ := grpc.Method(ctx)

@@ -134,7 +134,7 @@ func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd 
 	})
 }
 
-// settle keeps blobs that have been riding in the journal.
+// settle keeps blobs that have been going inline in the journal.
 func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
 	results, sound := make([]*wire.Placed, len(items)), make([]disk.Small, 0, len(items))
 	for i, item := range items {

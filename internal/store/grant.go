@@ -23,7 +23,7 @@ func (s *server) checkExpiry(ctx context.Context, g *wire.Grant, reading bool) e
 		// A store that has restarted, and reaches no server, has only the time of day to go
 		// by. So a wrong one moves the five minutes, but cannot lengthen them.
 		age := time.Since(time.Unix(g.Dated, 0))
-		plausible := reading && age > -datingLeeway && age < namespace.GrantLife
+		plausible := reading && age > -datingLeeway && age < namespace.GrantLifetime
 		if plausible && s.clocks.Alone(g.Clock) {
 			return nil
 		}

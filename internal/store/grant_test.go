@@ -31,7 +31,7 @@ func (r *rig) tellTime(meta int, off time.Duration) gridclock.Reading {
 func (r *rig) grantAged(on gridclock.Reading, age time.Duration) *wire.Grant {
 	made := time.Unix(0, on.Now).Add(-age)
 	return r.grant(func(g *wire.Grant) {
-		g.Clock, g.Dated, g.Expires = on.Clock, made.Unix(), made.Add(namespace.GrantLife).UnixNano()
+		g.Clock, g.Dated, g.Expires = on.Clock, made.Unix(), made.Add(namespace.GrantLifetime).UnixNano()
 	})
 }
 
@@ -56,7 +56,7 @@ func TestWithoutAPrimaryGrantsEndByTheirOwnClocks(t *testing.T) {
 	behind, ahead := r.tellTime(0, -6*time.Hour), r.tellTime(1, 5*time.Hour)
 	for _, clock := range []gridclock.Reading{behind, ahead} {
 		r.check(read(r.grantAged(clock, 0)))
-		r.expectError("an old grant", read(r.grantAged(clock, namespace.GrantLife)), wire.Unauthorized)
+		r.expectError("an old grant", read(r.grantAged(clock, namespace.GrantLifetime)), wire.Unauthorized)
 	}
 	dead := gridclock.Reading{Clock: 2, Now: time.Now().UnixNano()}
 	r.expectError("a grant on a clock that has died", read(r.grantAged(dead, 0)), wire.Unauthorized)
@@ -66,7 +66,7 @@ func TestWithNoServerInReachOnlyGrantsDatedJustNowAreHonoured(t *testing.T) {
 	r, read := restartedAlone(t)
 	clock := gridclock.Reading{Clock: 2, Now: time.Now().UnixNano()}
 	r.check(read(r.grantAged(clock, 0)))
-	for _, age := range []time.Duration{namespace.GrantLife, -time.Hour} {
+	for _, age := range []time.Duration{namespace.GrantLifetime, -time.Hour} {
 		r.expectError("a grant that cannot be judged", read(r.grantAged(clock, age)), wire.Unreachable)
 	}
 }

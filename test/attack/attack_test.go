@@ -24,7 +24,7 @@ func TestMain(m *testing.M) { gridtest.Main(m) }
 
 const primary = "northgate-meta1"
 
-// secret is too large to ride in the journal, so it is on the stores at once.
+// secret is too large to go inline in the journal, so it is on the stores at once.
 var secret = bytes.Repeat([]byte("the secret "), 16<<10)
 
 // A target is a grid in which Ada has a private file, and Mallory has a credential.

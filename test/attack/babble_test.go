@@ -160,7 +160,7 @@ func (b *babbler) toStore(channel *grpc.ClientConn) {
 }
 
 // FuzzRequests tries the rules alone. This reaches the servers' own goroutines too, and
-// the attacker has seen every ticket, grant and layout of Ada's.
+// the attacker has seen every handle signature, grant and layout of Ada's.
 func TestBabbleGetsNothingAndStopsNothing(t *testing.T) {
 	gridtest.Long(t)
 	g := newTarget(t)

@@ -119,7 +119,7 @@ type filler struct {
 func (f filler) fill(m protoreflect.Message) {
 	if ref, ok := m.Interface().(*wire.Ref); ok {
 		known := f.refs[f.IntN(len(f.refs))]
-		ref.Ino, ref.Ticket = known.Ino, known.Ticket
+		ref.Ino, ref.Signature = known.Ino, known.Signature
 		return
 	}
 	for i := range m.Descriptor().Fields().Len() {

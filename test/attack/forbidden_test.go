@@ -74,7 +74,7 @@ func (g *target) tryTheFile(t *testing.T, credential string) {
 	}
 	acts := map[string]operation{
 		"a bare number":            &wire.GetAttr{File: &wire.Ref{Ino: file.Ino}},
-		"her ticket":               &wire.GetAttr{File: hers.Attr.Ref()},
+		"her handle signature":     &wire.GetAttr{File: hers.Attr.Ref()},
 		"opening":                  &wire.Open{File: file, Read: true},
 		"opening with her grant":   &wire.Open{File: file, Read: true, Held: hers.Grant},
 		"an altered grant":         &wire.Open{File: file, Read: true, Held: altered},
@@ -117,11 +117,11 @@ func (g *target) administer(t *testing.T, credential string) {
 	removal := &wire.AccountChange{Op: &wire.AccountChange_RemoveUser{RemoveUser: "ada"}}
 	for _, op := range []operation{
 		removal, &wire.QuotaChange{Id: 2001, MaxFiles: new(int64(1))}, &wire.Switchover{Site: 1}, &wire.Promote{LoseSite: gridtest.South},
-		&wire.Confine{OnlySite: 1}, &wire.AccountQuery{Table: wire.AccountQuery_HOLDERS},
+		&wire.ForceSingleSite{OnlySite: 1}, &wire.AccountQuery{Table: wire.AccountQuery_HOLDERS},
 		&wire.Upkeep{Op: &wire.Upkeep_Register{Register: &wire.RegisterStore{Address: "elsewhere:1"}}},
 		&wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{Full: true}}},
 		&wire.Upkeep{Op: &wire.Upkeep_ChangeStore{ChangeStore: &wire.ChangeStore{Name: "northgate-store1", Action: wire.ChangeStore_REMOVE}}},
-		&wire.Upkeep{Op: &wire.Upkeep_ReleaseStrays{ReleaseStrays: &wire.ReleaseStrays{}}},
+		&wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{}}},
 		&wire.Upkeep{Op: &wire.Upkeep_SetLinkPolicy{SetLinkPolicy: &wire.LinkPolicy{}}},
 	} {
 		_, err := m.do(op)
@@ -282,14 +282,14 @@ func TestAUsersMountIsThatUserWhoeverRunsIt(t *testing.T) {
 	g.unharmed(t)
 }
 
-func TestAHoldWithoutATicketKeepsNothing(t *testing.T) {
+func TestAHoldWithoutASignatureKeepsNothing(t *testing.T) {
 	gridtest.Long(t)
 	g := newTarget(t, "--set=grace=1s")
 	ada, m := g.connect(t, "ada"), g.connect(t, "mallory")
 	remove := func(name string) { ada.must(&wire.Remove{Dir: root, Name: []byte(name)}) }
 	kept := ada.must(&wire.Create{Dir: root, Name: []byte("kept"), Ino: ada.session<<32 | 1, Mode: 0o644}).Attr
 	hers, shown := ada.lookup("secret"), m.lookup("kept")
-	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: hers.Ino, Ticket: hers.Ticket}, {Ino: shown.Ino, Ticket: shown.Ticket}}}
+	keep := &wire.KeepAlive{Holds: []*wire.Hold{{Ino: hers.Ino, Signature: hers.Signature}, {Ino: shown.Ino, Signature: shown.Signature}}}
 	m.must(keep)
 	remove("kept")
 	remove("secret")

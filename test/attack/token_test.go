@@ -217,7 +217,7 @@ func (g *tokenTarget) replaceByCreating(t *testing.T) {
 	}
 }
 
-// babbleInScope knows every ticket that the job can get, and all of Ada's own.
+// babbleInScope knows every handle signature that the job can get, and all of Ada's own.
 func (g *tokenTarget) babbleInScope(t *testing.T) {
 	ada, job, scout := g.connect(t, "ada"), g.job(t), g.job(t)
 	b := &babbler{t: t, pieces: map[protoreflect.FullName][]proto.Message{}, numbers: []uint64{ada.session, job.session, job.session << 32}}

@@ -41,13 +41,13 @@ func Start(t testing.TB, flags ...string) *Grid {
 	t.Helper()
 	g := New(t)
 	g.Up(flags...)
-	g.seatFirstPrimary()
+	g.chooseFirstPrimary()
 	return g
 }
 
-// seatFirstPrimary makes northgate-meta1 the primary, as tests assume. On a starved
+// chooseFirstPrimary makes northgate-meta1 the primary, as tests assume. On a starved
 // machine its standby can win the first election.
-func (g *Grid) seatFirstPrimary() {
+func (g *Grid) chooseFirstPrimary() {
 	g.t.Helper()
 	const first, standby = North + "-meta1", North + "-meta2"
 	if g.Status().Primary != standby {

@@ -35,13 +35,13 @@ func TestMain(m *testing.M) {
 	gridtest.Main(m)
 }
 
-var seats = make(chan struct{}, max(1, runtime.NumCPU()/8))
+var members = make(chan struct{}, max(1, runtime.NumCPU()/8))
 
 // shareTheMachine lets a test run beside others, with eight processors for each.
 func shareTheMachine(t *testing.T) {
 	t.Parallel()
-	seats <- struct{}{}
-	t.Cleanup(func() { <-seats })
+	members <- struct{}{}
+	t.Cleanup(func() { <-members })
 }
 
 const (

@@ -29,7 +29,7 @@ func versionOfSize(size int) version { return version{number: versions.Add(1), s
 
 var versions atomic.Uint64
 
-// newVersion is mostly small enough to ride in the journal.
+// newVersion is mostly small enough to go inline in the journal.
 func newVersion() version {
 	limit := []int{512, 512, 4096, 4096, 4096, 4096, 8192, 70 << 10}[rand.N(8)]
 	if rand.N(100) == 0 {

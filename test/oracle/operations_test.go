@@ -21,7 +21,7 @@ const (
 
 var stamps atomic.Int64
 
-// newData is one number, repeated. Most is small enough to ride in the journal.
+// newData is one number, repeated. Most is small enough to go inline in the journal.
 func newData() string {
 	limit := pick([]int{2, 2, 64, 64, 64, 512, 512, 512, 12 << 10})
 	return strings.Repeat(fmt.Sprintf("%07x ", stamps.Add(1)), 1+rand.N(limit))

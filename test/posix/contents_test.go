@@ -175,7 +175,7 @@ func (m cachingMount) figure(t *testing.T, name string) float64 {
 }
 
 func contentsAreKept(t *testing.T, g *gridtest.Grid) {
-	const files, size, fromStores = 40, 200_000, `fetched_bytes_total{from="stores"}` // too large to ride in the journal
+	const files, size, fromStores = 40, 200_000, `fetched_bytes_total{from="stores"}` // too large to go inline in the journal
 	cacheDir := t.TempDir()
 	m := mountCaching(t, g, cacheDir)
 	dir := twins{m.dir, g.Mount(gridtest.North)}.fresh(t)

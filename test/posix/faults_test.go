@@ -124,7 +124,7 @@ func waitingClosesStarveNobody(t *testing.T, g *gridtest.Grid, mounts twins) {
 		must(t, closers.Wait())
 	}()
 	for _, f := range files {
-		write(t, f, strings.Repeat("too large to ride in the journal", 8<<10))
+		write(t, f, strings.Repeat("too large to go inline in the journal", 8<<10))
 		closers.Go(f.Close)
 	}
 	awaitThreadsIn(t, os.Getpid(), unix.SYS_CLOSE, len(files))

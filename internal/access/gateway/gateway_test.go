@@ -42,7 +42,7 @@ func TestOnlyIdleVisitorsGiveWay(t *testing.T) {
 	p := newPool(nil, userClients+1, nil)
 	arrive := func(user string) (v, loser *visitor, err error) {
 		v = &visitor{account: &account{name: user}, requests: 1, used: time.Now()}
-		loser, err = p.seat(v)
+		loser, err = p.member(v)
 		return v, loser, err
 	}
 	for range userClients {

@@ -154,16 +154,16 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err != nil {
 		return err
 	}
-	loser, err := p.seat(&visitor{proof: digest, expires: id.Expires, account: newAccount(id.Account()), client: c, used: time.Now()})
+	loser, err := p.member(&visitor{proof: digest, expires: id.Expires, account: newAccount(id.Account()), client: c, used: time.Now()})
 	if loser != nil {
 		loser.client.Close()
 	}
 	return err
 }
 
-// seat adds a visitor. It returns the one that lost its place, which on failure is
+// member adds a visitor. It returns the one that lost its place, which on failure is
 // the newcomer.
-func (p *pool) seat(v *visitor) (loser *visitor, err error) {
+func (p *pool) member(v *visitor) (loser *visitor, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	var own []*visitor

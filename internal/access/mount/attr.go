@@ -84,7 +84,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	return fuse.OK
 }
 
-// getAttr needs no permission beyond the node's ticket, and so no groups.
+// getAttr needs no permission beyond the node's handle signature, and so no groups.
 func (c *call) getAttr(n *node, sites bool) (*wire.Reply, error) {
 	reply, err := c.fs.router.Do(c, &wire.Request{
 		Caller: c.callerWithoutGroups(),

@@ -66,7 +66,7 @@ func newFileSystem(o Options, threads Threads) *fileSystem {
 		log:           o.Log,
 		protected:     o.Protected,
 		direct:        !o.PageCache,
-		nodes:         nodeTable{grown: wait.NewBell()},
+		nodes:         nodeTable{grown: wait.NewNotifier()},
 	}
 	fs.nodes.remember(wire.RootIno, cmp.Or(o.root, &wire.Attr{Ino: wire.RootIno, Mode: fuse.S_IFDIR}), nil)
 	return fs

@@ -13,7 +13,7 @@ import (
 type node struct {
 	id, ino uint64 // they differ only for a spare id
 	place   place  // of a directory; guarded by the placeTable's lock
-	// attr is the inode as last seen. It supplies the ticket and informs guesses,
+	// attr is the inode as last seen. It supplies the handle signature and informs guesses,
 	// and answers a caller only once the inode is gone.
 	attr     atomic.Pointer[wire.Attr]
 	parent   atomic.Pointer[node]   // the directory in which it was last found; nil for the root
@@ -46,7 +46,7 @@ type node struct {
 
 func (n *node) ref() *wire.Ref {
 	a := n.attr.Load()
-	if a.Ticket == 0 { // it was opened before it was committed, and its handle may know better by now
+	if a.Signature == 0 { // it was opened before it was committed, and its handle may know better by now
 		for _, f := range n.open.list() {
 			return f.Attr().Ref()
 		}
@@ -64,7 +64,7 @@ func (n *node) foundBy(name string) {
 type nodeTable struct {
 	shards [64]nodeShard
 	made   atomic.Uint64 // nodes, ever
-	grown  wait.Bell     // rings for every pruneEvery of them
+	grown  wait.Notifier // rings for every pruneEvery of them
 }
 
 type nodeShard struct {
@@ -96,7 +96,7 @@ func (t *nodeTable) remember(id uint64, a *wire.Attr, parent *node) *node {
 		n = &node{id: id, ino: a.Ino}
 		s.nodes[id] = n
 		if t.made.Add(1)%pruneEvery == 0 {
-			t.grown.Ring()
+			t.grown.Notify()
 		}
 	}
 	n.lookups++

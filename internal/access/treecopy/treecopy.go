@@ -29,8 +29,8 @@ import (
 	"syscall"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/base/crew"
 	"github.com/twinfs/twinfs/internal/base/human"
+	"github.com/twinfs/twinfs/internal/base/parallel"
 )
 
 // Options say what is copied, what counts as a difference, and what to do about it.
@@ -81,7 +81,7 @@ type Totals struct {
 type Job struct {
 	Options
 	grid      *client.Client
-	crew      *crew.Crew
+	workers   *parallel.Group
 	stop      context.CancelCauseFunc
 	excluded  patterns
 	resumable bool // the trees that it makes are marked until they are whole
@@ -98,7 +98,7 @@ type Job struct {
 // New prepares a job, for one call of Copy, CopyAs or Sync.
 func New(grid *client.Client, o Options) *Job {
 	return &Job{
-		Options: o, grid: grid, crew: crew.NewOfSize(cmp.Or(o.Width, crew.Size)),
+		Options: o, grid: grid, workers: parallel.NewOfSize(cmp.Or(o.Width, parallel.Size)),
 		links: hardLinks{copies: map[sourceID]*linkedCopy{}, kept: map[fileID]fileID{}},
 	}
 }

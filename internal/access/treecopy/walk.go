@@ -85,13 +85,13 @@ func (j *Job) start(ctx context.Context, group *sync.WaitGroup, from, to entry) 
 		return
 	}
 	if from.isDir() {
-		j.crew.Branch(group, func() { j.fail(ctx, to, j.directory(ctx, from, to)) })
+		j.workers.Branch(group, func() { j.fail(ctx, to, j.directory(ctx, from, to)) })
 		return
 	}
 	// Small files need numbers in flight; large ones need only enough to fill the
 	// link, and finish sooner for not sharing it.
-	weight := min(1+from.info.size>>18, max(1, j.crew.Size()/16))
-	j.crew.Leaf(ctx, group, weight, func() { j.fail(ctx, to, j.leaf(ctx, from, to)) })
+	weight := min(1+from.info.size>>18, max(1, j.workers.Size()/16))
+	j.workers.Leaf(ctx, group, weight, func() { j.fail(ctx, to, j.leaf(ctx, from, to)) })
 }
 
 func (j *Job) admit(source *info, depth int) error {
@@ -136,9 +136,9 @@ func (j *Job) startRemoval(ctx context.Context, group *sync.WaitGroup, e entry) 
 	switch {
 	case j.excluded.match(e.below, e.info):
 	case e.isDir() && len(j.excluded) > 0:
-		j.crew.Branch(group, func() { j.fail(ctx, e, j.prune(ctx, e)) })
+		j.workers.Branch(group, func() { j.fail(ctx, e, j.prune(ctx, e)) })
 	default:
-		j.crew.Leaf(ctx, group, 1, func() { j.fail(ctx, e, j.remove(ctx, e)) })
+		j.workers.Leaf(ctx, group, 1, func() { j.fail(ctx, e, j.remove(ctx, e)) })
 	}
 }
 

@@ -5,7 +5,7 @@
 //   - A backup is the committed state as of one record. Its file appears only once
 //     it is whole, checked and synced.
 //   - A restored grid has a history of its own, which shares no record with any
-//     other. So a server that survived after all sets its ledger aside.
+//     other. So a server that survived after all sets its database aside.
 //   - After a restore no store deletes anything until an operator says so.
 package backup
 
@@ -24,7 +24,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -32,8 +32,8 @@ import (
 // Service is a metadata server's side of a backup.
 type Service struct {
 	wire.UnimplementedBackupServer
-	Ledger *ledger.Ledger
-	Admit  func(context.Context) error
+	DB    *metadb.DB
+	Admit func(context.Context) error
 }
 
 // Take implements wire.BackupServer.
@@ -41,7 +41,7 @@ func (s *Service) Take(_ *wire.TakeBackup, stream wire.Backup_TakeServer) error 
 	if err := s.Admit(stream.Context()); err != nil {
 		return transport.Error(err)
 	}
-	return transport.Error(s.Ledger.Export(stream.Context(), 0, stream.Send))
+	return transport.Error(s.DB.Export(stream.Context(), 0, stream.Send))
 }
 
 // Summary describes a backup. Scripts rely on its JSON names.
@@ -110,7 +110,7 @@ func fetch(ctx context.Context, dialer *transport.Dialer, from config.Node, w io
 	if err := writeLabel(w, &wire.BackupLabel{Grid: dialer.Grid.ID, Server: from.Name, Time: time.Now().UnixNano()}); err != nil {
 		return 0, err
 	}
-	var export ledger.ExportChecker
+	var export metadb.SnapshotChecker
 	for {
 		chunk, err := stream.Recv()
 		if err != nil {

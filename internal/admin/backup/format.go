@@ -5,13 +5,13 @@ import (
 	"errors"
 	"io"
 
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A backup is this line, then frames: a wire.BackupLabel, and the wire.StateChunks of
-// a whole export. A frame is a message's length and CRC-32C, then the message.
+// a whole snapshot. A frame is a message's length and CRC-32C, then the message.
 const (
 	magic     = "twinfs backup 1\n"
 	frameHead = 8
@@ -40,7 +40,7 @@ func writeFrame(w io.Writer, m interface{ MarshalVT() ([]byte, error) }) error {
 type reader struct {
 	in     io.Reader
 	label  wire.BackupLabel
-	export ledger.ExportChecker
+	export metadb.SnapshotChecker
 }
 
 func newReader(in io.Reader) (*reader, error) {

@@ -8,12 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 func sample(t testing.TB) []byte {
-	l, err := ledger.Open(vfs.NewMem(), "/ledger", ledger.Options{CacheBytes: 1 << 20})
+	l, err := metadb.Open(vfs.NewMem(), "/database", metadb.Options{CacheBytes: 1 << 20})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,11 +15,11 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/durable"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
-	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -32,9 +32,9 @@ const (
 )
 
 // Restore fills the empty disk of a stopped metadata server from a backup, and
-// gives it a roster that names it the only server in sync. The ledger goes in the
-// folder ledgerDir there.
-func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in io.Reader, log *slog.Logger) (*Summary, error) {
+// gives it a membership that names it the only server in sync. The database goes in the
+// folder databaseDir there.
+func Restore(ctx context.Context, grid *config.Grid, name, databaseDir string, in io.Reader, log *slog.Logger) (*Summary, error) {
 	r, err := newReader(bufio.NewReader(in))
 	if err != nil {
 		return nil, err
@@ -42,14 +42,14 @@ func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in 
 	if r.label.Grid != grid.ID {
 		return nil, fmt.Errorf("the backup is of another grid (%s, not %s); use that grid's cluster.toml and credentials", r.label.Grid, grid.ID)
 	}
-	holder, err := seat.Take(grid, name, config.RoleMeta, vfs.Default, log)
+	holder, err := voter.Open(grid, name, config.RoleMeta, vfs.Default, log)
 	if err != nil {
 		return nil, err
 	}
 	defer holder.Close()
-	final := filepath.Join(holder.Node.Data, ledgerDir)
+	final := filepath.Join(holder.Node.Data, databaseDir)
 	if _, err := os.Lstat(final); err == nil {
-		return nil, fmt.Errorf("%s has a ledger already, which is never overwritten; if it is of no use, move %s aside", name, final)
+		return nil, fmt.Errorf("%s has a database already, which is never overwritten; if it is of no use, move %s aside", name, final)
 	}
 	draft := final + ".restoring"
 	defer os.RemoveAll(draft)
@@ -63,8 +63,8 @@ func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in 
 	if err := markRestored(draft, epoch, seq, time.Since(time.Unix(0, r.label.Time)), log); err != nil {
 		return nil, err
 	}
-	// Without the ledger this roster elects nobody, so a crash here only means trying again.
-	if err := holder.SaveRoster(soleRoster(holder, epoch)); err != nil {
+	// Without the database this membership elects nobody, so a crash here only means trying again.
+	if err := holder.SaveMembership(soleMembership(holder, epoch)); err != nil {
 		return nil, err
 	}
 	if err := os.Rename(draft, final); err != nil {
@@ -73,7 +73,7 @@ func Restore(ctx context.Context, grid *config.Grid, name, ledgerDir string, in 
 	return &Summary{Server: r.label.Server, Time: time.Unix(0, r.label.Time), Seq: seq}, durable.SyncDir(holder.Node.Data)
 }
 
-// unpack makes a ledger with the backup's keys, whose whole history is of one new epoch.
+// unpack makes a database with the backup's keys, whose whole history is of one new epoch.
 func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err error) {
 	first, err := r.chunk()
 	if err != nil {
@@ -88,7 +88,7 @@ func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err 
 	// is what tells two restores apart.
 	epoch = max(head.Epochs[len(head.Epochs)-1].GetEpoch()+epochLead, uint64(time.Now().Unix()))
 	fresh := &wire.StateHead{Seq: head.Seq, Epochs: []*wire.Position{{Epoch: epoch, Seq: 1}}}
-	return epoch, head.Seq, ledger.Seed(ctx, vfs.Default, dir, fresh, func() (keys kv.Changes, last bool, err error) {
+	return epoch, head.Seq, metadb.Seed(ctx, vfs.Default, dir, fresh, func() (keys kv.Changes, last bool, err error) {
 		chunk := first
 		if first = nil; chunk == nil {
 			chunk, err = r.chunk()
@@ -103,15 +103,15 @@ func unpack(ctx context.Context, r *reader, dir string) (epoch, seq uint64, err 
 // It also ends the backup's sessions. A client that outlived the restore would believe in
 // locks that the backup lacks, and the primary would free nothing while it awaited the rest.
 func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Logger) error {
-	l, err := ledger.Open(vfs.Default, dir, ledger.Options{CacheBytes: 64 << 20, Log: log})
+	l, err := metadb.Open(vfs.Default, dir, metadb.Options{CacheBytes: 64 << 20, Log: log})
 	if err != nil {
 		return err
 	}
-	view := l.View(ledger.Latest)
+	view := l.View(metadb.Latest)
 	tx := kv.NewDraft(view)
 	namespace.SkipNumbers(tx, age)
-	catalog.KeepStrays(tx, 0)
-	catalog.KeepStrays(tx, 1)
+	catalog.KeepOrphans(tx, 0)
+	catalog.KeepOrphans(tx, 1)
 	if err = errors.Join(namespace.EndAllSessions(tx), view.Close()); err == nil {
 		l.Append([]*wire.Record{{Epoch: epoch, Seq: seq + 1, Changes: tx.Changes()}})
 		l.Commit(seq + 1)
@@ -119,11 +119,11 @@ func markRestored(dir string, epoch, seq uint64, age time.Duration, log *slog.Lo
 	return errors.Join(err, l.Close())
 }
 
-func soleRoster(holder *seat.Holder, epoch uint64) *wire.RosterLog {
+func soleMembership(holder *voter.Process, epoch uint64) *wire.MembershipLog {
 	event := &wire.Event{Time: time.Now().UnixNano(), Epoch: epoch, Reason: "an operator restored a backup on " + holder.Node.Name}
 	term := epoch * termsPerEpoch
-	return &wire.RosterLog{Term: term, Base: &wire.RosterEntry{Term: term, Index: term, Roster: &wire.Roster{
-		Version: term, Epoch: epoch, Primary: uint32(holder.Seat), InSync: uint32(roster.Seats(0).With(holder.Seat)),
+	return &wire.MembershipLog{Term: term, Base: &wire.MembershipEntry{Term: term, Index: term, Membership: &wire.Membership{
+		Version: term, Epoch: epoch, Primary: uint32(holder.ID), InSync: uint32(membership.Set(0).With(holder.ID)),
 		Events: []*wire.Event{event}, Choice: &wire.Choice{Epoch: epoch},
 	}}}
 }

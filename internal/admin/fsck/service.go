@@ -11,7 +11,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -26,7 +26,7 @@ const (
 // Service is a metadata server's side of an examination.
 type Service struct {
 	wire.UnimplementedFsckServer
-	Ledger   *ledger.Ledger
+	DB       *metadb.DB
 	Dialer   *transport.Dialer
 	Admit    func(context.Context) error
 	Standing func() *wire.Standing
@@ -51,7 +51,7 @@ func (s *Service) Examine(stream wire.Fsck_ExamineServer) error {
 
 func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 	ctx := stream.Context()
-	view := s.Ledger.View(ledger.Latest)
+	view := s.DB.View(metadb.Latest)
 	defer func() { view.Close() }()
 	for {
 		step, err := stream.Recv()
@@ -72,7 +72,7 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 			view.ExpectWalk()
 			answer, err = s.check(ctx, kv.Until(ctx, view), step, stream.Send)
 		}
-		if unreadable := view.Err(); unreadable != nil && !errors.Is(unreadable, ledger.ErrClosed) {
+		if unreadable := view.Err(); unreadable != nil && !errors.Is(unreadable, metadb.ErrClosed) {
 			return wire.Errorf(wire.Damaged, "its namespace cannot be read: %v", unreadable)
 		}
 		if err := cmp.Or(ctx.Err(), view.Err(), err); err != nil {
@@ -85,20 +85,20 @@ func (s *Service) examine(stream wire.Fsck_ExamineServer) error {
 	}
 }
 
-func (s *Service) pin(ctx context.Context, seq uint64) *ledger.View {
+func (s *Service) pin(ctx context.Context, seq uint64) *metadb.View {
 	if seq != 0 && s.Standing().Role != wire.Standing_STALE {
 		ctx, cancel := context.WithTimeout(ctx, pinPatience)
 		defer cancel()
-		if view, err := s.Ledger.ViewAt(ctx, seq); err == nil {
+		if view, err := s.DB.ViewAt(ctx, seq); err == nil {
 			return view
 		}
 	}
-	return s.Ledger.View(ledger.Latest)
+	return s.DB.View(metadb.Latest)
 }
 
 func digest(r kv.Reader) (tables []*wire.TableDigest) {
 	for table := byte('0'); table < 0xff; table++ {
-		if d := ledger.DigestOf(r, []byte{table}, []byte{table + 1}); d.Keys > 0 {
+		if d := metadb.DigestOf(r, []byte{table}, []byte{table + 1}); d.Keys > 0 {
 			tables = append(tables, &wire.TableDigest{Table: uint32(table), Keys: d.Keys, Sum: d.Sum[:]})
 		}
 	}
@@ -107,7 +107,7 @@ func digest(r kv.Reader) (tables []*wire.TableDigest) {
 
 func (s *Service) check(ctx context.Context, state kv.Reader, step *wire.ExamineStep, send func(*wire.Examination) error) (*wire.Examination, error) {
 	stores := storeclient.New(storeclient.Options{Dialer: s.Dialer, Stores: func(context.Context) ([]*wire.StoreInfo, error) {
-		view := s.Ledger.View(ledger.Latest)
+		view := s.DB.View(metadb.Latest)
 		defer view.Close()
 		return catalog.Stores(view)
 	}})
@@ -122,7 +122,7 @@ func (s *Service) check(ctx context.Context, state kv.Reader, step *wire.Examine
 // stillWanted reports whether the newest state has a copy. One that it lacks may
 // rightly have been deleted since the examination began.
 func (s *Service) stillWanted(name catalog.BlobName, held *wire.Copy) bool {
-	view := s.Ledger.View(ledger.Latest)
+	view := s.DB.View(metadb.Latest)
 	defer view.Close()
 	b, err := catalog.FindBlob(view, name)
 	return err != nil || b != nil && hasCopy(b, held)

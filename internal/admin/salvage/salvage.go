@@ -1,8 +1,8 @@
 // Package salvage recovers what a forced promotion gave up.
 //
-// A metadata server that returns with changes which the grid lacks sets its ledger
+// A metadata server that returns with changes which the grid lacks sets its database
 // aside, and the stores of its site delete nothing until they are released. On that
-// server, Service compares the old ledger with the grid's and reads the old
+// server, Service compares the old database with the grid's and reads the old
 // contents. In the command, Find and Read take what it sends to a Destination.
 //
 // Invariants:
@@ -26,12 +26,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A History is a ledger that a server has set aside.
+// A History is a database that a server has set aside.
 type History struct {
 	*wire.Diverged
 	Server config.Node
@@ -65,7 +65,7 @@ func Find(ctx context.Context, dialer *transport.Dialer) (histories []History, t
 func Distinct(histories []History) (distinct []History) {
 	for _, h := range histories {
 		covers := func(other History) bool {
-			return replica.CommonPrefix(h.Epochs, h.Last.GetSeq(), other.Epochs, other.Last.GetSeq()) == h.Last.GetSeq()
+			return replication.CommonPrefix(h.Epochs, h.Last.GetSeq(), other.Epochs, other.Last.GetSeq()) == h.Last.GetSeq()
 		}
 		if !slices.ContainsFunc(distinct, covers) {
 			distinct = append(distinct, h)

@@ -12,22 +12,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/client/storeclient"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Diverged starts the name of a folder that holds a ledger which was given up.
+// Diverged starts the name of a folder that holds a database which was given up.
 const Diverged = "diverged"
 
 // Service is a metadata server's side of a salvage.
 type Service struct {
 	wire.UnimplementedSalvageServer
-	Ledger *ledger.Ledger
+	DB     *metadb.DB
 	Dialer *transport.Dialer
 	Admit  func(context.Context) error
 	FS     vfs.FS
@@ -36,7 +36,7 @@ type Service struct {
 	// than the grid's of the same number.
 	Ambiguous func(epoch uint64) bool
 
-	busy sync.Mutex // a ledger can be open only once
+	busy sync.Mutex // a database can be open only once
 }
 
 // enter admits one call at a time, and returns the folders that it may open.
@@ -53,14 +53,14 @@ func (s *Service) enter(ctx context.Context) (folders []string, err error) {
 	return folders, err
 }
 
-func (s *Service) open(folder string) (*ledger.Ledger, *wire.Diverged, error) {
-	old, err := ledger.OpenReadOnly(s.FS, filepath.Join(s.Dir, folder))
+func (s *Service) open(folder string) (*metadb.DB, *wire.Diverged, error) {
+	old, err := metadb.OpenReadOnly(s.FS, filepath.Join(s.Dir, folder))
 	if err != nil {
 		return nil, nil, err
 	}
 	epoch, seq := old.Last()
-	_, now := s.Ledger.Last()
-	fork := replica.CommonPrefix(old.Epochs(), seq, s.Ledger.Epochs(), now)
+	_, now := s.DB.Last()
+	fork := replication.CommonPrefix(old.Epochs(), seq, s.DB.Epochs(), now)
 	for _, start := range old.Epochs() {
 		if s.Ambiguous(start.Epoch) {
 			fork = min(fork, start.Seq-1)
@@ -108,9 +108,9 @@ func (s *Service) Read(req *wire.ReadDiverged, stream wire.Salvage_ReadServer) e
 	return transport.Error(s.read(stream.Context(), old, history.Fork, req.Contents, stream.Send))
 }
 
-func (s *Service) read(ctx context.Context, old *ledger.Ledger, fork uint64, contents bool, send func(*wire.Salvaged) error) error {
+func (s *Service) read(ctx context.Context, old *metadb.DB, fork uint64, contents bool, send func(*wire.Salvaged) error) error {
 	// Its last records may have been committed without its having noted that.
-	then, now := old.View(ledger.Latest), s.Ledger.View(ledger.Latest)
+	then, now := old.View(metadb.Latest), s.DB.View(metadb.Latest)
 	defer then.Close()
 	defer now.Close()
 	c := &comparison{then: then, now: now, send: send}
@@ -129,7 +129,7 @@ func (s *Service) read(ctx context.Context, old *ledger.Ledger, fork uint64, con
 	}
 	lo, hi := namespace.InodeKeys()
 	err := old.ChangedKeys(fork, lo, hi, visit)
-	if errors.Is(err, ledger.ErrTrimmed) {
+	if errors.Is(err, metadb.ErrTrimmed) {
 		// This also lists files that only the grid has changed, which is the safe side.
 		then.Scan(lo, hi, func(key, _ []byte) bool { return visit(key) })
 		err = then.Err()

@@ -12,23 +12,23 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A calledScene is one whose servers have seen some peers, or that all fail with an error.
-type calledScene struct {
-	scene
+// A calledState is one whose servers have seen some peers, or that all fail with an error.
+type calledState struct {
+	scenario
 	peers []*wire.PeerBuild
 	err   error
 }
 
-func (s *calledScene) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
+func (s *calledState) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	reply, err := s.scene.Ask(ctx, server, req)
+	reply, err := s.scenario.Ask(ctx, server, req)
 	reply.Status.Build, reply.Status.Peers = "v2", s.peers
 	return reply, err
 }
 
-func (s *calledScene) says(t *testing.T, phrases ...string) *Report {
+func (s *calledState) says(t *testing.T, phrases ...string) *Report {
 	t.Helper()
 	grid := s.grid()
 	grid.Gateways = []config.Gateway{{Name: "web1", Site: "northgate"}, {Name: "web2", Site: "southmere"}}
@@ -45,7 +45,7 @@ func (s *calledScene) says(t *testing.T, phrases ...string) *Report {
 }
 
 func TestVersionsRefusalsAndDeadGatewaysAreShown(t *testing.T) {
-	s := &calledScene{scene: scene{primary: north1}, peers: []*wire.PeerBuild{
+	s := &calledState{scenario: scenario{primary: north1}, peers: []*wire.PeerBuild{
 		{Role: "witness", Name: "witness", Build: "v1"},
 		{Role: "store", Name: "southmere-store1", Fit: wire.PeerBuild_TOO_NEW},
 		{Role: "centre", Name: "harwell", Fit: wire.PeerBuild_TOO_OLD},
@@ -61,6 +61,6 @@ func TestVersionsRefusalsAndDeadGatewaysAreShown(t *testing.T) {
 }
 
 func TestACommandOfAnotherBuildSaysSo(t *testing.T) {
-	s := &calledScene{err: fmt.Errorf("%w: it runs a newer twinfs", transport.ErrIncompatible)}
+	s := &calledState{err: fmt.Errorf("%w: it runs a newer twinfs", transport.ErrIncompatible)}
 	s.says(t, "This build of twinfs cannot work with the grid's", "it runs a newer twinfs", "northgate-meta1 incompatible")
 }

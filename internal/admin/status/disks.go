@@ -80,7 +80,7 @@ func (s *survey) explainDisks(r *Report) {
 		r.Summary = "Saves fail (ENOSPC): a metadata server that cannot be spared has a full disk. Files can be read and deleted."
 	}
 	for _, server := range s.grid.Metas() {
-		if kept := s.answerOf(server.Name).GetDamagedLedgers(); len(kept) > 0 {
+		if kept := s.answerOf(server.Name).GetDamagedDatabases(); len(kept) > 0 {
 			r.todo("%s found its metadata damaged, and set it aside as %s in its data folder. Check that disk, and delete the folder once the server is in sync.",
 				server.Name, kept[len(kept)-1])
 		}

@@ -55,7 +55,7 @@ func (s *survey) explain(r *Report) {
 			explainServers(r, site)
 			explainStores(r, site)
 		}
-		if wire.Sites(s.best.Debts.GetKeptSites()).Has(i) {
+		if wire.Sites(s.best.Backlog.GetKeptSites()).Has(i) {
 			r.why("Since a forced promotion or a restore, %s deletes nothing, so that what was given up can be recovered.", site)
 			r.todo("`twinfs salvage` lists and recovers what a forced promotion gave up. When you have what you need from there, run `twinfs node release %s`.", site)
 		}
@@ -65,7 +65,7 @@ func (s *survey) explain(r *Report) {
 		r.todo("When %s can take its copies again, run `twinfs mode two-site`.", s.otherSite(r.OnlySite))
 	}
 	explainWitness(r)
-	explainDebts(r)
+	explainBacklog(r)
 	s.explainBuilds(r)
 	explainGateways(r)
 }
@@ -175,7 +175,7 @@ func explainWitness(r *Report) {
 	}
 }
 
-func explainDebts(r *Report) {
+func explainBacklog(r *Report) {
 	if r.StoresInSurvey > 0 {
 		r.risk("The copies on %s are still being counted.", human.Count(r.StoresInSurvey, "store"))
 	}

@@ -130,7 +130,7 @@ func (p *Promotion) Loss() string {
 	fmt.Fprintf(&b, "  Files whose contents never reached %s cannot be read.\n", p.Site)
 	if len(p.events) > 0 {
 		last := p.events[len(p.events)-1]
-		fmt.Fprintf(&b, "  The roster last changed at %s: %s.\n", last.Time.Format(time.DateTime), last.Reason)
+		fmt.Fprintf(&b, "  The membership last changed at %s: %s.\n", last.Time.Format(time.DateTime), last.Reason)
 	}
 	return b.String()
 }

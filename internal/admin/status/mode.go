@@ -9,8 +9,8 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Confine has one site go on alone, and returns once it does.
-func Confine(ctx context.Context, grid *config.Grid, router Router, site string) (*Report, error) {
+// ForceSingleSite has one site go on alone, and returns once it does.
+func ForceSingleSite(ctx context.Context, grid *config.Grid, router Router, site string) (*Report, error) {
 	index, err := siteIndex(grid, site)
 	if err != nil {
 		return nil, err
@@ -18,22 +18,22 @@ func Confine(ctx context.Context, grid *config.Grid, router Router, site string)
 	if r := Collect(ctx, grid, router); r.Mode != ReadOnly && len(r.names("store", site, Up)) < 2 {
 		return nil, fmt.Errorf("%s cannot go on alone: a save would need two running stores there; see `twinfs status`", site)
 	}
-	return confine(ctx, grid, router, wire.SiteSet(index), func(r *Report) bool {
+	return forceSingleSite(ctx, grid, router, wire.SiteSet(index), func(r *Report) bool {
 		return r.OnlySite == site && r.LeaseSite == site && r.Mode == SingleSite
 	})
 }
 
-// Unconfine lets the site that was left out rejoin. That takes as long as it needs to
+// AllowBothSites lets the site that was left out rejoin. That takes as long as it needs to
 // catch up and to have a store, so it is not waited for.
-func Unconfine(ctx context.Context, grid *config.Grid, router Router) (*Report, error) {
-	return confine(ctx, grid, router, 0, func(r *Report) bool { return r.OnlySite == "" && r.Primary != "" })
+func AllowBothSites(ctx context.Context, grid *config.Grid, router Router) (*Report, error) {
+	return forceSingleSite(ctx, grid, router, 0, func(r *Report) bool { return r.OnlySite == "" && r.Primary != "" })
 }
 
 // confine keeps asking, since a primary that fails forgets what it has not committed.
-func confine(ctx context.Context, grid *config.Grid, router Router, only wire.Sites, done func(*Report) bool) (*Report, error) {
+func forceSingleSite(ctx context.Context, grid *config.Grid, router Router, only wire.Sites, done func(*Report) bool) (*Report, error) {
 	ctx, stop := context.WithTimeout(ctx, takeoverPatience)
 	defer stop()
-	request := &wire.Request{Op: &wire.Request_Confine{Confine: &wire.Confine{OnlySite: uint32(only)}}}
+	request := &wire.Request{Op: &wire.Request_ForceSingleSite{ForceSingleSite: &wire.ForceSingleSite{OnlySite: uint32(only)}}}
 	for {
 		if _, err := router.Do(ctx, request.CloneVT()); err != nil {
 			return nil, fmt.Errorf("cannot change the mode: %w; see `twinfs status`", err)

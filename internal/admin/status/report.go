@@ -25,7 +25,7 @@ const (
 	Up         = "up"
 	CatchingUp = "catching-up" // running, but not yet voting or in sync
 	CutOff     = "cut-off"     // out of the primary's reach, which is not for want of running
-	LeftOut    = "left-out"    // running, and kept out of the roster at an operator's wish or for a full disk
+	LeftOut    = "left-out"    // running, and kept out of the membership at an operator's wish or for a full disk
 	Down       = "down"
 	Draining   = "draining"
 	Gone       = "gone"    // a store whose copies have been given up
@@ -67,7 +67,7 @@ type Report struct {
 	UnreachableFiles uint64  `json:"unreachable_files"`
 	CatchUp          CatchUp `json:"catch_up"`
 	Link             Link    `json:"link"`
-	Events           []Event `json:"events"` // the last roster changes, oldest first
+	Events           []Event `json:"events"` // the last membership changes, oldest first
 	Nodes            []Node  `json:"nodes"`
 
 	// Traffic is the primary's totals, or nil if there is no primary.
@@ -83,7 +83,7 @@ type CatchUp struct {
 	SecondsLeft    float64 `json:"seconds_left,omitempty"` // absent while nothing moves
 }
 
-// Event is a change of the roster.
+// Event is a change of the membership.
 type Event struct {
 	Time   time.Time `json:"time"`
 	Epoch  uint64    `json:"epoch"`
@@ -126,11 +126,11 @@ func (r *Report) Healthy() bool {
 }
 
 func (s *survey) report() *Report {
-	best, debts := s.best, s.best.GetDebts()
+	best, backlog := s.best, s.best.GetBacklog()
 	r := &Report{
 		Mode: ReadOnly, Epoch: best.Epoch, Console: s.grid.Console,
-		SingleSiteFiles: debts.GetSingleSiteFiles(), UnreachableFiles: debts.GetUnreachableFiles(),
-		CatchUp: catchUpOf(debts), StoresInSurvey: int(debts.GetStoresInSurvey()),
+		SingleSiteFiles: backlog.GetSingleSiteFiles(), UnreachableFiles: backlog.GetUnreachableFiles(),
+		CatchUp: catchUpOf(backlog), StoresInSurvey: int(backlog.GetStoresInSurvey()),
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
 	r.Link, r.Conflict = s.link(), s.conflict()
@@ -184,10 +184,10 @@ func (s *survey) report() *Report {
 }
 
 // catchUpOf estimates the time left from whichever is slower, files or bytes.
-func catchUpOf(d *wire.Debts) CatchUp {
+func catchUpOf(d *wire.Backlog) CatchUp {
 	// Contents that are on their way from the journal to the stores are safe, and a
 	// busy grid always has some.
-	c := CatchUp{Files: d.GetFiles() - d.GetUnsettledFiles(), Bytes: d.GetBytes() - d.GetUnsettledBytes()}
+	c := CatchUp{Files: d.GetFiles() - d.GetInlineFiles(), Bytes: d.GetBytes() - d.GetInlineBytes()}
 	if c.Files == 0 && c.Bytes == 0 {
 		return c
 	}
@@ -295,7 +295,7 @@ func (r *Report) names(role, site string, states ...string) (names []string) {
 func (r *Report) down(site string) bool { return len(r.names("meta", site, Down, Incompatible)) == 2 }
 
 // unproven reports whether a site has restarted, and has yet to show that it still has
-// the journal. The roster counts it in sync meanwhile, even if its disks are empty.
+// the journal. The membership counts it in sync meanwhile, even if its disks are empty.
 func (r *Report) unproven(site string) bool {
 	return len(r.names("meta", site, CatchingUp)) > 0 && len(r.names("meta", site, Up)) == 0
 }

@@ -5,30 +5,30 @@ import (
 	"strings"
 
 	"github.com/twinfs/twinfs/internal/base/human"
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// outlook takes the roster from the best answer, and each voter's state from whoever hears it.
-func (s *survey) outlook() (o replica.Outlook) {
+// outlook takes the membership from the best answer, and each voter's state from whoever hears it.
+func (s *survey) outlook() (o replication.Outlook) {
 	for i, node := range s.grid.Voters() {
-		seat, last := roster.Seat(i), voterIn(s.best, node.Name)
+		member, last := membership.ID(i), voterIn(s.best, node.Name)
 		if last.GetInSync() {
-			o.InSync = o.InSync.With(seat)
+			o.InSync = o.InSync.With(member)
 		}
 		if hearer := s.hearerOf(node.Name); hearer != nil {
-			o.Note(seat, voterIn(hearer, node.Name), s.best.Committed)
+			o.Note(member, voterIn(hearer, node.Name), s.best.Committed)
 		} else if last.GetBlank() {
-			o.Blank = o.Blank.With(seat)
+			o.Blank = o.Blank.With(member)
 		}
 	}
 	return o
 }
 
-func (s *survey) namesOf(seats roster.Seats) (names []string) {
-	for seat := range seats.All() {
-		names = append(names, s.grid.Voters()[seat].Name)
+func (s *survey) namesOf(members membership.Set) (names []string) {
+	for member := range members.All() {
+		names = append(names, s.grid.Voters()[member].Name)
 	}
 	return names
 }
@@ -66,7 +66,7 @@ func (s *survey) explainReadOnly(r *Report) {
 }
 
 // cutPath names a server that does not hear all the running voters, and those.
-func (s *survey) cutPath(running roster.Seats) (deaf string, unheard []string) {
+func (s *survey) cutPath(running membership.Set) (deaf string, unheard []string) {
 	for _, server := range s.grid.Metas() {
 		if answer := s.answerOf(server.Name); answer != nil {
 			unheard = slices.DeleteFunc(s.namesOf(running), func(name string) bool { return voterIn(answer, name).GetHeard() })
@@ -78,7 +78,7 @@ func (s *survey) cutPath(running roster.Seats) (deaf string, unheard []string) {
 	return "", nil
 }
 
-func (s *survey) explainRemedies(r *Report, o replica.Outlook) {
+func (s *survey) explainRemedies(r *Report, o replication.Outlook) {
 	var ways []string
 	for _, remedy := range o.Remedies() {
 		r.ResumesWith = append(r.ResumesWith, s.namesOf(remedy))
@@ -90,7 +90,7 @@ func (s *survey) explainRemedies(r *Report, o replica.Outlook) {
 		r.todo("To resume writes, bring back, on the disks that they had: %s.", strings.Join(ways, "; or "))
 	}
 	// Silence does not show that they have stopped.
-	if silent := roster.Servers.With(roster.Witness) &^ o.Running; (replica.Outlook{InSync: o.InSync, Running: silent}).Writes() {
+	if silent := membership.Servers.With(membership.Witness) &^ o.Running; (replication.Outlook{InSync: o.InSync, Running: silent}).Writes() {
 		r.risk("If %s only out of reach, they may be taking writes without these servers.", are(s.namesOf(silent)))
 	}
 }
@@ -98,7 +98,7 @@ func (s *survey) explainRemedies(r *Report, o replica.Outlook) {
 // explainLostSite says why the site that is left is not taking writes alone.
 func (s *survey) explainLostSite(r *Report, lost int, willResume bool) {
 	away, here := s.grid.Sites[lost], s.grid.Sites[1-lost]
-	witness := voterIn(s.best, s.grid.Voters()[roster.Witness].Name)
+	witness := voterIn(s.best, s.grid.Voters()[membership.Witness].Name)
 	switch {
 	case willResume:
 		r.why("%s is down or out of reach, and %s has yet to take over.", away, here)

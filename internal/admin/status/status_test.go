@@ -15,9 +15,9 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A scene is a grid in some state, and answers as its servers would. Nodes are
+// A scenario is a grid in some state, and answers as its servers would. Nodes are
 // chosen by prefixes of their names, so a site's name stands for all its nodes.
-type scene struct {
+type scenario struct {
 	primary    string // empty if none serves
 	unwritable bool
 	sites      wire.Sites // zero stands for both
@@ -26,7 +26,7 @@ type scene struct {
 	recovering []string
 	full       []string
 	stores     int // at each site; zero stands for two
-	debts      *wire.Debts
+	backlog    *wire.Backlog
 	waitingFor string
 	journals   map[string]uint64
 	committed  uint64
@@ -38,7 +38,7 @@ func among(prefixes []string, name string) bool {
 	return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(name, p) })
 }
 
-func (s *scene) grid() *config.Grid {
+func (s *scenario) grid() *config.Grid {
 	g := &config.Grid{Sites: [2]string{"northgate", "southmere"}}
 	for _, site := range g.Sites {
 		for i := range 2 {
@@ -52,13 +52,13 @@ func (s *scene) grid() *config.Grid {
 	return g
 }
 
-func (s *scene) hears(a, b string) bool {
+func (s *scenario) hears(a, b string) bool {
 	return !among(s.down, b) && !slices.ContainsFunc(s.cut, func(c [2]string) bool {
 		return among(c[:1], a) && among(c[1:], b) || among(c[:1], b) && among(c[1:], a)
 	})
 }
 
-func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.Reply, error) {
+func (s *scenario) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.Reply, error) {
 	if among(s.down, server) {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -69,7 +69,7 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 	}
 	status := &wire.Status{
 		Server: server, Epoch: 3, Primary: s.primary, Serving: server == s.primary, Writable: server == s.primary && !s.unwritable,
-		Sites: uint32(sites), Debts: s.debts, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
+		Sites: uint32(sites), Backlog: s.backlog, WaitingFor: s.waitingFor, Committed: &wire.Position{Epoch: 2, Seq: s.committed},
 	}
 	if s.empty {
 		status.Epoch = 0
@@ -96,8 +96,8 @@ func (s *scene) Ask(ctx context.Context, server string, _ *wire.Request) (*wire.
 	return &wire.Reply{Status: status}, nil
 }
 
-// collect reports on the scene in simulated time, and says how long that took.
-func (s *scene) collect(t *testing.T) (r *Report, text string, took time.Duration) {
+// collect reports on the scenario in simulated time, and says how long that took.
+func (s *scenario) collect(t *testing.T) (r *Report, text string, took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		r = Collect(t.Context(), s.grid(), s)
@@ -120,66 +120,66 @@ type list = []string
 
 var faults = []struct {
 	name string
-	scene
+	scenario
 	mode Mode
 	says list
 }{
-	{"nothing is wrong", scene{primary: north1},
+	{"nothing is wrong", scenario{primary: north1},
 		TwoSite, list{"Every saved file is safe at both sites", "northgate, held by northgate-meta1 in epoch 3"}},
-	{"a store dies", scene{primary: north1, down: list{"southmere-store2"}},
+	{"a store dies", scenario{primary: north1, down: list{"southmere-store2"}},
 		TwoSite, list{"southmere-store2 is down", "Start southmere-store2 again", "a store that does not answer", "could not take saves alone"}},
-	{"a site's stores fill", scene{primary: north1, full: list{"southmere"}},
+	{"a site's stores fill", scenario{primary: north1, full: list{"southmere"}},
 		TwoSite, list{"southmere-store1 and southmere-store2 are full", "No store at southmere can take a copy", "add a store at southmere"}},
-	{"a store comes back empty", scene{primary: north1, debts: &wire.Debts{StoresInSurvey: 1}},
+	{"a store comes back empty", scenario{primary: north1, backlog: &wire.Backlog{StoresInSurvey: 1}},
 		TwoSite, list{"Older files are still being copied", "1 store are still being counted"}},
-	{"a site restarts before it is missed", scene{primary: north1, recovering: list{"southmere"}},
+	{"a site restarts before it is missed", scenario{primary: north1, recovering: list{"southmere"}},
 		SingleSite, list{"southmere is back, and rejoins as soon as"}},
-	{"a site is back after a forced promotion", scene{primary: north1, debts: &wire.Debts{KeptSites: uint32(southOnly)}},
+	{"a site is back after a forced promotion", scenario{primary: north1, backlog: &wire.Backlog{KeptSites: uint32(southOnly)}},
 		TwoSite, list{"southmere deletes nothing", "twinfs node release southmere"}},
-	{"a metadata server dies", scene{primary: north2, down: list{north1}},
+	{"a metadata server dies", scenario{primary: north2, down: list{north1}},
 		TwoSite, list{"northgate-meta1 is down", "northgate has one metadata server left", "Start northgate-meta1 again"}},
-	{"the witness dies, then a metadata server", scene{primary: north1, down: list{"witness", south1}},
+	{"the witness dies, then a metadata server", scenario{primary: north1, down: list{"witness", south1}},
 		TwoSite, list{"The witness is down", "southmere-meta1 is down", "the grid may turn read-only"}},
-	{"a site dies", scene{primary: south1, sites: southOnly, down: list{"northgate"}, debts: &wire.Debts{SingleSiteFiles: 1200, Files: 1200, Bytes: 5 << 20, BytesPerSecond: 1 << 20}},
+	{"a site dies", scenario{primary: south1, sites: southOnly, down: list{"northgate"}, backlog: &wire.Backlog{SingleSiteFiles: 1200, Files: 1200, Bytes: 5 << 20, BytesPerSecond: 1 << 20}},
 		SingleSite, list{"reach only southmere", "northgate is down", "1,200 files would be lost with a site", "Bring northgate back", "none is moving"}},
-	{"the link is cut", scene{primary: north1, sites: northOnly, cut: [][2]string{{"northgate", "southmere"}}},
+	{"the link is cut", scenario{primary: north1, sites: northOnly, cut: [][2]string{{"northgate", "southmere"}}},
 		SingleSite, list{"southmere is running, but cut off from northgate", "flagged as possibly stale", "Mend the link"}},
-	{"the lease holder's site is cut off from everything", scene{primary: south1, sites: southOnly, cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}}},
+	{"the lease holder's site is cut off from everything", scenario{primary: south1, sites: southOnly, cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}}},
 		SingleSite, list{"northgate is running, but cut off from southmere", "Its clients cannot write"}},
-	{"only a path to the witness is cut", scene{primary: north1, cut: [][2]string{{"northgate", "witness"}}},
+	{"only a path to the witness is cut", scenario{primary: north1, cut: [][2]string{{"northgate", "witness"}}},
 		TwoSite, list{"The witness is running, but cut off from northgate", "Mend the path"}},
-	{"a site and the witness are down", scene{down: list{"southmere", "witness"}},
+	{"a site and the witness are down", scenario{down: list{"southmere", "witness"}},
 		ReadOnly, list{"Writes are refused", "flagged", "southmere and the witness are both down", "Nothing saved is lost",
 			"they had: southmere-meta1 and southmere-meta2; or southmere-meta1 and witness; or southmere-meta2 and witness.", "they may be taking writes"}},
-	{"the witness of a sole site is down", scene{sites: northOnly, down: list{"southmere", "witness"}},
+	{"the witness of a sole site is down", scenario{sites: northOnly, down: list{"southmere", "witness"}},
 		ReadOnly, list{"they had: southmere-meta1 and southmere-meta2; or witness."}},
-	{"a sole site has one store left", scene{primary: north1, sites: northOnly, down: list{"southmere", "northgate-store1"}},
+	{"a sole site has one store left", scenario{primary: north1, sites: northOnly, down: list{"southmere", "northgate-store1"}},
 		SingleSite, list{"single-site: Saves fail", "need two stores there, and 1 can take them"}},
-	{"every path is cut", scene{cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}, {"southmere", "witness"}}},
+	{"every path is cut", scenario{cut: [][2]string{{"northgate", "southmere"}, {"northgate", "witness"}, {"southmere", "witness"}}},
 		ReadOnly, list{"northgate-meta1 does not hear southmere-meta1 and southmere-meta2"}},
-	{"a site is down, and a metadata server at the other", scene{sites: northOnly, down: list{"southmere", north2}},
+	{"a site is down, and a metadata server at the other", scenario{sites: northOnly, down: list{"southmere", north2}},
 		ReadOnly, list{"must be put on two machines", "Start northgate-meta2 again, on an empty disk", "Nothing saved is lost"}},
-	{"the primary has no second machine", scene{primary: north1, unwritable: true, sites: northOnly, down: list{"southmere", north2}, waitingFor: "too few servers are in sync"},
+	{"the primary has no second machine", scenario{primary: north1, unwritable: true, sites: northOnly, down: list{"southmere", north2}, waitingFor: "too few servers are in sync"},
 		ReadOnly, list{"must be put on two machines", "northgate-meta1 reports: too few servers are in sync"}},
-	{"a site is down, and the witness restarts", scene{sites: northOnly, down: list{"southmere"}, recovering: list{"witness"}},
+	{"a site is down, and the witness restarts", scenario{sites: northOnly, down: list{"southmere"}, recovering: list{"witness"}},
 		ReadOnly, list{"writes resume by themselves", "The witness has restarted"}},
-	{"the witness restarts before a dead site is dropped", scene{down: list{"southmere"}, recovering: list{"witness"}},
+	{"the witness restarts before a dead site is dropped", scenario{down: list{"southmere"}, recovering: list{"witness"}},
 		ReadOnly, list{"cannot vouch that northgate has the newest changes", "on the disks that they had: southmere-meta1; or southmere-meta2."}},
-	{"the single-site holder dies, and the stale site returns", scene{sites: southOnly, down: list{"southmere"}},
+	{"the single-site holder dies, and the stale site returns", scenario{sites: southOnly, down: list{"southmere"}},
 		ReadOnly, list{"it alone has the newest changes", "twinfs promote northgate --lose southmere"}},
-	{"the holder dies while the other site lacks contents", scene{primary: north1, sites: northOnly, down: list{"southmere"}, debts: &wire.Debts{UnreachableFiles: 7}},
+	{"the holder dies while the other site lacks contents", scenario{primary: north1, sites: northOnly, down: list{"southmere"}, backlog: &wire.Backlog{UnreachableFiles: 7}},
 		SingleSite, list{"7 files cannot be read (EIO)"}},
-	{"a restore brings back files whose contents were deleted", scene{primary: north1, debts: &wire.Debts{UnreachableFiles: 7}},
+	{"a restore brings back files whose contents were deleted", scenario{primary: north1, backlog: &wire.Backlog{UnreachableFiles: 7}},
 		TwoSite, list{"7 files cannot be read (EIO): every store is running, and none has an intact copy"}},
-	{"a site has just returned", scene{primary: north1, sites: northOnly},
+	{"a site has just returned", scenario{primary: north1, sites: northOnly},
 		SingleSite, list{"southmere is back", "southmere-meta1 and southmere-meta2 are catching up"}},
-	{"a returned site is being filled", scene{primary: north1, debts: &wire.Debts{SingleSiteFiles: 60000, Files: 60000, Bytes: 3 << 30, FilesPerSecond: 100, BytesPerSecond: 10 << 20}},
+	{"a returned site is being filled", scenario{primary: north1, backlog: &wire.Backlog{SingleSiteFiles: 60000, Files: 60000, Bytes: 3 << 30, FilesPerSecond: 100, BytesPerSecond: 10 << 20}},
 		TwoSite, list{"New saves are safe at both sites", "60,000 files (3.0 GiB) to go, at 100 files and 10.0 MiB a second; about 10 min left"}},
-	{"every machine has lost power", scene{down: list{""}},
+	{"every machine has lost power", scenario{down: list{""}},
 		ReadOnly, list{"No metadata server answers", "Start the servers"}},
-	{"half of a new grid has been started", scene{empty: true, down: list{"southmere"}, recovering: list{""}},
+	{"half of a new grid has been started", scenario{empty: true, down: list{"southmere"}, recovering: list{""}},
 		ReadOnly, list{"no history yet", "Start southmere-meta1 and southmere-meta2"}},
-	{"the power is back", scene{recovering: list{""}},
+	{"the power is back", scenario{recovering: list{""}},
 		ReadOnly, list{"No server holds the write lease", "are catching up"}},
 }
 
@@ -207,7 +207,7 @@ func TestEachFaultIsPutInPlainWords(t *testing.T) {
 }
 
 func TestSilentServersAreNotWaitedForLong(t *testing.T) {
-	for want, s := range map[time.Duration]scene{
+	for want, s := range map[time.Duration]scenario{
 		0:             {primary: north1},
 		secondOpinion: {primary: north1, down: list{south1}},
 		patience:      {down: list{"northgate", "witness"}},
@@ -219,7 +219,7 @@ func TestSilentServersAreNotWaitedForLong(t *testing.T) {
 }
 
 func TestAThousandStoresFitOnAScreen(t *testing.T) {
-	s := scene{primary: north1, stores: 500, down: list{"southmere-store1"}}
+	s := scenario{primary: north1, stores: 500, down: list{"southmere-store1"}}
 	_, text, _ := s.collect(t)
 	if strings.Count(text, "\n") > 24 || len(text) > 1500 || !strings.Contains(text, "389 up, 111 down") {
 		t.Error(text)
@@ -227,7 +227,7 @@ func TestAThousandStoresFitOnAScreen(t *testing.T) {
 }
 
 func TestJSONKeepsItsPromisedNames(t *testing.T) {
-	r, _, _ := (&scene{primary: north1}).collect(t)
+	r, _, _ := (&scenario{primary: north1}).collect(t)
 	encoded, _ := json.Marshal(r)
 	for _, want := range []string{
 		`{"mode":"two-site","epoch":3,"primary":"northgate-meta1","lease_site":"northgate","single_site_files":0,"console":""`,
@@ -241,7 +241,7 @@ func TestJSONKeepsItsPromisedNames(t *testing.T) {
 
 func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &scene{sites: southOnly, down: list{"southmere"}, journals: map[string]uint64{north1: 90, north2: 100}, committed: 1600}
+		s := &scenario{sites: southOnly, down: list{"southmere"}, journals: map[string]uint64{north1: 90, north2: 100}, committed: 1600}
 		p, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "southmere")
 		if err != nil {
 			t.Fatal(err)
@@ -252,7 +252,7 @@ func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 		if _, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "northgate"); err == nil {
 			t.Error("the wrong site's name was taken as confirmation")
 		}
-		s = &scene{primary: south1, sites: southOnly}
+		s = &scenario{primary: south1, sites: southOnly}
 		if _, err := PlanPromotion(t.Context(), s.grid(), s, "northgate", "southmere"); err == nil {
 			t.Error("it would lose the changes of a site that is serving")
 		}
@@ -260,7 +260,7 @@ func TestPromotionChoosesTheNewestJournalAndCountsTheLoss(t *testing.T) {
 }
 
 func TestTheStoresOfASilentSiteAreNotShownAsUp(t *testing.T) {
-	for want, s := range map[string]scene{
+	for want, s := range map[string]scenario{
 		Down:   {down: list{"southmere"}},
 		CutOff: {cut: [][2]string{{"northgate", "southmere"}}},
 		Up:     {down: list{"southmere-meta"}},
@@ -274,7 +274,7 @@ func TestTheStoresOfASilentSiteAreNotShownAsUp(t *testing.T) {
 
 // A slowPrimary misses the first question, while its followers keep their leases.
 type slowPrimary struct {
-	scene
+	scenario
 	asked atomic.Bool
 }
 
@@ -282,13 +282,13 @@ func (s *slowPrimary) Ask(ctx context.Context, server string, req *wire.Request)
 	if server == s.primary && !s.asked.Swap(true) {
 		return nil, wire.Unreachable
 	}
-	reply, err := s.scene.Ask(ctx, server, req)
+	reply, err := s.scenario.Ask(ctx, server, req)
 	reply.Status.ReadLease = server != s.primary
 	return reply, err
 }
 
 func TestAPrimaryThatIsSlowToAnswerDoesNotMakeTheGridReadOnly(t *testing.T) {
-	s := &slowPrimary{scene: scene{primary: north1}}
+	s := &slowPrimary{scenario: scenario{primary: north1}}
 	if r := Collect(t.Context(), s.grid(), s); r.Mode != TwoSite {
 		t.Errorf("the mode is %s", r.Mode)
 	}

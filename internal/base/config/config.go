@@ -80,7 +80,7 @@ func (g *Grid) Metas() [4]Node {
 // Witness returns the witness.
 func (g *Grid) Witness() Node { return g.nodesAt(WitnessSite, RoleWitness)[0] }
 
-// Voters returns the roster's five seats: Metas, and then the witness.
+// Voters returns the membership's five members: Metas, and then the witness.
 func (g *Grid) Voters() [5]Node {
 	metas := g.Metas()
 	return [5]Node(append(metas[:], g.Witness()))

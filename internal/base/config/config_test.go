@@ -32,14 +32,14 @@ func wantError(t *testing.T, err error, words string) {
 	}
 }
 
-func TestSeatsFollowTheOrderOfSites(t *testing.T) {
+func TestMembersFollowTheOrderOfSites(t *testing.T) {
 	g, err := parse([]byte(sample()), "/grid")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for seat, want := range []string{"n1", "n2", "s1", "s2", "w"} {
-		if got := g.Voters()[seat]; got.Name != want || got.Data != "/grid/nodes/"+want {
-			t.Errorf("seat %d is %+v, want %s", seat, got, want)
+	for member, want := range []string{"n1", "n2", "s1", "s2", "w"} {
+		if got := g.Voters()[member]; got.Name != want || got.Data != "/grid/nodes/"+want {
+			t.Errorf("member %d is %+v, want %s", member, got, want)
 		}
 	}
 	want := DefaultTuning()
@@ -151,7 +151,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(sample())
 	f.Fuzz(func(t *testing.T, text string) {
 		if g, err := parse([]byte(text), "/grid"); err == nil {
-			g.Voters() // panics unless every seat is filled
+			g.Voters() // panics unless every member is filled
 		}
 	})
 }

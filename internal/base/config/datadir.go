@@ -23,7 +23,7 @@ const (
 	// ProbeFile is what a node writes and reads back, to see that its disk works.
 	ProbeFile = "probe"
 
-	diskVersion = 2
+	diskVersion = 3
 
 	// A process that was just killed holds its locks until the kernel has torn
 	// it down, and its replacement should not fail for that.

@@ -29,11 +29,11 @@ type Tuning struct {
 	// CacheBytes bounds a metadata server's cache of the namespace. Zero is an eighth
 	// of the machine's memory, from 256 MiB to 3 GiB.
 	CacheBytes int64 `key:"cache_bytes"`
-	// InlineBytes is the largest save whose contents may ride in the journal, which
+	// InlineBytes is the largest save whose contents may go inline in the journal, which
 	// spares it a round trip. Zero sends all contents to the stores first.
 	InlineBytes int64 `key:"inline_bytes"`
 	// InlineRate is how many bytes a second may do so. Each is written to six disks
-	// instead of two, so beyond this rate only the smaller saves ride.
+	// instead of two, so beyond this rate only the smaller saves go inline.
 	InlineRate int64 `key:"inline_rate"`
 	// StoreCapacity bounds what one store holds. Zero is its whole file system.
 	StoreCapacity int64 `key:"store_capacity"`

@@ -8,7 +8,7 @@ import (
 )
 
 func TestContentsAreSyncedBeforeTheyGetTheNameAndTheNameAfter(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "roster")
+	path := filepath.Join(t.TempDir(), "membership")
 	if err := WriteFile(path, []byte("old"), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ const (
 	usualRoom = 96 << 20
 	// HuddledRoom is for one of many stores on a machine.
 	HuddledRoom = 24 << 20
-	// MetaRoom is for a metadata server. All contents that ride in the journal pass through its heap, and
+	// MetaRoom is for a metadata server. All contents that go inline in the journal pass through its heap, and
 	// each of its collections holds up saves.
 	MetaRoom = 320 << 20
 	// Without cgo a metadata server's cache is on the heap, and would be paid for twice.

@@ -18,15 +18,15 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// A Bell wakes the one goroutine that receives from it. A ring is not lost if that
-// goroutine is busy, and several rings count as one.
-type Bell chan struct{}
+// A Notifier wakes the one goroutine that receives from it. A notification is not lost if that
+// goroutine is busy, and several count as one.
+type Notifier chan struct{}
 
-// NewBell returns a bell that has not been rung.
-func NewBell() Bell { return make(Bell, 1) }
+// NewNotifier returns a notifier that has nothing pending.
+func NewNotifier() Notifier { return make(Notifier, 1) }
 
-// Ring never blocks.
-func (b Bell) Ring() {
+// Notify never blocks.
+func (b Notifier) Notify() {
 	select {
 	case b <- struct{}{}:
 	default:

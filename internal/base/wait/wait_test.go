@@ -21,9 +21,9 @@ func TestSleepEndsWithItsContext(t *testing.T) {
 }
 
 func TestRingsWithNobodyListeningCountAsOne(t *testing.T) {
-	b := NewBell()
-	b.Ring()
-	b.Ring()
+	b := NewNotifier()
+	b.Notify()
+	b.Notify()
 	if len(b) != 1 {
 		t.Errorf("%d rings are waiting", len(b))
 	}

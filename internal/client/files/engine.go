@@ -220,7 +220,7 @@ func (e *Engine) holds() []*wire.Hold {
 	for _, v := range e.allViews() {
 		v.mu.Lock()
 		hold := cmp.Or(holds[v.ino], &wire.Hold{Ino: v.ino, Version: v.base.held})
-		hold.Version, hold.Ticket = min(hold.Version, v.base.held), cmp.Or(hold.Ticket, v.base.attr.GetTicket())
+		hold.Version, hold.Signature = min(hold.Version, v.base.held), cmp.Or(hold.Signature, v.base.attr.GetSignature())
 		hold.Until = max(hold.Until, v.base.seen+1)
 		holds[v.ino] = hold
 		v.mu.Unlock()

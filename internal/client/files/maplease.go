@@ -33,7 +33,7 @@ const (
 // Its lock comes after Pages.mu, and is not held while waiting.
 type mapLeases struct {
 	opener atomic.Pointer[Handle] // the latest, which lends its view and its right to write
-	waited wait.Bell              // a read has begun to wait
+	waited wait.Notifier          // a read has begun to wait
 
 	mu      sync.Mutex
 	current *mapLease
@@ -143,7 +143,7 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 		}
 		l, first := m.current, !isClosed(m.current.begun)
 		m.waiting[&pages] = struct{}{}
-		m.waited.Ring()
+		m.waited.Notify()
 		if first {
 			// A recall may overtake the grant, and must not keep the reads that began the lease
 			// waiting. So they count as served, and the drop waits for them.

@@ -65,7 +65,7 @@ func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
 	e := h.view.engine
 	p := &Pages{
 		engine: e, dropPages: dropPages, twins: newTwins(e.scratch), dirty: map[int64]*dirtyPage{},
-		leases: mapLeases{waited: wait.NewBell(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
+		leases: mapLeases{waited: wait.NewNotifier(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
 	p.Join(h)
 	return p

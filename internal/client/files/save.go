@@ -373,7 +373,7 @@ func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*uploa
 	return uploads, nil
 }
 
-// hurry returns an upload that can be named in a request at once, or nil. Its bytes either ride
+// hurry returns an upload that can be named in a request at once, or nil. Its bytes either go inline
 // in the request, or are on their way to the stores, which send the primary their receipts.
 func (s *save) hurry(session *metaclient.Session, t target) *wire.Upload {
 	if len(s.logs) != 1 || s.refused {

@@ -17,18 +17,18 @@ const drainLimit = time.Second
 
 // changes are the calls that must happen at most once, and in order.
 type changes struct {
-	last    uint64 // the highest id given out
-	floor   uint64 // the lowest id that is pending, or last+1
-	pending map[uint64]*Call
-	unsent  []*Call // those of pending that are on no stream
+	last     uint64 // the highest id given out
+	lowWater uint64 // the lowest id that is pending, or last+1
+	pending  map[uint64]*Call
+	unsent   []*Call // those of pending that are on no stream
 
 	lastSync time.Duration // of the server that was last heard from
 }
 
 func (q *changes) retire(c *Call) {
 	delete(q.pending, c.id)
-	for q.floor <= q.last && q.pending[q.floor] == nil {
-		q.floor++
+	for q.lowWater <= q.last && q.pending[q.lowWater] == nil {
+		q.lowWater++
 	}
 }
 
@@ -124,12 +124,12 @@ func (r *Router) advanceChanges(now time.Time) {
 	provisional := r.farFollower(primary) != nil
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
 	q.unsent = slices.DeleteFunc(q.unsent, func(c *Call) bool {
-		if c.id >= q.floor+wire.MaxOutcomes {
+		if c.id >= q.lowWater+wire.MaxOutcomes {
 			return false // behind one very slow change, later ones wait here rather than be refused there
 		}
 		if !c.finished {
 			req := c.attempt()
-			req.Floor, req.Provisional = q.floor, provisional
+			req.LowWater, req.Provisional = q.lowWater, provisional
 			primary.send(c, req, now)
 		}
 		return true
@@ -188,8 +188,8 @@ func (r *Router) retireRefusing(now time.Time) {
 // failChanges gives up every pending change with an id up to through.
 func (r *Router) failChanges(through uint64, cause error) {
 	q := &r.changes
-	for q.floor <= through {
-		c, err := q.pending[q.floor], cause
+	for q.lowWater <= through {
+		c, err := q.pending[q.lowWater], cause
 		if c.mayHaveHappened() {
 			err = wire.Errorf(wire.Unknown, "no answer came for a change in flight: %v", cause)
 		}
@@ -203,7 +203,7 @@ func (r *Router) failChanges(through uint64, cause error) {
 
 func (r *Router) expireChanges(now time.Time) {
 	q := &r.changes
-	for len(q.pending) > 0 && now.Sub(q.pending[q.floor].started) >= changeLimit {
-		r.failChanges(q.floor, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", changeLimit))
+	for len(q.pending) > 0 && now.Sub(q.pending[q.lowWater].started) >= changeLimit {
+		r.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", changeLimit))
 	}
 }

@@ -30,7 +30,7 @@ func (r *Router) noteProvisional(from *line, replies []*wire.Reply) {
 			if near := r.farFollower(from); near != nil && last.Compare(reply.OnceCommitted) != 0 {
 				last = reply.OnceCommitted
 				near.out.awaited = append(near.out.awaited, last)
-				near.out.ready.Ring()
+				near.out.ready.Notify()
 			}
 		}
 	}

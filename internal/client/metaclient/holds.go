@@ -93,7 +93,7 @@ type NewFile interface {
 
 // holds is the client's holds and new files. Its lock comes after the Router's, and before the cache's.
 type holds struct {
-	news wait.Bell
+	news wait.Notifier
 
 	mu       sync.Mutex
 	dirs     map[uint64]*hold
@@ -104,7 +104,7 @@ type holds struct {
 
 func newHolds() holds {
 	return holds{
-		news: wait.NewBell(), dirs: map[uint64]*hold{},
+		news: wait.NewNotifier(), dirs: map[uint64]*hold{},
 		byName: map[uint64]map[string]NewFile{}, byIno: map[uint64]NewFile{}, deferred: map[NewFile]bool{},
 	}
 }
@@ -189,9 +189,9 @@ func (r *Router) CreateAndHold(ctx context.Context, session *Session, caller *wi
 		for _, name := range reply.Names {
 			h.take(name)
 		}
-		claim = r.cache.Claim(leaseclock.Now(), reply.Dependencies, t.news.Ring)
+		claim = r.cache.Claim(leaseclock.Now(), reply.Dependencies, t.news.Notify)
 		h.claim = claim
-		t.news.Ring()
+		t.news.Notify()
 	case asking:
 		h.becomeFree()
 	}
@@ -216,7 +216,7 @@ func (r *Router) considerHold(session *Session, caller *wire.Caller, create *wir
 	case h == nil:
 		h = &hold{used: now}
 		t.dirs[dir] = h
-		t.news.Ring()
+		t.news.Notify()
 		// A hold costs others a recall, so one file in another's directory is no reason for it.
 		if !session.Numbered(dir) {
 			return h, nil, false

@@ -29,7 +29,7 @@ type grantor struct {
 func (r *Router) newCache(bytes int64) {
 	r.cache = cache.New(cache.Options{Bytes: bytes, Send: func() {
 		if g := r.grantor.Load(); g != nil {
-			g.out.ready.Ring()
+			g.out.ready.Notify()
 		}
 	}})
 	r.caches = bytes > 0
@@ -65,7 +65,7 @@ func (r *Router) setGrantor(next *grantor) {
 	// A primary that is handing over waits for this.
 	if surrender := r.cache.Reset(epoch); was != nil && surrender != nil {
 		was.out.surrender, was.out.surrendered = surrender, true
-		was.out.ready.Ring()
+		was.out.ready.Notify()
 	}
 }
 

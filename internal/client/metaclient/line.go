@@ -64,7 +64,7 @@ type outbox struct {
 	surrender   *wire.LeaseRequest // of a lease that was granted on this stream
 	surrendered bool               // ever
 	echo        atomic.Int64       // read as late as can be, so not under Router.mu
-	ready       wait.Bell
+	ready       wait.Notifier
 	cancel      context.CancelFunc
 }
 
@@ -99,7 +99,7 @@ func (l *line) send(c *Call, req *wire.Request, now time.Time) {
 		l.changes++
 	}
 	l.out.requests = append(l.out.requests, req)
-	l.out.ready.Ring()
+	l.out.ready.Notify()
 }
 
 func (l *line) release(c *Call) {
@@ -115,7 +115,7 @@ func (l *line) probe(now time.Time) {
 	if l.standing != nil && l.asked.IsZero() {
 		l.asked, l.out.ping = now, true
 		l.answered.Store(false)
-		l.out.ready.Ring()
+		l.out.ready.Notify()
 	}
 }
 
@@ -182,7 +182,7 @@ func (r *Router) work(c *Call) {
 func (l *line) declare(now time.Time) {
 	if l.standing != nil && now.Sub(l.declared) >= wire.AtWorkFor-workLasts {
 		l.declared, l.out.ping, l.out.atWork = now, true, true
-		l.out.ready.Ring()
+		l.out.ready.Notify()
 	}
 }
 
@@ -190,7 +190,7 @@ func (l *line) declare(now time.Time) {
 func (l *line) renewEcho(now time.Time) {
 	if l.changes > 0 && now.Sub(later(l.echoed, l.busySince)) >= echoEvery {
 		l.echoed, l.out.ping = now, true
-		l.out.ready.Ring()
+		l.out.ready.Notify()
 	}
 }
 
@@ -199,7 +199,7 @@ func (l *line) renewEcho(now time.Time) {
 func (r *Router) converse(ctx context.Context, l *line) (served bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	out := &outbox{ready: wait.NewBell(), cancel: cancel}
+	out := &outbox{ready: wait.NewNotifier(), cancel: cancel}
 	r.mu.Lock()
 	l.out = out
 	r.mu.Unlock()
@@ -295,7 +295,7 @@ func (r *Router) receive(l *line, out *outbox, batch *wire.Replies) {
 	}
 	if batch.LockQuestion != 0 {
 		r.question = lockQuestion{l.name, batch.LockQuestion}
-		r.questioned.Ring()
+		r.questioned.Notify()
 	}
 	was := l.role()
 	news := l.suspect || batch.Standing != nil || len(r.changes.unsent) > 0

@@ -48,7 +48,7 @@ type Term struct {
 
 // rangeLeases is those that the client has. Its lock comes after the Router's.
 type rangeLeases struct {
-	toEnd, urgent, recalled wait.Bell
+	toEnd, urgent, recalled wait.Notifier
 
 	mu     sync.Mutex
 	byFile map[leasedFile]*RangeLease
@@ -59,7 +59,7 @@ type rangeLeases struct {
 
 func newRangeLeases() rangeLeases {
 	return rangeLeases{
-		toEnd: wait.NewBell(), urgent: wait.NewBell(), recalled: wait.NewBell(),
+		toEnd: wait.NewNotifier(), urgent: wait.NewNotifier(), recalled: wait.NewNotifier(),
 		byFile: map[leasedFile]*RangeLease{}, saving: map[*RangeLease]bool{},
 	}
 }
@@ -134,8 +134,8 @@ func (l *RangeLease) finish(tell bool) {
 
 func (t *rangeLeases) end(name *wire.RangeLeaseName, urgent bool) {
 	t.ended = append(t.ended, name)
-	if t.toEnd.Ring(); urgent {
-		t.urgent.Ring()
+	if t.toEnd.Notify(); urgent {
+		t.urgent.Notify()
 	}
 }
 
@@ -153,7 +153,7 @@ func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
 			t.end(name, true)
 		case !l.recalled.Swap(true):
 			t.saving[l] = true
-			t.recalled.Ring()
+			t.recalled.Notify()
 			l.onRecall()
 		}
 	}
@@ -165,8 +165,8 @@ func (t *rangeLeases) primaryChanged() {
 	defer t.mu.Unlock()
 	if len(t.byFile) > 0 {
 		t.rebind = true
-		t.toEnd.Ring()
-		t.urgent.Ring()
+		t.toEnd.Notify()
+		t.urgent.Notify()
 	}
 }
 

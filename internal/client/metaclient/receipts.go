@@ -12,7 +12,7 @@ func (r *Router) SendReceipt(receipt *wire.Receipt) {
 	defer r.mu.Unlock()
 	if l := r.writablePrimary(); l != nil && len(l.out.receipts) < maxUnsentReceipts {
 		l.out.receipts = append(l.out.receipts, receipt)
-		l.out.ready.Ring()
+		l.out.ready.Notify()
 	}
 }
 

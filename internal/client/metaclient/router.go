@@ -13,7 +13,7 @@
 //     pass a save that waits for its receipts.
 //   - A change that has been sent keeps its place until it has an outcome, even
 //     if its caller leaves. When the Router gives one up, it gives up every
-//     earlier one too, so the floor of later changes fences its stragglers.
+//     earlier one too, so the low-water mark of later changes fences its stragglers.
 //   - A change fails with ReadOnly only if no attempt can have taken effect.
 //   - A change that is given up for want of a primary can no longer begin, though a cut
 //     should deliver it late: the primary needs a recent echo of its own clock.
@@ -101,9 +101,9 @@ type Router struct {
 	repassing     time.Duration
 	log           *slog.Logger
 	lines         []*line
-	window        *limits.Pool // the cost of the changes in flight
-	wake          wait.Bell    // tells the watcher that calls are waiting
-	runningLow    wait.Bell    // tells refill that the session needs more inode numbers
+	window        *limits.Pool  // the cost of the changes in flight
+	wake          wait.Notifier // tells the watcher that calls are waiting
+	runningLow    wait.Notifier // tells refill that the session needs more inode numbers
 	session       atomic.Pointer[Session]
 	reported      atomic.Pointer[report] // nil unless the last KeepAlive was answered
 	sites         atomic.Uint32
@@ -116,7 +116,7 @@ type Router struct {
 	dirHolds      holds
 	rangeLeases   rangeLeases
 	ctx           context.Context // of its own work; stop ends it
-	questioned    wait.Bell       // rings for a new question
+	questioned    wait.Notifier   // rings for a new question
 
 	mu          sync.Mutex
 	closed      bool
@@ -170,10 +170,10 @@ func start(o Options, lines []*line) *Router {
 		log:           cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		lines:         lines,
 		window:        limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),
-		wake:          wait.NewBell(),
-		runningLow:    wait.NewBell(),
+		wake:          wait.NewNotifier(),
+		runningLow:    wait.NewNotifier(),
 		secrets:       map[uint64]uint64{},
-		questioned:    wait.NewBell(),
+		questioned:    wait.NewNotifier(),
 		ctx:           ctx,
 		stop:          stop,
 		dirHolds:      newHolds(),
@@ -183,7 +183,7 @@ func start(o Options, lines []*line) *Router {
 		newest:        outage{limit: staleAfter, since: now},
 		// A newcomer waits just long enough for a failover that began this moment.
 		writable: outage{limit: readOnlyAfter, hindsight: hindsight, announced: true, since: now.Add(-hindsight)},
-		changes:  changes{pending: map[uint64]*Call{}, floor: 1},
+		changes:  changes{pending: map[uint64]*Call{}, lowWater: 1},
 	}
 	r.newCache(o.CacheBytes)
 	r.sites.Store(uint32(wire.BothSites))
@@ -321,7 +321,7 @@ func (r *Router) CheckBuild(ctx context.Context) error {
 // Sites returns the sites that a save must reach, as a primary last said.
 func (r *Router) Sites() wire.Sites { return wire.Sites(r.sites.Load()) }
 
-// InlineLimit returns how many bytes may ride in a save, as a primary last said.
+// InlineLimit returns how many bytes may go inline in a save, as a primary last said.
 func (r *Router) InlineLimit() int64 { return int64(r.inlineLimit.Load()) }
 
 // Writable returns the error with which a change would fail at once, if any.

@@ -26,7 +26,7 @@ type grid struct {
 	downError error
 	sessions  uint64
 	expired   uint64 // sessions up to this one have ended
-	floor     uint64
+	lowWater  uint64
 	outcomes  map[uint64]bool
 	applied   []string
 	holds     []*wire.Hold
@@ -252,10 +252,10 @@ func (g *grid) apply(req *wire.Request, reply *wire.Reply) error {
 		refusal := g.refusals[0]
 		g.refusals = g.refusals[1:]
 		return refusal
-	case req.Id < g.floor:
+	case req.Id < g.lowWater:
 		return wire.Invalid
 	case !g.outcomes[req.Id]:
-		g.outcomes[req.Id], g.floor = true, max(g.floor, req.Floor)
+		g.outcomes[req.Id], g.lowWater = true, max(g.lowWater, req.LowWater)
 		g.applied = append(g.applied, string(req.GetRemove().GetName()))
 	}
 	return nil

@@ -36,7 +36,7 @@ type Session struct {
 	grant     atomic.Pointer[wire.Grant]
 	ended     atomic.Bool
 	lockEpoch atomic.Uint64 // the highest that a primary has told
-	low       wait.Bell     // asks for another range
+	low       wait.Notifier // asks for another range
 
 	mu      sync.Mutex
 	ranges  []uint64 // of inode numbers, in order
@@ -59,7 +59,7 @@ func (s *Session) NewIno() uint64 {
 	case s.used >= lastIno:
 		s.ended.Store(true)
 	case s.used >= refillAt && last:
-		s.low.Ring()
+		s.low.Notify()
 	}
 	return wire.FirstIno(s.ranges[s.current]) + s.used%wire.RangeSize
 }

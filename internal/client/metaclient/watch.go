@@ -184,7 +184,7 @@ func (r *Router) pause(now time.Time) time.Duration {
 func (r *Router) rouse() {
 	if r.dozing {
 		r.dozing = false
-		r.wake.Ring()
+		r.wake.Notify()
 	}
 }
 

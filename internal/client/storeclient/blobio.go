@@ -88,7 +88,7 @@ type Client struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
-	roused wait.Bell // ends a doze
+	roused wait.Notifier // ends a doze
 
 	mu       sync.Mutex
 	peers    map[peerKey]*peer
@@ -130,7 +130,7 @@ func New(o Options) *Client {
 		reports:   newReports(),
 		growing:   limits.NewPool(0, limits.ForAll(limits.Limit{Person: maxGrowing})),
 		whole:     limits.NewPool(0, limits.ForAll(limits.Limit{Person: maxWhole})),
-		roused:    wait.NewBell(),
+		roused:    wait.NewNotifier(),
 		peers:     map[peerKey]*peer{},
 	}
 	c.window.Store(rand.Int64N(anyWindow))

@@ -19,7 +19,7 @@ const (
 // send goes out together in the next, so batching adds no wait to an idle lane.
 type lane struct {
 	lifetime
-	wake wait.Bell
+	wake wait.Notifier
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -45,7 +45,7 @@ func (c *Client) call(ctx context.Context, store *wire.StoreInfo, req *wire.Stor
 	req.Id = l.lastID
 	l.queue, l.waiting[req.Id] = append(l.queue, req), answer
 	l.mu.Unlock()
-	l.wake.Ring()
+	l.wake.Notify()
 
 	select {
 	case reply := <-answer:
@@ -69,7 +69,7 @@ func (p *peer) lane(bulk bool) (*lane, error) {
 		slot, store = &p.lanes[1], p.bulk
 	}
 	if *slot == nil || (*slot).Err() != nil {
-		l := &lane{lifetime: newLifetime(p.alive), wake: wait.NewBell(), waiting: map[uint64]chan *wire.StoreReply{}}
+		l := &lane{lifetime: newLifetime(p.alive), wake: wait.NewNotifier(), waiting: map[uint64]chan *wire.StoreReply{}}
 		p.client.tasks.Go(func() { l.run(p, store) })
 		*slot = l
 	}

@@ -87,7 +87,7 @@ func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
 	}
 	if p.load.Add(1); c.dozing {
 		c.dozing = false
-		c.roused.Ring()
+		c.roused.Notify()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -325,7 +325,7 @@ func (p *peer) failLocked(cause error) {
 	if !p.failing {
 		p.client.opts.Log.Debug("a store is out of reach", "store", p.name, "error", cause)
 		p.client.storeList.want()
-		p.client.roused.Ring()
+		p.client.roused.Notify()
 	}
 	p.failing = true
 }

@@ -19,7 +19,7 @@ const (
 	maxListingAge      = 15 * time.Second
 	listingAgePerStore = 60 * time.Millisecond
 
-	// stillListed is how long after a site has left the roster its stores may yet be
+	// stillListed is how long after a site has left the membership its stores may yet be
 	// listed as up.
 	stillListed = 5 * time.Second
 
@@ -47,7 +47,7 @@ func (l *listing) partners(of *wire.StoreInfo, site int) int {
 type storeList struct {
 	list    func(context.Context) ([]*wire.StoreInfo, error)
 	current atomic.Pointer[listing]
-	wanted  wait.Bell
+	wanted  wait.Notifier
 
 	mu   sync.Mutex
 	next *refresh // the one that has not begun yet
@@ -59,7 +59,7 @@ type refresh struct {
 }
 
 func newStoreList(list func(context.Context) ([]*wire.StoreInfo, error)) *storeList {
-	return &storeList{list: list, wanted: wait.NewBell(), next: &refresh{done: make(chan struct{})}}
+	return &storeList{list: list, wanted: wait.NewNotifier(), next: &refresh{done: make(chan struct{})}}
 }
 
 func (sl *storeList) run(ctx context.Context) {
@@ -113,7 +113,7 @@ func (sl *storeList) fetch(ctx context.Context) error {
 
 // want asks for a refresh, without waiting for it.
 func (sl *storeList) want() {
-	sl.wanted.Ring()
+	sl.wanted.Notify()
 }
 
 // listing returns the cached listing, unless there is none or it lacks all of the
@@ -150,7 +150,7 @@ func (c *Client) listing(ctx context.Context, stores ...uint32) (*listing, error
 	return nil, r.err
 }
 
-// doubted returns a site that has left the roster too lately for a listing to show
+// doubted returns a site that has left the membership too lately for a listing to show
 // what became of its stores. To find out from each would take a time-out apiece.
 func (c *Client) doubted(l *listing) wire.Sites {
 	if c.opts.Sites == nil {

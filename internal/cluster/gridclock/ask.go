@@ -40,7 +40,7 @@ var (
 type Asker struct {
 	Table
 	dialer *transport.Dialer
-	wanted wait.Bell
+	wanted wait.Notifier
 	alone  atomic.Pointer[time.Time] // when the last round ended, if nobody answered it
 
 	mu   sync.Mutex
@@ -58,7 +58,7 @@ func newRound() *round { return &round{clocks: map[uint64]chan struct{}{}, done:
 
 // NewAsker returns an asker, by which the dialer's credential then judges passes.
 func NewAsker(dialer *transport.Dialer) *Asker {
-	a := &Asker{dialer: dialer, wanted: wait.NewBell(), next: newRound()}
+	a := &Asker{dialer: dialer, wanted: wait.NewNotifier(), next: newRound()}
 	dialer.Cred.SetClocks(a)
 	return a
 }
@@ -106,7 +106,7 @@ func (a *Asker) want(clock uint64) (*round, chan struct{}) {
 	if r.clocks[clock] == nil && len(r.clocks) < maxClocks {
 		r.clocks[clock] = make(chan struct{})
 	}
-	a.wanted.Ring()
+	a.wanted.Notify()
 	return r, r.clocks[clock]
 }
 

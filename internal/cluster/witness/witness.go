@@ -1,7 +1,7 @@
-// Package witness runs the third site's voter. It keeps the roster and backs the
+// Package witness runs the third site's voter. It keeps the membership and backs the
 // write lease, and holds no part of the file system.
 //
-// It decides nothing itself: the rules are package roster's. One mutex guards the
+// It decides nothing itself: the rules are package membership's. One mutex guards the
 // voter.
 package witness
 
@@ -17,25 +17,25 @@ import (
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/base/invariant"
 	"github.com/twinfs/twinfs/internal/base/monitor"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
-	"github.com/twinfs/twinfs/internal/cluster/roster/seat"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// space is room for the roster's file, many times over.
+// space is room for the membership's file, many times over.
 var space = diskhealth.Space{Reserve: 1 << 20, Ballast: 256 << 10}
 
 // Run serves until ctx ends. While its disk does not work, the witness stands aside.
 func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *slog.Logger) error {
-	return seat.Supervise(ctx, seat.Options{Grid: grid, Name: name, Role: config.RoleWitness, FS: fs, Space: space, Log: log}, serve)
+	return voter.Supervise(ctx, voter.Options{Grid: grid, Name: name, Role: config.RoleWitness, FS: fs, Space: space, Log: log}, serve)
 }
 
-func serve(ctx context.Context, holder *seat.Holder) error {
-	saved, err := holder.LoadRoster()
+func serve(ctx context.Context, holder *voter.Process) error {
+	saved, err := holder.LoadMembership()
 	if err != nil {
 		return err
 	}
-	voter, err := roster.New(roster.Config{Seat: holder.Seat, Boot: holder.Boot, Saved: saved, Log: holder.Log}, holder, holder.Now())
+	voter, err := membership.New(membership.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Log: holder.Log}, holder, holder.Now())
 	if err != nil {
 		return err
 	}
@@ -49,11 +49,11 @@ func serve(ctx context.Context, holder *seat.Holder) error {
 }
 
 type witness struct {
-	holder *seat.Holder
+	holder *voter.Process
 	stop   context.CancelFunc
 
 	mu    sync.Mutex
-	voter *roster.Voter
+	voter *membership.Voter
 	bug   error // the voter was left half way through a step, and takes no more
 }
 
@@ -86,13 +86,13 @@ func (w *witness) Ready() error {
 func (w *witness) Figures(sheet monitor.Sheet) {
 	w.mu.Lock()
 	committed := w.voter.Committed()
-	var heard [roster.Witness]bool
-	for seat := range roster.Witness {
-		heard[seat] = w.voter.Heard(w.holder.Now(), seat)
+	var heard [membership.Witness]bool
+	for member := range membership.Witness {
+		heard[member] = w.voter.Heard(w.holder.Now(), member)
 	}
 	w.mu.Unlock()
-	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(committed.GetEpoch()))
-	for seat, yes := range heard {
-		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", yes, "voter", w.holder.Names()[seat])
+	sheet.Gauge("twinfs_epoch", "The membership's epoch.", float64(committed.GetEpoch()))
+	for member, yes := range heard {
+		sheet.Flag("twinfs_voter_heard", "1 if this server hears the voter.", yes, "voter", w.holder.Names()[member])
 	}
 }

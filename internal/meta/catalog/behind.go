@@ -12,12 +12,12 @@ func Behind(r kv.Reader, site int) (bool, error) {
 	return k.behind(site), k.close()
 }
 
-func (k *books) behind(site int) bool { return k.totals().behind.Has(site) }
+func (k *txnContext) behind(site int) bool { return k.totals().behind.Has(site) }
 
 // keepsReplaced reports whether a store must keep every copy that a layout once had. Which
 // file replaces which cannot be told from inodes: a new one may have taken the old one's
 // name. A store that is short of space keeps none, or its site might never catch up.
-func (k *books) keepsReplaced(s *Store) bool {
+func (k *txnContext) keepsReplaced(s *Store) bool {
 	return k.behind(s.Site) && !s.Full && s.Free >= min(s.Capacity/10, 4*wire.MaxBlob)
 }
 

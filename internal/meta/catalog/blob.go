@@ -75,7 +75,7 @@ type Need uint8
 const (
 	Nothing    Need = iota
 	Endangered      // at one site at most, and with fewer than two good copies
-	Unsettled       // still inline
+	Undestaged      // still inline
 	OneSite         // two good copies, but nothing sound at the other site
 	Untidy          // at both sites, with a copy to replace or to spare
 	Lost            // no copy at all: only a store that comes back can help
@@ -96,7 +96,7 @@ func (b *Blob) Need() Need {
 	both := b.sites() == wire.BothSites
 	switch {
 	case b.Inline != 0:
-		return Unsettled
+		return Undestaged
 	case len(b.Copies) == 0:
 		return Lost
 	case !both && good < 2:
@@ -164,7 +164,7 @@ func (b *Blob) append(v []byte) []byte {
 	}
 	v = appendUints(v, b.place, uint64(len(b.Copies)))
 	for _, c := range b.Copies {
-		v = appendUints(v, uint64(c.Store), c.Serial>>wire.LifeShift, c.Serial&(1<<wire.LifeShift-1),
+		v = appendUints(v, uint64(c.Store), c.Serial>>wire.IncarnationShift, c.Serial&(1<<wire.IncarnationShift-1),
 			packBits(c.Site == 1, c.Damaged, c.Leaving, c.Unproven))
 	}
 	return v
@@ -184,7 +184,7 @@ func (d *decoder) blob(ino uint64) *Blob {
 	for i := range b.Copies {
 		c := &b.Copies[i]
 		c.Store = uint32(d.upTo(math.MaxUint32))
-		c.Serial = d.Uint()<<wire.LifeShift | d.upTo(1<<wire.LifeShift-1)
+		c.Serial = d.Uint()<<wire.IncarnationShift | d.upTo(1<<wire.IncarnationShift-1)
 		var second bool
 		if d.bits(&second, &c.Damaged, &c.Leaving, &c.Unproven); second {
 			c.Site = 1

@@ -50,7 +50,7 @@ const (
 	MaxFileSize    = math.MaxInt64
 	MaxInline      = 128 << 10 // bytes in one inline blob
 	MaxInlineTotal = 1 << 20   // inline bytes in one save
-	MaxUnsettled   = 256 << 20 // inline bytes in the whole catalog
+	MaxInlineBytes = 256 << 20 // inline bytes in the whole catalog
 	MaxEdits       = 1 << 16   // in one save
 	MaxUploads     = 4096      // in one save
 
@@ -100,10 +100,10 @@ func DecodeContents(b []byte) (c Contents, rest []byte, err error) {
 	return c, d.Rest(), nil
 }
 
-// books is one call's hold on the catalog. It caches what the call has decoded,
+// txnContext is one call's hold on the catalog. It caches what the call has decoded,
 // and remembers the first value that was unreadable, so that the rules need no
 // error check at every step.
-type books struct {
+type txnContext struct {
 	r         kv.Reader
 	tx        kv.Txn // nil if the call only reads
 	stores    map[uint32]*Store
@@ -113,11 +113,11 @@ type books struct {
 	err       error
 }
 
-func reading(r kv.Reader) *books { return &books{r: r} }
-func writing(tx kv.Txn) *books   { return &books{r: tx, tx: tx} }
+func reading(r kv.Reader) *txnContext { return &txnContext{r: r} }
+func writing(tx kv.Txn) *txnContext   { return &txnContext{r: tx, tx: tx} }
 
 // close writes the totals if they were used, and returns the call's outcome.
-func (k *books) close() error {
+func (k *txnContext) close() error {
 	if k.sums != nil && k.tx != nil && k.err == nil {
 		k.sums.noteCatchUp()
 		k.tx.Put(totalsKey, k.sums.encode())
@@ -126,14 +126,14 @@ func (k *books) close() error {
 }
 
 // broken notes that a key is unreadable, missing or at odds with another.
-func (k *books) broken(key []byte) {
+func (k *txnContext) broken(key []byte) {
 	if k.err == nil {
 		k.err = wire.Errorf(wire.Damaged, "the catalog's key %c/%x is unreadable or inconsistent", key[0], key[1:])
 	}
 }
 
 // decode runs read over a stored value, and reports whether it was well formed.
-func (k *books) decode(key, value []byte, read func(*decoder)) bool {
+func (k *txnContext) decode(key, value []byte, read func(*decoder)) bool {
 	d := decoder{codec.Fields(value)}
 	if d.Uint() == format {
 		if read(&d); !d.Failed() && !d.More() {
@@ -145,13 +145,13 @@ func (k *books) decode(key, value []byte, read func(*decoder)) bool {
 }
 
 // load is decode for a key that may be absent.
-func (k *books) load(key []byte, read func(*decoder)) bool {
+func (k *txnContext) load(key []byte, read func(*decoder)) bool {
 	value, ok := k.r.Get(key)
 	return ok && k.decode(key, value, read)
 }
 
 // scan visits the keys from lo on that share its first prefix bytes.
-func (k *books) scan(lo []byte, prefix int, visit func(key, value []byte) bool) {
+func (k *txnContext) scan(lo []byte, prefix int, visit func(key, value []byte) bool) {
 	k.r.Scan(lo, kv.PrefixEnd(lo[:prefix]), func(key, value []byte) bool {
 		return visit(key, value) && k.err == nil
 	})

@@ -11,7 +11,7 @@ import (
 // Check recomputes every index, queue and counter, and reports what is wrong. It
 // reads the whole catalog, in memory that follows the size of one file.
 func Check(r kv.Reader) error {
-	c := &checker{books: reading(r), pending: make(map[BlobName]uint64), expect: make(map[byte]uint64)}
+	c := &checker{txnContext: reading(r), pending: make(map[BlobName]uint64), expect: make(map[byte]uint64)}
 	c.scanQueue(releases, everything, func(key, value []byte) bool {
 		c.expect['Q']++
 		return c.decode(key, value, func(d *decoder) {
@@ -48,7 +48,7 @@ func Check(r kv.Reader) error {
 const maxFaults = 20
 
 type checker struct {
-	*books
+	*txnContext
 	pending map[BlobName]uint64 // bytes in deferred releases
 	expect  map[byte]uint64     // keys, by kind
 	want    totals
@@ -115,8 +115,8 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 		f.inlineBytes(b)
 	}
 	s := b.condition()
-	c.want.bytes += b.Size * s.short.owing
-	c.want.inline += b.Size * s.short.unsettled
+	c.want.bytes += b.Size * s.short.underReplicated
+	c.want.inline += b.Size * s.short.undestaged
 	c.want.untidy += packBits(s.need == Untidy)
 	if s.need != Nothing {
 		c.requireKey(queueKey(s.need, b.place), b.BlobName.append(newValue(16)))

@@ -17,7 +17,7 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err er
 	receipts = slices.SortedStableFunc(slices.Values(receipts), func(a, b *wire.Receipt) int { return cmp.Compare(a.Ino, b.Ino) })
 	for len(receipts) > 0 {
 		f, _ := k.open(receipts[0].Ino)
-		owed, changed := f.short.owing > 0, false
+		owed, changed := f.short.underReplicated > 0, false
 		for ; len(receipts) > 0 && receipts[0].Ino == f.ino; receipts = receipts[1:] {
 			r := receipts[0]
 			if b := f.blob(IDOf(r.Blob)); b != nil && b.matches(r) {
@@ -29,7 +29,7 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err er
 		}
 		if changed {
 			f.flush()
-			mended += int(packBits(owed && f.short.owing == 0))
+			mended += int(packBits(owed && f.short.underReplicated == 0))
 		}
 	}
 	return mended, k.close()
@@ -110,7 +110,7 @@ func Tidy(tx kv.Txn, env Env, names []BlobName) error {
 		if b == nil {
 			continue
 		}
-		if _, drop := f.needless(env, b); len(drop) > 0 || f.settled(env, b) {
+		if _, drop := f.needless(env, b); len(drop) > 0 || f.destaged(env, b) {
 			f.change(b, func() { f.tidy(env, b) })
 			f.flush()
 		}
@@ -119,7 +119,7 @@ func Tidy(tx kv.Txn, env Env, names []BlobName) error {
 }
 
 func (f *file) tidy(env Env, b *Blob) {
-	if f.settled(env, b) {
+	if f.destaged(env, b) {
 		b.Inline = 0
 		f.tx.Delete(inlineKey(f.ino, b.ID))
 	}
@@ -133,17 +133,17 @@ func (f *file) tidy(env Env, b *Blob) {
 	}
 }
 
-// settled reports whether an inline blob is on enough stores to do without its
+// destaged reports whether an inline blob is on enough stores to do without its
 // bytes. One that was saved at both sites stays inline while either is away:
 // the site that returns would otherwise lose it by catching up.
-func (f *file) settled(env Env, b *Blob) bool {
+func (f *file) destaged(env Env, b *Blob) bool {
 	return b.Inline != 0 && b.covers(b.Inline|env.Sites, f.available)
 }
 
 // trusted reports whether a copy is available, sound, and will stay.
-func (k *books) trusted(c Copy) bool { return c.Good() && k.available(c) }
+func (k *txnContext) trusted(c Copy) bool { return c.Good() && k.available(c) }
 
-func (k *books) trustedAt(b *Blob, site int) (n int) {
+func (k *txnContext) trustedAt(b *Blob, site int) (n int) {
 	for _, c := range b.Copies {
 		n += int(packBits(c.Site == site && k.trusted(c)))
 	}
@@ -152,7 +152,7 @@ func (k *books) trustedAt(b *Blob, site int) (n int) {
 
 // wants reports whether a blob has use for another copy at a site, even a doubtful
 // one: the site needs one that can be trusted, and two if it is the only site.
-func (k *books) wants(b *Blob, site int) bool {
+func (k *txnContext) wants(b *Blob, site int) bool {
 	have := k.trustedAt(b, site)
 	return have == 0 || have == 1 && k.asKnown(b).sites() != wire.BothSites
 }
@@ -200,7 +200,7 @@ func MarkDamaged(tx kv.Txn, name BlobName, c *wire.Copy) error {
 	return k.close()
 }
 
-func (k *books) markDamaged(name BlobName, store uint32, serial uint64) {
+func (k *txnContext) markDamaged(name BlobName, store uint32, serial uint64) {
 	if d, ok := k.orphan(name, store, serial); ok {
 		d.damaged = true
 		k.tx.Put(deadKey(store, d.Place), d.encode())

@@ -13,7 +13,7 @@ func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
 	w := newWorld(t)
 	old := w.write("old", north1, south1)
 	w.restart(south1, w.serial[south1])
-	if w.survey(south1); w.debts().Files != 0 {
+	if w.survey(south1); w.backlog().Files != 0 {
 		t.Error("a plain restart lost a copy")
 	}
 	w.write("new", north1, south1)
@@ -30,15 +30,15 @@ func TestARestartLosesNothingAndAnOldDiskOnlyWhatCameLater(t *testing.T) {
 	if layout = w.layout(ino, 0); len(layout.Blobs[0].Copies) != 2 || len(layout.Blobs[1].Copies) != 1 {
 		t.Errorf("only the lost copy should be left out: %v", layout)
 	}
-	if debts := w.debts(); debts.Files != 1 || debts.Bytes != 3 || len(w.queued(Endangered)) != 1 {
-		t.Errorf("debts: %v", debts)
+	if backlog := w.backlog(); backlog.Files != 1 || backlog.Bytes != 3 || len(w.queued(Endangered)) != 1 {
+		t.Errorf("backlog: %v", backlog)
 	}
 }
 
 func TestRegisteringAgainWithTheSameBootKeepsTheIncarnation(t *testing.T) {
 	w := newWorld(t)
 	register := func(tx kv.Txn, _ uint32) (*Store, error) {
-		return Register(tx, "new", 0, &wire.RegisterStore{Boot: 5, LastSerial: 9<<wire.LifeShift | 3})
+		return Register(tx, "new", 0, &wire.RegisterStore{Boot: 5, LastSerial: 9<<wire.IncarnationShift | 3})
 	}
 	if first, second := w.alter(register, 0), w.alter(register, 0); first.Incarnation != 10 || second.Incarnation != 10 || first.ID != second.ID {
 		t.Errorf("%+v, then %+v", first, second)
@@ -93,17 +93,17 @@ func TestAnOldCopyStaysUntilItsReplacementIsAtItsSite(t *testing.T) {
 	}
 }
 
-func TestKeepStraysStopsDeletionAtOneSite(t *testing.T) {
+func TestKeepOrphansStopsDeletionAtOneSite(t *testing.T) {
 	w := newWorld(t)
 	w.upload(ino, []byte("diverged"), north1, south1)
-	w.update(func(tx kv.Txn) error { KeepStrays(tx, 1); return nil })
+	w.update(func(tx kv.Txn) error { KeepOrphans(tx, 1); return nil })
 	w.hear(south1)
 	w.sweep(north1)
 	w.sweep(south1)
 	if north, south := w.deleteDead(north1), w.deleteDead(south1); north != 1 || south != 0 {
 		t.Errorf("deleted %d and %d", north, south)
 	}
-	w.update(func(tx kv.Txn) error { ReleaseStrays(tx, 1); return nil })
+	w.update(func(tx kv.Txn) error { ReleaseOrphans(tx, 1); return nil })
 	if w.sweep(south1); w.deleteDead(south1) != 1 {
 		t.Error("the stray outlasted the release")
 	}
@@ -117,14 +117,14 @@ func TestAStoreThatWasGivenUpBringsBackTheLastCopy(t *testing.T) {
 	w.restart(north1, 0)
 	w.survey(south1)
 	w.survey(north1)
-	if debts := w.debts(); debts.UnreachableFiles != 1 || w.layout(ino, 0).Sites != 0 {
-		t.Errorf("debts: %v", debts)
+	if backlog := w.backlog(); backlog.UnreachableFiles != 1 || w.layout(ino, 0).Sites != 0 {
+		t.Errorf("backlog: %v", backlog)
 	}
 	w.hear(south1)
 	w.sweep(south1)
 	w.prove()
-	if w.deleteDead(south1) != 0 || string(w.read(ino)) != "data" || w.debts().UnreachableFiles != 0 {
-		t.Errorf("debts: %v", w.debts())
+	if w.deleteDead(south1) != 0 || string(w.read(ino)) != "data" || w.backlog().UnreachableFiles != 0 {
+		t.Errorf("backlog: %v", w.backlog())
 	}
 }
 
@@ -141,7 +141,7 @@ func TestALateRegistrationCannotHaveTheLastCopyDeleted(t *testing.T) {
 	w.survey(north1)
 	w.sweep(south1)
 	if w.deleteDead(south1) != 0 || string(w.read(ino)) != "data" {
-		t.Errorf("debts: %v", w.debts())
+		t.Errorf("backlog: %v", w.backlog())
 	}
 }
 
@@ -152,13 +152,13 @@ func TestADamagedCopyStaysUntilItIsReplaced(t *testing.T) {
 		w.update(func(tx kv.Txn) error { return MarkDamaged(tx, nameOf(u), r.Copy) })
 	}
 	w.update(func(tx kv.Txn) error { return Tidy(tx, w.env, []BlobName{nameOf(u)}) })
-	if debts := w.debts(); debts.DeadCopies != 0 || len(w.layout(ino, 0).Blobs[0].Copies) != 2 {
-		t.Errorf("debts: %v", debts)
+	if backlog := w.backlog(); backlog.DeadCopies != 0 || len(w.layout(ino, 0).Blobs[0].Copies) != 2 {
+		t.Errorf("backlog: %v", backlog)
 	}
 	w.addCopy(north1, nameOf(u), []byte("data"))
 	w.addCopy(south2, nameOf(u), []byte("data"))
-	if debts := w.debts(); debts.DeadCopies != 2 || debts.Files+debts.UntidyBlobs != 0 {
-		t.Errorf("debts: %v", debts)
+	if backlog := w.backlog(); backlog.DeadCopies != 2 || backlog.Files+backlog.UntidyBlobs != 0 {
+		t.Errorf("backlog: %v", backlog)
 	}
 }
 
@@ -174,12 +174,12 @@ func TestWhatWasSavedAtBothSitesIsNotMovedToOne(t *testing.T) {
 	w.wantError(w.commitMerge(merge, receipts), wire.NeedsCopy)
 	w.addCopy(north1, nameOf(inline), inline.Inline)
 	w.addCopy(north2, nameOf(inline), inline.Inline)
-	if len(w.queued(Unsettled)) != 1 {
+	if len(w.queued(Undestaged)) != 1 {
 		t.Error("the inline bytes were given up")
 	}
 	w.env.Sites = wire.BothSites
-	if w.addCopy(south1, nameOf(inline), inline.Inline); w.debts().Files != 0 {
-		t.Errorf("debts: %v", w.debts())
+	if w.addCopy(south1, nameOf(inline), inline.Inline); w.backlog().Files != 0 {
+		t.Errorf("backlog: %v", w.backlog())
 	}
 }
 
@@ -221,8 +221,8 @@ func TestAMostlyDeadBlobIsRewrittenWithItsHoles(t *testing.T) {
 	w.must(w.append(w.upload(ino, bytes.Repeat([]byte{1}, 1<<20), north1, south1)))
 	w.must(w.save(ino, nil, &wire.Edit{Kind: wire.Edit_ZERO, Offset: 10, Length: 1<<20 - 20}))
 	want := w.read(ino)
-	if rewritten := w.compactFully(); rewritten != 20 || w.debts().DeadCopies != 2 || !bytes.Equal(w.read(ino), want) {
-		t.Errorf("rewrote %d bytes; debts %v", rewritten, w.debts())
+	if rewritten := w.compactFully(); rewritten != 20 || w.backlog().DeadCopies != 2 || !bytes.Equal(w.read(ino), want) {
+		t.Errorf("rewrote %d bytes; missing copies %v", rewritten, w.backlog())
 	}
 }
 

@@ -48,7 +48,7 @@ func (d *decoder) dead(place uint64) Dead {
 // enough: a client can upload different bytes under one name.
 func (d *Dead) isOf(b *Blob) bool { return b != nil && b.Size == d.Size && b.Checksum == d.Checksum }
 
-func (k *books) bury(store uint32, d Dead) {
+func (k *txnContext) bury(store uint32, d Dead) {
 	d.Place = k.nextPlace()
 	k.tx.Put(indexKey(store, d.Serial), Entry{BlobName: d.BlobName, Place: d.Place}.encode())
 	k.tx.Put(deadKey(store, d.Place), d.encode())
@@ -64,18 +64,18 @@ func (f *file) buryCopy(b *Blob, c Copy) {
 	f.bury(c.Store, Dead{BlobName: b.BlobName, Serial: c.Serial, Size: b.Size, Checksum: b.Checksum, Born: b.born, Version: f.version})
 }
 
-func (k *books) dequeue(store uint32, place uint64) {
+func (k *txnContext) dequeue(store uint32, place uint64) {
 	k.tx.Delete(deadKey(store, place))
 	k.totals().dead--
 }
 
-func (k *books) dead(store uint32, place uint64) (dead Dead, ok bool) {
+func (k *txnContext) dead(store uint32, place uint64) (dead Dead, ok bool) {
 	ok = k.load(deadKey(store, place), func(d *decoder) { dead = d.dead(place) })
 	return dead, ok
 }
 
 // orphan returns a copy of the named blob, if an inventory found it and no record has it.
-func (k *books) orphan(name BlobName, store uint32, serial uint64) (Dead, bool) {
+func (k *txnContext) orphan(name BlobName, store uint32, serial uint64) (Dead, bool) {
 	e, known := k.entry(store, serial)
 	if !known || !e.Dead() {
 		return Dead{}, false
@@ -84,7 +84,7 @@ func (k *books) orphan(name BlobName, store uint32, serial uint64) (Dead, bool) 
 	return d, ok && d.Orphan && d.BlobName == name
 }
 
-func (k *books) eachDead(store uint32, span Span, visit func(Dead) bool) {
+func (k *txnContext) eachDead(store uint32, span Span, visit func(Dead) bool) {
 	k.scanSpan(span, func(place uint64) []byte { return deadKey(store, place) }, func(key, value []byte) bool {
 		var dead Dead
 		return k.decode(key, value, func(d *decoder) { dead = d.dead(lastNumber(key)) }) && visit(dead)
@@ -113,7 +113,7 @@ type Candidate struct {
 
 // judge is the one test for deletion. A copy may go only if nothing refers to its
 // blob, or enough other copies have just answered.
-func (k *books) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
+func (k *txnContext) judge(sites wire.Sites, s *Store, c *Candidate) Verdict {
 	f, b := k.openBlob(c.BlobName)
 	alive := c.isOf(b)
 	answered := func(other Copy) bool { return k.trusted(other) && slices.Contains(c.Others, other) }

@@ -126,7 +126,7 @@ func (d *decoder) page(ino uint64) *page {
 }
 
 // readPage returns an empty page in the place of one that is damaged.
-func (k *books) readPage(ino, id uint64) *page {
+func (k *txnContext) readPage(ino, id uint64) *page {
 	p, key := new(page), pageKey(ino, id)
 	value, _ := k.r.Get(key)
 	k.pageBytes += len(value)

@@ -56,7 +56,7 @@ func TestACutOfAnySizeReadsAFewPagesWhetherOrNotItIsRefused(t *testing.T) {
 				w.must(w.keys.Apply(tx.Changes()))
 			}
 			w.must(CheckContents(w.keys, ino, contents))
-			if dead := w.debts().DeadCopies; name == "emptied" && dead != 2*saves {
+			if dead := w.backlog().DeadCopies; name == "emptied" && dead != 2*saves {
 				t.Errorf("%d copies died", dead)
 			}
 		})
@@ -128,7 +128,7 @@ func TestATallTreeOfExtentsMatchesAByteSlice(t *testing.T) {
 		tallest = max(tallest, f.root.level)
 	}
 	w.drop(ino)
-	if w.release(); w.debts().DeadCopies != 2*60 || tallest < 2 {
-		t.Errorf("the tree reached level %d; debts: %v", tallest, w.debts())
+	if w.release(); w.backlog().DeadCopies != 2*60 || tallest < 2 {
+		t.Errorf("the tree reached level %d; backlog: %v", tallest, w.backlog())
 	}
 }

@@ -25,7 +25,7 @@ func (h *head) encode(ino uint64) []byte {
 		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil))
 	if !plain {
 		v = h.short.append(appendUints(v, h.churn, h.review))
-		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.ticket), string(h.holders))
+		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.signature), string(h.holders))
 	}
 	if h.first != nil {
 		v = h.first.append(v)
@@ -53,7 +53,7 @@ func (d *decoder) head(ino uint64) (h head) {
 
 // file is one inode's part of the catalog, open for one call.
 type file struct {
-	*books
+	*txnContext
 	head
 	ino     uint64
 	counted tally // what the totals have for it
@@ -73,21 +73,21 @@ type use struct {
 	bytes int64
 }
 
-func (k *books) newFile(ino uint64) *file {
-	return &file{books: k, ino: ino, head: head{root: new(page)}}
+func (k *txnContext) newFile(ino uint64) *file {
+	return &file{txnContext: k, ino: ino, head: head{root: new(page)}}
 }
 
 // open returns a file, and whether the catalog has it.
-func (k *books) open(ino uint64) (*file, bool) {
+func (k *txnContext) open(ino uint64) (*file, bool) {
 	var h head
 	if !k.load(headKey(ino), func(d *decoder) { h = d.head(ino) }) {
 		return k.newFile(ino), false
 	}
-	return &file{books: k, ino: ino, head: h, counted: h.short.asOne()}, true
+	return &file{txnContext: k, ino: ino, head: h, counted: h.short.asOne()}, true
 }
 
 // openContents is open for a caller that has the inode.
-func (k *books) openContents(ino uint64, c Contents) *file {
+func (k *txnContext) openContents(ino uint64, c Contents) *file {
 	if c.Generation == 0 {
 		return k.newFile(ino)
 	}
@@ -99,7 +99,7 @@ func (k *books) openContents(ino uint64, c Contents) *file {
 }
 
 // openBlob returns a blob and its file. The blob is nil if it is dead.
-func (k *books) openBlob(name BlobName) (*file, *Blob) {
+func (k *txnContext) openBlob(name BlobName) (*file, *Blob) {
 	f, _ := k.open(name.Ino)
 	return f, f.blob(name.ID)
 }

@@ -23,19 +23,19 @@ func (d *decoder) entry(serial uint64) Entry {
 	return Entry{BlobName: d.blobName(), Serial: serial, Place: d.Uint()}
 }
 
-func (k *books) entry(store uint32, serial uint64) (e Entry, ok bool) {
+func (k *txnContext) entry(store uint32, serial uint64) (e Entry, ok bool) {
 	ok = k.load(indexKey(store, serial), func(d *decoder) { e = d.entry(serial) })
 	return e, ok
 }
 
-func (k *books) eachEntry(store uint32, serials Span, visit func(Entry) bool) {
+func (k *txnContext) eachEntry(store uint32, serials Span, visit func(Entry) bool) {
 	k.scanSpan(serials, func(serial uint64) []byte { return indexKey(store, serial) }, func(key, value []byte) bool {
 		var e Entry
 		return k.decode(key, value, func(d *decoder) { e = d.entry(lastNumber(key)) }) && visit(e)
 	})
 }
 
-func (k *books) hasEntries(store uint32, serials Span) (found bool) {
+func (k *txnContext) hasEntries(store uint32, serials Span) (found bool) {
 	k.eachEntry(store, serials, func(Entry) bool {
 		found = true
 		return false
@@ -54,9 +54,9 @@ func EachEntry(r kv.Reader, store uint32, after uint64, visit func(Entry) bool) 
 // believed: its store is up, and either the incarnation that gave it is still
 // running and nothing has been decided about the copy, or an inventory of the
 // present disk has found the copy and it has not been condemned since.
-func (k *books) committable(r *wire.Receipt) (Copy, bool) {
+func (k *txnContext) committable(r *wire.Receipt) (Copy, bool) {
 	s, serial := k.store(r.Copy.GetStore()), r.Copy.GetSerial()
-	if s == nil || s.State != Up || s.doubts(serial) || serial>>wire.LifeShift > s.Incarnation {
+	if s == nil || s.State != Up || s.doubts(serial) || serial>>wire.IncarnationShift > s.Incarnation {
 		return Copy{}, false
 	}
 	if _, known := k.entry(s.ID, serial); !known {
@@ -71,7 +71,7 @@ func (s *Store) copy(serial uint64) Copy {
 }
 
 // index enters a copy that is joining its blob's record.
-func (k *books) index(b *Blob, c Copy) {
+func (k *txnContext) index(b *Blob, c Copy) {
 	if c.Serial <= k.store(c.Store).Compared {
 		if e, known := k.entry(c.Store, c.Serial); known && e.Dead() {
 			k.dequeue(c.Store, e.Place)

@@ -42,7 +42,7 @@ func CheckContents(r kv.Reader, ino uint64, c Contents) error {
 		stored, end = stored+e.Length, e.end()
 		return true
 	})
-	if f.short.unsettled > 0 {
+	if f.short.undestaged > 0 {
 		f.eachBlob(func(b *Blob) bool {
 			if b.Inline != 0 && wire.Checksum(0, f.inlineBytes(b)) != b.Checksum {
 				f.broken(inlineKey(ino, b.ID))

@@ -137,7 +137,7 @@ func Reconcile(tx kv.Txn, c *Comparison) (*Store, error) {
 
 // unchanged returns a store's row, unless something has happened since asked was
 // read that would make the store's answer misleading.
-func (k *books) unchanged(asked *Store) (*Store, error) {
+func (k *txnContext) unchanged(asked *Store) (*Store, error) {
 	s := k.store(asked.ID)
 	if s == nil {
 		return nil, k.noStore(asked.ID)
@@ -149,7 +149,7 @@ func (k *books) unchanged(asked *Store) (*Store, error) {
 }
 
 // forget takes a copy that is not on its disk out of the index.
-func (k *books) forget(s *Store, serial uint64) {
+func (k *txnContext) forget(s *Store, serial uint64) {
 	e, known := k.entry(s.ID, serial)
 	if !known {
 		return
@@ -167,7 +167,7 @@ func (k *books) forget(s *Store, serial uint64) {
 }
 
 // openCopy returns the blob of a live entry, and the index of that copy in its record.
-func (k *books) openCopy(s *Store, e Entry) (*file, *Blob, int) {
+func (k *txnContext) openCopy(s *Store, e Entry) (*file, *Blob, int) {
 	f, b := k.openBlob(e.BlobName)
 	if b == nil || b.find(s.ID, e.Serial) < 0 {
 		k.broken(indexKey(s.ID, e.Serial))
@@ -177,7 +177,7 @@ func (k *books) openCopy(s *Store, e Entry) (*file, *Blob, int) {
 }
 
 // discover enters a copy that only the disk knew of.
-func (k *books) discover(s *Store, l *wire.ListedCopy) {
+func (k *txnContext) discover(s *Store, l *wire.ListedCopy) {
 	f, b := k.openBlob(nameListed(l))
 	d := Dead{BlobName: nameListed(l), Serial: serialOf(l), Size: l.Size, Checksum: l.Checksum, Orphan: true, damaged: l.Damaged}
 	if d.Serial <= max(s.Compared, s.Began()) {
@@ -210,9 +210,9 @@ func UnheardOf(r kv.Reader, report *wire.ReportCopy) (bool, error) {
 	return unheard, k.close()
 }
 
-func (k *books) unheardOf(report *wire.ReportCopy) (*Store, bool) {
+func (k *txnContext) unheardOf(report *wire.ReportCopy) (*Store, bool) {
 	s, serial := k.store(report.GetCopy().GetStore()), report.GetCopy().GetSerial()
-	if s == nil || report.GetSize() == 0 || serial <= s.Compared || serial>>wire.LifeShift != s.Incarnation {
+	if s == nil || report.GetSize() == 0 || serial <= s.Compared || serial>>wire.IncarnationShift != s.Incarnation {
 		return nil, false
 	}
 	_, known := k.entry(s.ID, serial)
@@ -222,7 +222,7 @@ func (k *books) unheardOf(report *wire.ReportCopy) (*Store, bool) {
 // MarkLeaving takes a bounded step through a store's index, and tells each blob that
 // its copy there is leaving, or is staying after all.
 func MarkLeaving(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(k *books, s *Store) {
+	return changeStore(tx, id, func(k *txnContext, s *Store) {
 		var entries []Entry
 		k.eachEntry(id, Span{s.marked, everything.Through}, func(e Entry) bool {
 			entries = append(entries, e)

@@ -20,8 +20,8 @@ func TestARestartOnTheSameDiskDoubtsOnlyTheNewestCopies(t *testing.T) {
 	w.register(south1, 0, w.serial[south1]) // without its stamp
 	more := w.upload(ino, []byte("more"), north1, south1)
 	w.wantError(w.append(more), wire.NeedsRepair)
-	if w.debts().StoresInSurvey != 1 || string(w.read(ino)) != "oldbuilds on it" {
-		t.Errorf("debts: %v", w.debts())
+	if w.backlog().StoresInSurvey != 1 || string(w.read(ino)) != "oldbuilds on it" {
+		t.Errorf("backlog: %v", w.backlog())
 	}
 	w.survey(south1)
 	w.must(w.append(more))
@@ -34,8 +34,8 @@ func TestAReceiptOutlivesARestartOnceItsCopyHasBeenSeen(t *testing.T) {
 	w.wantError(w.append(u), wire.NeedsCopy)
 	w.survey(south1)
 	w.must(w.append(u))
-	if debts := w.debts(); debts.DeadCopies+debts.Files != 0 {
-		t.Errorf("debts: %v", debts)
+	if backlog := w.backlog(); backlog.DeadCopies+backlog.Files != 0 {
+		t.Errorf("backlog: %v", backlog)
 	}
 }
 
@@ -54,14 +54,14 @@ func TestOneSerialOfTwoBlobsIsNotTakenForOneCopy(t *testing.T) {
 	// As on another store's disk, or on one from another history.
 	w.disks[south1][u.Receipts[1].Copy.Serial] = kept{BlobName{ino + 1, BlobID{session, 99}}, []byte("data")}
 	w.register(south1, 0, w.serial[south1])
-	if w.survey(south1); w.debts().SingleSiteFiles != 1 || w.debts().DeadCopies != 1 {
-		t.Errorf("debts: %v", w.debts())
+	if w.survey(south1); w.backlog().SingleSiteFiles != 1 || w.backlog().DeadCopies != 1 {
+		t.Errorf("backlog: %v", w.backlog())
 	}
 }
 
 func TestADiskThatIsAheadOfTheCatalogStopsDeletion(t *testing.T) {
 	w := newWorld(t)
-	w.serial[south1] += 3 << wire.LifeShift
+	w.serial[south1] += 3 << wire.IncarnationShift
 	w.upload(ino, []byte("saved in a history that is lost"), south1)
 	w.restart(south1, w.serial[south1])
 	if w.sweep(south1); w.deleteDead(south1) != 0 || !Kept(w.keys, 1) {
@@ -92,14 +92,14 @@ func TestACondemnedCopyIsTakenBackOnlyOnceTheOrderIsVoid(t *testing.T) {
 	w.survey(north1)
 	w.survey(south1)
 
-	if w.deleteDead(north2) != 0 || len(doomed) != 1 || w.debts().UnreachableFiles != 1 || w.store(north2).Incarnation == asked.Incarnation {
-		t.Fatalf("the order still stands, or the copy is counted: %v", w.debts())
+	if w.deleteDead(north2) != 0 || len(doomed) != 1 || w.backlog().UnreachableFiles != 1 || w.store(north2).Incarnation == asked.Incarnation {
+		t.Fatalf("the order still stands, or the copy is counted: %v", w.backlog())
 	}
 	w.hear(north2)
 	w.survey(north2)
 	w.deleteDead(north2)
-	if w.prove(); w.debts().UnreachableFiles != 0 || string(w.read(ino)) != "data" {
-		t.Errorf("debts: %v", w.debts())
+	if w.prove(); w.backlog().UnreachableFiles != 0 || string(w.read(ino)) != "data" {
+		t.Errorf("backlog: %v", w.backlog())
 	}
 }
 
@@ -140,13 +140,13 @@ func TestASaveOrAnOpenNeverLooksAtEveryBlobOfALargeFile(t *testing.T) {
 		}
 	}
 	survey := func(meanwhile func()) {
-		var ticket uint64
-		w.update(func(tx kv.Txn) (err error) { ticket, err = BeginSurvey(tx, ino, w.env.Sites); return err })
+		var signature uint64
+		w.update(func(tx kv.Txn) (err error) { signature, err = BeginSurvey(tx, ino, w.env.Sites); return err })
 		if short, err := Shortfalls(w.keys, ino, w.env.Sites, 1); err != nil || len(short) > 0 {
 			t.Fatal(short, err)
 		}
 		meanwhile()
-		w.update(func(tx kv.Txn) error { return EndSurvey(tx, ino, ticket) })
+		w.update(func(tx kv.Txn) error { return EndSurvey(tx, ino, signature) })
 	}
 	w.alter(MarkDown, 1000)
 	try("with a store down that has none of it", nil)

@@ -99,7 +99,7 @@ func (f *file) sites(env Env) wire.Sites {
 // was meant for both sites can be committed after one has been dropped.
 func (f *file) recordedAt(env Env) wire.Sites {
 	switch {
-	case env.Sites != 0 && f.short.unsettled > 0: // as it is counted
+	case env.Sites != 0 && f.short.undestaged > 0: // as it is counted
 		return env.Sites
 	case env.Parted == 0:
 		return f.savedAt | env.Sites

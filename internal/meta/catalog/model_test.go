@@ -193,7 +193,7 @@ func (m *model) check() {
 	}
 }
 
-// recover ends the faults, and requires that every debt is paid and that the
+// recover ends the faults, and requires that every missing copy is made and that the
 // disks are empty once the files are gone.
 func (m *model) recover() {
 	m.env.Sites = wire.BothSites
@@ -204,8 +204,8 @@ func (m *model) recover() {
 	}
 	m.repair()
 	m.check()
-	if debts := m.debts(); debts.Files+debts.SingleSiteFiles+debts.Bytes+debts.UntidyBlobs != 0 {
-		m.t.Fatalf("debts are left: %v", debts)
+	if backlog := m.backlog(); backlog.Files+backlog.SingleSiteFiles+backlog.Bytes+backlog.UntidyBlobs != 0 {
+		m.t.Fatalf("a backlog is left: %v", backlog)
 	}
 	for ino := range m.files {
 		m.drop(ino)

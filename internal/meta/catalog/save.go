@@ -113,8 +113,8 @@ func (s *saving) admit(session uint64, u *wire.Upload) (*Blob, error) {
 		if uint64(len(u.Inline)) != b.Size || wire.Checksum(0, u.Inline) != b.Checksum {
 			return nil, wire.Errorf(wire.Invalid, "the bytes of upload %v do not match its size and checksum", b.ID)
 		}
-		if s.env.NoInline || s.totals().inline+b.Size > MaxUnsettled {
-			return nil, wire.Errorf(wire.NeedsCopy, "there is no room for upload %v to ride in the journal", b.ID)
+		if s.env.NoInline || s.totals().inline+b.Size > MaxInlineBytes {
+			return nil, wire.Errorf(wire.NeedsCopy, "there is no room for upload %v to go inline in the journal", b.ID)
 		}
 		b.Inline = s.env.Sites
 		return b, nil

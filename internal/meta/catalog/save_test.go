@@ -77,8 +77,8 @@ func TestAChangeToAFragmentedFileCostsWhatChanged(t *testing.T) {
 	if calls := w.drop(ino); calls < 2 {
 		t.Error("the file was dropped in one transaction")
 	}
-	if w.release(); w.debts().DeadCopies != 2*(saves+1002) {
-		t.Errorf("after the drop: %v", w.debts())
+	if w.release(); w.backlog().DeadCopies != 2*(saves+1002) {
+		t.Errorf("after the drop: %v", w.backlog())
 	}
 }
 
@@ -88,11 +88,11 @@ func TestTruncatingManyBlobsLeavesMostOfTheWorkForLater(t *testing.T) {
 		w.write("x", north1, south1)
 	}
 	w.must(w.save(ino, nil, truncate(1)))
-	if dead := w.debts().DeadCopies; dead != 2*batch {
+	if dead := w.backlog().DeadCopies; dead != 2*batch {
 		t.Errorf("%d copies died at once", dead)
 	}
-	if w.release(); w.debts().DeadCopies != 2*(4*batch-1) || string(w.read(ino)) != "x" {
-		t.Errorf("in the end: %v", w.debts())
+	if w.release(); w.backlog().DeadCopies != 2*(4*batch-1) || string(w.read(ino)) != "x" {
+		t.Errorf("in the end: %v", w.backlog())
 	}
 }
 
@@ -176,8 +176,8 @@ func TestAChangeNeedsItsBaseAtBothSites(t *testing.T) {
 	w.env.Sites = northOnly
 	base := w.write("base", north1, north2)
 	w.env.Sites = wire.BothSites
-	if sites := wire.Sites(w.layout(ino, 0).Sites); sites != northOnly || w.debts().SingleSiteFiles != 1 {
-		t.Errorf("sites %02b, debts %v", sites, w.debts())
+	if sites := wire.Sites(w.layout(ino, 0).Sites); sites != northOnly || w.backlog().SingleSiteFiles != 1 {
+		t.Errorf("sites %02b, missing copies %v", sites, w.backlog())
 	}
 	more := w.upload(ino, []byte("more"), north1, south1)
 	w.wantError(w.append(more), wire.NeedsRepair)
@@ -185,8 +185,8 @@ func TestAChangeNeedsItsBaseAtBothSites(t *testing.T) {
 
 	w.addCopy(south2, nameOf(base), []byte("base"))
 	w.must(w.append(more))
-	if debts := w.debts(); debts.Files != 0 || debts.DeadCopies != 1 {
-		t.Errorf("the extra copy should be dead, and nothing owing: %v", debts)
+	if backlog := w.backlog(); backlog.Files != 0 || backlog.DeadCopies != 1 {
+		t.Errorf("the extra copy should be dead, and nothing underReplicated: %v", backlog)
 	}
 }
 
@@ -272,8 +272,8 @@ func TestInlineBytesAreNotSaidToBeAtASiteThatHasBeenDropped(t *testing.T) {
 	if sites := wire.Sites(w.layout(ino, 0).Sites); sites != wire.SiteSet(0) {
 		t.Errorf("they are said to be at sites %02b", sites)
 	}
-	if debts, err := DebtsFor(w.keys, w.env.Sites); err != nil || debts.SingleSiteFiles != 1 {
-		t.Errorf("the file is not counted as it is marked: %v, %v", debts, err)
+	if backlog, err := BacklogFor(w.keys, w.env.Sites); err != nil || backlog.SingleSiteFiles != 1 {
+		t.Errorf("the file is not counted as it is marked: %v, %v", backlog, err)
 	}
 }
 
@@ -293,7 +293,7 @@ func TestASingleSiteSaveIsCountedThoughItsContentsReachedTheDroppedSite(t *testi
 	w := newWorld(t)
 	w.env.Sites = wire.SiteSet(0)
 	w.must(w.append(w.upload(ino, []byte("sent before the drop"), north1, north2, south1)))
-	if debts, err := DebtsFor(w.keys, w.env.Sites); err != nil || debts.SingleSiteFiles != 1 {
-		t.Errorf("%v, %v", debts, err)
+	if backlog, err := BacklogFor(w.keys, w.env.Sites); err != nil || backlog.SingleSiteFiles != 1 {
+		t.Errorf("%v, %v", backlog, err)
 	}
 }

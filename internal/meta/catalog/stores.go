@@ -54,12 +54,12 @@ type Room struct {
 }
 
 // FirstSerial is below every serial that a store gives, as incarnations start at one.
-const FirstSerial = 1 << wire.LifeShift
+const FirstSerial = 1 << wire.IncarnationShift
 
 var everything = Span{0, math.MaxUint64}
 
 // Began returns the serial that the present incarnation's copies come after.
-func (s *Store) Began() uint64 { return s.Incarnation << wire.LifeShift }
+func (s *Store) Began() uint64 { return s.Incarnation << wire.IncarnationShift }
 
 // InDoubt reports whether the index may list copies that the disk lacks.
 func (s *Store) InDoubt() bool { return s.Compared < s.Began() }
@@ -121,7 +121,7 @@ func (d *decoder) store() *Store {
 }
 
 // store returns a store, or nil if there is none with that number.
-func (k *books) store(id uint32) (s *Store) {
+func (k *txnContext) store(id uint32) (s *Store) {
 	if s := k.stores[id]; s != nil {
 		return s
 	}
@@ -135,7 +135,7 @@ func (k *books) store(id uint32) (s *Store) {
 	return s
 }
 
-func (k *books) eachStore(visit func(*Store)) {
+func (k *txnContext) eachStore(visit func(*Store)) {
 	k.scan(storeKey(0), 1, func(key, value []byte) bool {
 		var s *Store
 		if k.decode(key, value, func(d *decoder) { s = d.store() }) {
@@ -147,13 +147,13 @@ func (k *books) eachStore(visit func(*Store)) {
 
 // available reports whether a copy is known to be on a disk that answers. Only
 // such copies make a save safe, or another copy needless.
-func (k *books) available(c Copy) bool {
+func (k *txnContext) available(c Copy) bool {
 	s := k.store(c.Store)
 	return s != nil && s.State == Up && !s.doubts(c.Serial)
 }
 
 // alter runs do, which changes a store, and writes the result.
-func (k *books) alter(s *Store, do func()) {
+func (k *txnContext) alter(s *Store, do func()) {
 	before := *s
 	do()
 	k.tx.Put(storeKey(s.ID), s.encode())
@@ -161,7 +161,7 @@ func (k *books) alter(s *Store, do func()) {
 }
 
 // changeStore is alter as a call of its own.
-func changeStore(tx kv.Txn, id uint32, do func(*books, *Store)) (*Store, error) {
+func changeStore(tx kv.Txn, id uint32, do func(*txnContext, *Store)) (*Store, error) {
 	k := writing(tx)
 	s := k.store(id)
 	if s == nil {
@@ -171,7 +171,7 @@ func changeStore(tx kv.Txn, id uint32, do func(*books, *Store)) (*Store, error) 
 	return s, k.close()
 }
 
-func (k *books) noStore(which any) error {
+func (k *txnContext) noStore(which any) error {
 	if k.err != nil {
 		return k.err
 	}
@@ -215,7 +215,7 @@ func StoreByName(r kv.Reader, name string) (*Store, error) {
 	return nil, k.noStore(name)
 }
 
-func (k *books) storeNamed(name string) *Store {
+func (k *txnContext) storeNamed(name string) *Store {
 	var id uint32
 	if !k.load(nameKey(name), func(d *decoder) { id = uint32(d.upTo(math.MaxUint32)) }) {
 		return nil
@@ -233,13 +233,13 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 		s = &Store{ID: 1, Name: name, Site: site, Compared: FirstSerial, marked: everything.Through}
 		k.eachStore(func(other *Store) { s.ID = other.ID + 1 })
 	}
-	onDisk := max(req.Stamp, req.LastSerial>>wire.LifeShift)
+	onDisk := max(req.Stamp, req.LastSerial>>wire.IncarnationShift)
 	switch {
 	case s.State == Removed:
 		return nil, wire.Errorf(wire.NotPermitted, "store %s was removed from the grid; `twinfs node add` takes it back", name)
 	case s.Site != site || site < 0 || site > 1:
 		return nil, wire.Errorf(wire.Invalid, "store %s cannot move to site %d", name, site)
-	case max(s.Incarnation, onDisk) >= 1<<(63-wire.LifeShift):
+	case max(s.Incarnation, onDisk) >= 1<<(63-wire.IncarnationShift):
 		return nil, wire.Errorf(wire.OverLimit, "store %s has run out of serials; give it a new name", name)
 	}
 	if s.Incarnation == 0 {
@@ -270,7 +270,7 @@ func Register(tx kv.Txn, name string, site int, req *wire.RegisterStore) (*Store
 // Heard records a heartbeat from a store in the given incarnation. It changes
 // nothing if that one is over, as it is once the store has been given up.
 func Heard(tx kv.Txn, id uint32, incarnation uint64, room Room) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) {
+	return changeStore(tx, id, func(_ *txnContext, s *Store) {
 		if s.Incarnation == incarnation && !s.GivenUp() {
 			s.State, s.ReadOnly, s.Room = Up, false, room
 		}
@@ -279,12 +279,12 @@ func Heard(tx kv.Txn, id uint32, incarnation uint64, room Room) (*Store, error) 
 
 // MarkDown records that a store is silent, or that its disk is failing.
 func MarkDown(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) { s.State = max(s.State, Down) })
+	return changeStore(tx, id, func(_ *txnContext, s *Store) { s.State = max(s.State, Down) })
 }
 
 // SetReadOnly records whether a store that is down or gone still serves reads.
 func SetReadOnly(tx kv.Txn, id uint32, readOnly bool) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) {
+	return changeStore(tx, id, func(_ *txnContext, s *Store) {
 		if s.State == Up || s.State == Removed || s.ReadOnly == readOnly {
 			return
 		}
@@ -297,7 +297,7 @@ func SetReadOnly(tx kv.Txn, id uint32, readOnly bool) (*Store, error) {
 // GiveUp stops counting on the copies of a store that is down: until it registers
 // again, its inventory is taken to be empty, unless its disk can still be read.
 func GiveUp(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) {
+	return changeStore(tx, id, func(_ *txnContext, s *Store) {
 		if s.State == Down {
 			s.State = Gone
 			s.endIncarnation(0)
@@ -307,7 +307,7 @@ func GiveUp(tx kv.Txn, id uint32) (*Store, error) {
 
 // Remove gives a store up for good.
 func Remove(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) {
+	return changeStore(tx, id, func(_ *txnContext, s *Store) {
 		s.State, s.ReadOnly = Removed, false
 		s.endIncarnation(0)
 	})
@@ -315,12 +315,12 @@ func Remove(tx kv.Txn, id uint32) (*Store, error) {
 
 // Drain has a store's copies moved to others.
 func Drain(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) { s.setDraining(true) })
+	return changeStore(tx, id, func(_ *txnContext, s *Store) { s.setDraining(true) })
 }
 
 // Reinstate undoes Drain and Remove.
 func Reinstate(tx kv.Txn, id uint32) (*Store, error) {
-	return changeStore(tx, id, func(_ *books, s *Store) {
+	return changeStore(tx, id, func(_ *txnContext, s *Store) {
 		s.setDraining(false)
 		s.State = min(s.State, Gone)
 	})
@@ -332,11 +332,11 @@ func (s *Store) setDraining(draining bool) {
 	}
 }
 
-// KeepStrays is for a catalog that may be behind a site's disks, as after a restore
+// KeepOrphans is for a catalog that may be behind a site's disks, as after a restore
 // or a forced promotion. What looks abandoned there may belong to files that it does
-// not know, so nothing is deleted until ReleaseStrays. And the history that it missed
+// not know, so nothing is deleted until ReleaseOrphans. And the history that it missed
 // may have deleted copies, so every inventory is compared again.
-func KeepStrays(tx kv.Txn, site int) {
+func KeepOrphans(tx kv.Txn, site int) {
 	tx.Put(keepKey(site), newValue(1))
 	k := writing(tx)
 	table, _ := Table(tx) // a damaged row is refused wherever it is used
@@ -347,8 +347,8 @@ func KeepStrays(tx kv.Txn, site int) {
 	}
 }
 
-// ReleaseStrays lets deletion go on at a site.
-func ReleaseStrays(tx kv.Txn, site int) { tx.Delete(keepKey(site)) }
+// ReleaseOrphans lets deletion go on at a site.
+func ReleaseOrphans(tx kv.Txn, site int) { tx.Delete(keepKey(site)) }
 
 // Kept reports whether deletion is stopped at a site.
 func Kept(r kv.Reader, site int) bool {

@@ -59,7 +59,7 @@ type trouble struct {
 	doubted  [2]storeSet // those in doubt, at each site
 }
 
-func (k *books) trouble() *trouble {
+func (k *txnContext) trouble() *trouble {
 	if k.troubles == nil {
 		t := new(trouble)
 		k.load(troubleKey, func(d *decoder) { *t = trouble{d.Uint(), d.Bytes(), [2]storeSet{d.Bytes(), d.Bytes()}} })
@@ -68,7 +68,7 @@ func (k *books) trouble() *trouble {
 	return k.troubles
 }
 
-func (k *books) noteTrouble(was, is *Store) {
+func (k *txnContext) noteTrouble(was, is *Store) {
 	worse := is.State > was.State || is.InDoubt() && is.Incarnation != was.Incarnation
 	if !worse && is.troubled() == was.troubled() && is.InDoubt() == was.InDoubt() {
 		return
@@ -91,7 +91,7 @@ func (f *file) mayUse(stores storeSet) bool {
 
 // asKnown returns b, or a duplicate that shows what the table of stores knows and its
 // record does not yet: copies on abandoned stores are left out, and those in doubt are unproven.
-func (k *books) asKnown(b *Blob) *Blob {
+func (k *txnContext) asKnown(b *Blob) *Blob {
 	doubted := func(c Copy) bool {
 		return k.trouble().doubted[c.Site].has(c.Store) && k.store(c.Store) != nil && k.store(c.Store).doubts(c.Serial)
 	}
@@ -110,15 +110,15 @@ func (k *books) asKnown(b *Blob) *Blob {
 	return &known
 }
 
-func (k *books) whole(b *Blob, sites wire.Sites) bool {
+func (k *txnContext) whole(b *Blob, sites wire.Sites) bool {
 	return b.Inline != 0 || b.covers(sites, k.available)
 }
 
 // A survey is the finding that a file is whole. The zero value says nothing.
 type survey struct {
-	sites    wire.Sites
-	setbacks uint64 // of the stores, when it began
-	ticket   uint64 // not zero until it has ended
+	sites     wire.Sites
+	setbacks  uint64 // of the stores, when it began
+	signature uint64 // not zero until it has ended
 }
 
 // knownWhole reports whether the head alone shows the file to be whole.
@@ -142,21 +142,21 @@ func NeedsSurvey(r kv.Reader, ino uint64, sites wire.Sites) (bool, error) {
 }
 
 // BeginSurvey starts to watch a file for changes that leave it less than whole. If
-// Shortfalls then finds none, the caller hands the ticket to EndSurvey.
-func BeginSurvey(tx kv.Txn, ino uint64, sites wire.Sites) (ticket uint64, err error) {
+// Shortfalls then finds none, the caller hands the handle signature to EndSurvey.
+func BeginSurvey(tx kv.Txn, ino uint64, sites wire.Sites) (signature uint64, err error) {
 	f, ok := writing(tx).open(ino)
 	if ok {
 		f.survey = survey{sites, f.trouble().setbacks, f.nextPlace()}
 		f.flush()
 	}
-	return f.survey.ticket, f.close()
+	return f.survey.signature, f.close()
 }
 
 // EndSurvey records that a file is whole, unless it has changed for the worse.
-func EndSurvey(tx kv.Txn, ino, ticket uint64) error {
+func EndSurvey(tx kv.Txn, ino, signature uint64) error {
 	f, ok := writing(tx).open(ino)
-	if ok && f.survey.ticket == ticket {
-		f.survey.ticket = 0
+	if ok && f.survey.signature == signature {
+		f.survey.signature = 0
 		f.flush()
 	}
 	return f.close()
@@ -164,15 +164,15 @@ func EndSurvey(tx kv.Txn, ino, ticket uint64) error {
 
 // Shortfalls returns up to limit of a file's blobs that a save could not build
 // on while it must reach the given sites. It may look at all of them.
-func Shortfalls(r kv.Reader, ino uint64, sites wire.Sites, limit int) (debts []Debt, err error) {
+func Shortfalls(r kv.Reader, ino uint64, sites wire.Sites, limit int) (backlog []QueueEntry, err error) {
 	f, _ := reading(r).open(ino)
 	if !f.knownWhole(sites) {
 		f.eachBlob(func(b *Blob) bool {
 			if !f.whole(b, sites) {
-				debts = append(debts, f.debt(b))
+				backlog = append(backlog, f.entry(b))
 			}
-			return len(debts) < limit
+			return len(backlog) < limit
 		})
 	}
-	return debts, f.close()
+	return backlog, f.close()
 }

@@ -93,7 +93,7 @@ func (w *world) store(id uint32) *Store {
 func (w *world) restart(id uint32, last uint64) {
 	var stamp uint64
 	if last > 0 {
-		stamp = w.serial[id] >> wire.LifeShift
+		stamp = w.serial[id] >> wire.IncarnationShift
 	}
 	maps.DeleteFunc(w.disks[id], func(serial uint64, _ kept) bool { return serial > last })
 	w.register(id, stamp, last)
@@ -123,7 +123,7 @@ func (w *world) giveUp(id uint32) {
 
 // hear has a store send a heartbeat, and register if it is told to.
 func (w *world) hear(id uint32) {
-	incarnation := w.serial[id] >> wire.LifeShift
+	incarnation := w.serial[id] >> wire.IncarnationShift
 	if w.store(id).Incarnation != incarnation {
 		w.register(id, incarnation, w.serial[id])
 		return
@@ -237,20 +237,20 @@ func (w *world) read(ino uint64) []byte {
 	return data
 }
 
-func (w *world) debts() *wire.Debts {
+func (w *world) backlog() *wire.Backlog {
 	w.t.Helper()
 	w.must(Check(w.keys))
-	debts, err := Debts(w.keys)
+	backlog, err := Backlog(w.keys)
 	w.must(err)
-	return debts
+	return backlog
 }
 
-func (w *world) queued(need Need) (debts []Debt) {
-	w.must(EachDebt(w.keys, need, everything, func(d Debt) bool {
-		debts = append(debts, d)
+func (w *world) queued(need Need) (backlog []QueueEntry) {
+	w.must(EachQueued(w.keys, need, everything, func(d QueueEntry) bool {
+		backlog = append(backlog, d)
 		return true
 	}))
-	return debts
+	return backlog
 }
 
 func (w *world) addCopy(store uint32, name BlobName, data []byte) {

@@ -53,7 +53,7 @@ var Server limits.Person
 // A Queue holds jobs of type J. Anyone may Put, but only one goroutine may Take and Charge.
 type Queue[J any] struct {
 	ready  atomic.Int64 // jobs in lanes that are not resting
-	filled wait.Bell
+	filled wait.Notifier
 
 	mu       sync.Mutex
 	root     flow[J] // its children are the accounts, and theirs the lanes
@@ -94,7 +94,7 @@ type lane[J any] struct {
 
 // New returns an empty queue.
 func New[J any]() *Queue[J] {
-	return &Queue[J]{filled: wait.NewBell(), accounts: map[string]*flow[J]{}, lanes: map[limits.Person]*lane[J]{}}
+	return &Queue[J]{filled: wait.NewNotifier(), accounts: map[string]*flow[J]{}, lanes: map[limits.Person]*lane[J]{}}
 }
 
 // Len returns how many jobs could be taken just now.
@@ -115,7 +115,7 @@ func (q *Queue[J]) Put(who limits.Person, j *J) bool {
 	if !l.isResting {
 		l.enter()
 		q.ready.Add(1)
-		q.filled.Ring()
+		q.filled.Notify()
 	}
 	return true
 }

@@ -49,7 +49,7 @@ func (c Changes) Each(visit func(key, value []byte)) error {
 	return nil
 }
 
-// Keys lie in [FirstKey, EndOfKeys). The rest of the key space is the ledger's own.
+// Keys lie in [FirstKey, EndOfKeys). The rest of the key space is the database's own.
 const (
 	FirstKey  = "0"
 	EndOfKeys = "\xff"

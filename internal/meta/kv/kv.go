@@ -7,7 +7,7 @@
 //
 // A key's first byte says who owns it: lower-case letters belong to the
 // namespace, upper-case letters to the catalog, and bytes below '0' to the
-// ledger's own bookkeeping.
+// database's own bookkeeping.
 package kv
 
 import "bytes"

@@ -49,7 +49,7 @@ func (c *call) openInode(n *inode, op *wire.Open) error {
 	return c.show(res, op.From)
 }
 
-// layout keeps the bytes that ride in it from a caller who may only write.
+// layout keeps the bytes that go inline in it from a caller who may only write.
 func (c *call) layout(n *inode, allowed rights, from uint64) (*wire.Layout, error) {
 	if c.brief {
 		return catalog.Summary(c.r, c.env.Env, n.ino, n.contents)

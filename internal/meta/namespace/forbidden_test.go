@@ -85,13 +85,13 @@ func TestModesHoldWhateverIsClaimed(t *testing.T) {
 func TestAnInodeCannotBeReachedByItsNumber(t *testing.T) {
 	c := newCampus(t)
 	m := c.mallory
-	for _, ref := range []*wire.Ref{{Ino: c.inside.Ino}, c.inside.Ref(), {Ino: c.inside.Ino, Ticket: m.ref("private").Ticket}} {
+	for _, ref := range []*wire.Ref{{Ino: c.inside.Ino}, c.inside.Ref(), {Ino: c.inside.Ino, Signature: m.ref("private").Signature}} {
 		m.refused(wire.Unauthorized, &wire.Open{File: ref, Read: true})
 		m.refused(wire.Unauthorized, &wire.GetAttr{File: ref})
 		m.refused(wire.Unauthorized, &wire.Link{File: ref, Dir: m.ref(""), Name: []byte("mine")})
 	}
 
-	// A directory that may be read but not searched gives names, and no tickets.
+	// A directory that may be read but not searched gives names, and no handle signatures.
 	c.ada.ok(c.ada.chmodOf("private", 0o744))
 	attr := m.ok(&wire.ReadDir{Dir: m.ref("private"), Attrs: true}).Entries[0].Attr
 	if !attr.EqualVT(&wire.Attr{Ino: c.inside.Ino, Mode: typeFile}) {

@@ -20,7 +20,7 @@ func FuzzRequests(f *testing.F) {
 	secret := m.ref("secret")
 	var all wire.Requests
 	add := func(req *wire.Request) {
-		req.Floor = 0
+		req.LowWater = 0
 		all.Requests = append(all.Requests, req)
 		data, _ := (&wire.Requests{Requests: []*wire.Request{req, req}}).MarshalVT()
 		f.Add(data)

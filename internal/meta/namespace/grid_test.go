@@ -152,7 +152,7 @@ func (c *client) request(op any) *wire.Request {
 		create.Ino = c.session<<32 | c.next()
 	}
 	id := c.next()
-	req := &wire.Request{Id: id, Floor: id, Session: c.session, Secret: c.secret, Caller: c.caller}
+	req := &wire.Request{Id: id, LowWater: id, Session: c.session, Secret: c.secret, Caller: c.caller}
 	for _, wrapper := range wrappers {
 		if t := reflect.TypeOf(wrapper).Elem(); t.Field(0).Type == reflect.TypeOf(op) {
 			v := reflect.New(t)

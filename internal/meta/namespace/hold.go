@@ -23,7 +23,7 @@ func (c *call) checkNotHeld(dir *inode) error {
 }
 
 func (c *call) refuseAsHeld(dir *inode) error {
-	c.reply.Attr = &wire.Attr{Ino: dir.ino, Ticket: c.env.Seal.Ticket(c.holder, dir.ino)}
+	c.reply.Attr = &wire.Attr{Ino: dir.ino, Signature: c.env.Seal.Signature(c.holder, dir.ino)}
 	return wire.Held
 }
 

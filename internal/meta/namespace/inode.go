@@ -185,7 +185,7 @@ func loadInode(r kv.Reader, ino uint64) (*inode, error) {
 	return n, err
 }
 
-func (n *inode) store(tx *quota.Books) {
+func (n *inode) store(tx *quota.Txn) {
 	if n.links > 0 && (n.trashed() || n.reclaiming) || n.links > 1 && n.isDir() {
 		invariant.Panicf("inode %d of mode %o has %d names (in the trash: %v; being freed: %v)", n.ino, n.mode, n.links, n.trashed(), n.reclaiming)
 	}
@@ -256,7 +256,7 @@ func (a activity) times(dir *inode) (mtime, ctime int64) {
 // with get, which is Get, or Peek where the times may lag.
 func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, error) {
 	attr := &wire.Attr{
-		Ino: n.ino, Ticket: c.env.Seal.Ticket(c.holder, n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
+		Ino: n.ino, Signature: c.env.Seal.Signature(c.holder, n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil,

@@ -8,7 +8,7 @@ import (
 
 // A File is an inode of any type, as an administrator's tools see it.
 type File struct {
-	Attr     *wire.Attr // with no ticket; Nlink is zero for an orphan
+	Attr     *wire.Attr // with no handle signature; Nlink is zero for an orphan
 	Parent   uint64
 	Name     string
 	Target   []byte

@@ -73,7 +73,7 @@ func (l *listing) describe(entry *wire.Entry, value []byte) error {
 		entry.Attr = &wire.Attr{Ino: ino, Mode: kind}
 		return nil
 	case !l.op.Attrs:
-		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Ticket: l.env.Seal.Ticket(l.holder, ino)}
+		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Signature: l.env.Seal.Signature(l.holder, ino)}
 		return nil
 	}
 	n, err := loadInode(l.r, ino)

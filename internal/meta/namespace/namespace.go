@@ -62,7 +62,7 @@ func Format(tx kv.Txn, now int64, mode uint32) {
 		atime: now, mtime: now, ctime: now,
 	}
 	// It can fail only on a damaged account, and before the root there is none.
-	_ = quota.Transact(tx, func(tx *quota.Books) error { root.store(tx); return nil })
+	_ = quota.Transact(tx, func(tx *quota.Txn) error { root.store(tx); return nil })
 }
 
 // Admit refuses a credential that is revoked, or whose user or centre is unknown.
@@ -103,7 +103,7 @@ func KeepAlive(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 // A call is one request being answered.
 type call struct {
 	r         kv.Reader
-	tx        *quota.Books // the same as r during a change, and otherwise nil
+	tx        *quota.Txn // the same as r during a change, and otherwise nil
 	env       Env
 	holder    string
 	who       accounts.Principal

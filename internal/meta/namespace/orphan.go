@@ -26,7 +26,7 @@ func (n *inode) setOrphan(tx kv.Txn, inUse bool) {
 // SetInUse says whether an orphan is open, and so counts against its quotas. It
 // leaves any other inode alone.
 func SetInUse(tx kv.Txn, ino uint64, inUse bool) error {
-	return amend(tx, ino, func(tx *quota.Books, n *inode) error {
+	return amend(tx, ino, func(tx *quota.Txn, n *inode) error {
 		if n.isOrphan() && n.inUse != inUse {
 			n.setOrphan(tx, inUse)
 			n.store(tx)
@@ -36,14 +36,14 @@ func SetInUse(tx kv.Txn, ino uint64, inUse bool) error {
 }
 
 // amend is the primary's own change to an inode, if that still exists. No limit applies.
-func amend(tx kv.Txn, ino uint64, do func(*quota.Books, *inode) error) error {
+func amend(tx kv.Txn, ino uint64, do func(*quota.Txn, *inode) error) error {
 	n, err := loadInode(tx, ino)
 	if err == wire.Gone {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return quota.Transact(tx, func(tx *quota.Books) error {
+	return quota.Transact(tx, func(tx *quota.Txn) error {
 		tx.Lenient = true
 		return do(tx, n)
 	})
@@ -79,7 +79,7 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 			return false, err
 		} else if !done {
 			n.reclaiming = true
-			return false, quota.Transact(tx, func(tx *quota.Books) error { n.store(tx); return nil })
+			return false, quota.Transact(tx, func(tx *quota.Txn) error { n.store(tx); return nil })
 		}
 		if err := writers.Drop(tx, ino); err != nil {
 			return false, err

@@ -12,7 +12,7 @@ import (
 )
 
 // A session's outcomes are spread over a fixed set of buckets by the low byte of
-// their ids. Writing to a bucket drops what the floor has passed, so forgetting
+// their ids. Writing to a bucket drops what the low-water mark has passed, so forgetting
 // takes no delete and no scan.
 const (
 	outcomeBuckets = 256
@@ -93,14 +93,14 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	if c.env.Callbacks != nil && wire.HearsRecalls(req) {
 		c.env.Callbacks.Bind(c.session)
 	}
-	floorKey, bucketKey := key(floorTable, c.session, nil), key(outcomeTable, c.session, []byte{byte(req.Id)})
-	storedFloor, err := loadNumber(tx, floorKey)
+	lowWaterKey, bucketKey := key(lowWaterTable, c.session, nil), key(outcomeTable, c.session, []byte{byte(req.Id)})
+	storedLowWater, err := loadNumber(tx, lowWaterKey)
 	if err != nil {
 		return err
 	}
-	floor := max(storedFloor, req.Floor)
-	if req.Id < floor {
-		return wire.Errorf(wire.Invalid, "change %d is below its session's floor of %d", req.Id, floor)
+	lowWater := max(storedLowWater, req.LowWater)
+	if req.Id < lowWater {
+		return wire.Errorf(wire.Invalid, "change %d is below its session's low-water mark of %d", req.Id, lowWater)
 	}
 	var bucket []outcome
 	if value, ok := tx.Get(bucketKey); ok {
@@ -111,7 +111,7 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 	if i := slices.IndexFunc(bucket, func(o outcome) bool { return o.id == req.Id }); i >= 0 {
 		return c.repeat(bucket[i], req)
 	}
-	bucket = slices.DeleteFunc(bucket, func(o outcome) bool { return o.id < floor })
+	bucket = slices.DeleteFunc(bucket, func(o outcome) bool { return o.id < lowWater })
 	if len(bucket) >= bucketLimit {
 		return wire.Errorf(wire.OverLimit, "a client may have at most %d changes unanswered", wire.MaxOutcomes)
 	}
@@ -127,8 +127,8 @@ func (c *call) changeOnce(tx kv.Txn, req *wire.Request) error {
 		o = outcome{id: req.Id, failure: uint32(kind) + 1}
 	}
 	tx.Put(bucketKey, encodeOutcomes(append(bucket, o)))
-	if floor > storedFloor {
-		storeNumber(tx, floorKey, floor)
+	if lowWater > storedLowWater {
+		storeNumber(tx, lowWaterKey, lowWater)
 	}
 	return err
 }
@@ -164,7 +164,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 
 // atomically lets do write to tx only if it succeeds, and within the quotas.
 func (c *call) atomically(tx kv.Txn, do func() error) error {
-	return quota.Transact(tx, func(books *quota.Books) error {
+	return quota.Transact(tx, func(books *quota.Txn) error {
 		c.r, c.tx = books.Draft, books
 		if err := do(); err != nil {
 			return err

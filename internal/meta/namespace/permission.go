@@ -8,9 +8,9 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// GrantLife is how long stores honour a grant. It is also how long a revoked
+// GrantLifetime is how long stores honour a grant. It is also how long a revoked
 // credential can go on using a store that cannot reach the primary.
-const GrantLife = 5 * time.Minute
+const GrantLifetime = 5 * time.Minute
 
 // rights is a set of permissions, numbered as in a mode.
 type rights uint32
@@ -94,13 +94,13 @@ func (c *call) unprivileged(n *inode) uint32 {
 	return n.mode &^ setuid
 }
 
-// checkTicket makes sure that the peer came by the inode's number honestly.
-func (c *call) checkTicket(ref *wire.Ref) error {
+// checkSignature makes sure that the peer came by the inode's number honestly.
+func (c *call) checkSignature(ref *wire.Ref) error {
 	ino := ref.GetIno()
 	switch {
 	case ino == 0:
 		return wire.Errorf(wire.Invalid, "the request names no inode")
-	case ino == wire.RootIno, ref.Ticket == c.env.Seal.Ticket(c.holder, ino):
+	case ino == wire.RootIno, ref.Signature == c.env.Seal.Signature(c.holder, ino):
 		return nil
 	case numbers(c.r, c.session, ino) && (c.tx != nil || c.checkSession() == nil):
 		return nil
@@ -109,12 +109,12 @@ func (c *call) checkTicket(ref *wire.Ref) error {
 }
 
 // CheckHolds empties the holds on inodes that a session neither numbered nor has a
-// ticket for. They stay in the list, so as to count against its limit. It gives the
+// handle signature for. They stay in the list, so as to count against its limit. It gives the
 // others the user for whom the peer really acts.
 func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 	holder, users := env.Peer.Holder(), map[uint32]uint32{}
 	for i, h := range holds {
-		if h.GetTicket() != env.Seal.Ticket(holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
+		if h.GetSignature() != env.Seal.Signature(holder, h.GetIno()) && !numbers(r, session, h.GetIno()) {
 			holds[i] = nil
 			continue
 		}
@@ -127,7 +127,7 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 }
 
 func (c *call) load(ref *wire.Ref) (*inode, error) {
-	if err := c.checkTicket(ref); err != nil {
+	if err := c.checkSignature(ref); err != nil {
 		return nil, err
 	}
 	n, err := loadInode(c.r, ref.Ino)
@@ -145,7 +145,7 @@ func (c *call) grant(ino uint64, allowed rights) *wire.Grant {
 	}
 	g := &wire.Grant{
 		Ino: ino, Holder: c.holder, Uid: c.who.UID, Read: allowed&mayRead != 0, Write: allowed&mayWrite != 0,
-		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLife),
+		Session: c.session, Expires: c.env.Now + c.env.GrantSkew + int64(GrantLifetime),
 		Clock: c.env.GrantClock, Dated: c.env.Now / int64(time.Second),
 	}
 	c.env.Seal.SealGrant(g)

@@ -68,11 +68,11 @@ func TestADescriptorOutlivesAChmod(t *testing.T) {
 	listing := bob.ok(&wire.Open{File: dir, Read: true}).Grant
 	g.root.ok(g.root.chmodOf("f", 0))
 	g.root.ok(g.root.chmodOf("d", 0))
-	g.env.Now += 2 * int64(GrantLife)
+	g.env.Now += 2 * int64(GrantLifetime)
 
 	bob.ok(bob.appendOf(file, writing, "x"))
 	bob.ok(&wire.ReadDir{Dir: dir, Held: listing})
-	equal(t, "a renewed grant's end", bob.ok(&wire.Open{File: file, Write: true, Held: writing}).Grant.Expires, g.env.Now+int64(GrantLife))
+	equal(t, "a renewed grant's end", bob.ok(&wire.Open{File: file, Write: true, Held: writing}).Grant.Expires, g.env.Now+int64(GrantLifetime))
 	bob.refused(wire.AccessDenied, &wire.Open{File: file, Read: true, Held: writing})
 }
 

@@ -74,7 +74,7 @@ func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
 		return len(entries) < adoptedPerStep
 	})
 	done = len(entries) < adoptedPerStep
-	return done, quota.Transact(tx, func(tx *quota.Books) error {
+	return done, quota.Transact(tx, func(tx *quota.Txn) error {
 		if tx.Lenient = true; done {
 			tx.Delete(a.key())
 		} else {
@@ -84,7 +84,7 @@ func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
 	})
 }
 
-func adoptEntries(tx *quota.Books, dir *inode, entries [][]byte) error {
+func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte) error {
 	for _, entry := range entries {
 		ino, _, err := decodeEntry(entry)
 		if err != nil {
@@ -182,7 +182,7 @@ func (c *call) followLastName(n *inode) error {
 }
 
 func (c *call) listProjects(below *inode, from uint64) error {
-	page, places := c.reply.Quotas, c.newAtlas(below.ino)
+	page, places := c.reply.Quotas, c.newPathCache(below.ino)
 	return quota.Each(c.r, wire.Quota_PROJECT, from, func(s quota.Subject, a quota.Account) bool {
 		if places.spent() {
 			page.Next = s.ID

@@ -46,7 +46,7 @@ func TestARetriedPutDoesNotReplaceALaterOne(t *testing.T) {
 	c := newGrid(t).root
 	first := c.request(c.putOf("f", "first", wire.Create_OVERWRITE))
 	later := c.request(c.putOf("f", "and later", wire.Create_OVERWRITE))
-	later.Floor = first.Id
+	later.LowWater = first.Id
 	for _, req := range []*wire.Request{first, later, first} {
 		_, err := c.send(req)
 		c.must(err)

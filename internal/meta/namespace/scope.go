@@ -12,7 +12,7 @@ import (
 )
 
 // A token's scopes are judged by where an inode is now, found by climbing to the
-// root. How the caller came by its number, ticket or grant counts for nothing.
+// root. How the caller came by its number, handle signature or grant counts for nothing.
 // Callers without scopes pay one comparison.
 
 // These bound the cost of one check. What lies beyond them is out of scope.

@@ -31,12 +31,12 @@ func (c *client) withScopes(paths scopes) *client {
 	return narrow
 }
 
-// forged returns a ticket that is good for c, as one from before a rename would be.
+// forged returns a handle signature that is good for c, as one from before a rename would be.
 func (c *client) forged(ref *wire.Ref) *wire.Ref {
-	return &wire.Ref{Ino: ref.Ino, Ticket: c.env.Seal.Ticket(c.peer.Holder(), ref.Ino)}
+	return &wire.Ref{Ino: ref.Ino, Signature: c.env.Seal.Signature(c.peer.Holder(), ref.Ino)}
 }
 
-func TestScopesHoldEvenAgainstGoodTickets(t *testing.T) {
+func TestScopesHoldEvenAgainstGoodSignatures(t *testing.T) {
 	ada := scopedGrid(t)
 	c := ada.withScopes(scopes{"/in": auth.Read | auth.Modify})
 	dir, file, in, x := c.forged(ada.ref("out")), c.forged(ada.ref("out/f")), c.ref("in"), []byte("x")

@@ -227,8 +227,8 @@ func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
 	for range min(promotions, maxSkips) {
 		SkipNumbers(tx, 0)
 	}
-	if catalog.KeepStrays(tx, lostSite); promotions > 1 {
-		catalog.KeepStrays(tx, 1-lostSite)
+	if catalog.KeepOrphans(tx, lostSite); promotions > 1 {
+		catalog.KeepOrphans(tx, 1-lostSite)
 	}
 }
 
@@ -287,7 +287,7 @@ func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
 		return false, err
 	}
 	storeNumber(tx, holderKey(string(s.holder)), max(count, 1)-1)
-	tx.Delete(key(floorTable, id, nil))
+	tx.Delete(key(lowWaterTable, id, nil))
 	tx.Delete(key(sessionTable, id, nil))
 	return true, nil
 }

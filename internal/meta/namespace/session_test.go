@@ -19,7 +19,7 @@ func TestARetryHappensOnce(t *testing.T) {
 	first, err := c.send(create)
 	c.must(err)
 	save, remove := c.request(c.appendOf(first.Attr.Ref(), nil, "once")), c.request(c.removeOf("f", false))
-	save.Floor, remove.Floor = create.Id, create.Id
+	save.LowWater, remove.LowWater = create.Id, create.Id
 	for _, req := range []*wire.Request{save, save, remove, remove} {
 		_, err := c.send(req)
 		c.must(err)
@@ -133,7 +133,7 @@ func TestOutcomesAreBounded(t *testing.T) {
 	}
 	c.each(outcomeTable, func(_, value []byte) {
 		if outcomes, _ := decodeOutcomes(value); len(outcomes) != 1 {
-			t.Fatalf("a bucket keeps %v, although the floor has passed all but one", outcomes)
+			t.Fatalf("a bucket keeps %v, although the low-water mark has passed all but one", outcomes)
 		}
 	})
 

@@ -102,7 +102,7 @@ func (f fallback) lookups(dir *wire.Ref, names [][]byte, file *wire.Attr, open b
 	tries := []*wire.Request{lookup(dir, names)}
 	// The directory may itself have been replaced.
 	if path := pathOf(f.latest, dir.GetIno()); len(path) > len("/") && len(names) > 0 {
-		root := &wire.Ref{Ino: wire.RootIno, Ticket: f.env.Seal.Ticket(f.env.Peer.Holder(), wire.RootIno)}
+		root := &wire.Ref{Ino: wire.RootIno, Signature: f.env.Seal.Signature(f.env.Peer.Holder(), wire.RootIno)}
 		tries = append(tries, lookup(root, append(bytes.Split([]byte(path[1:]), []byte("/")), names...)))
 	}
 	// The file may have had another name.

@@ -61,7 +61,7 @@ func (n *inode) leaveTrash(tx kv.Txn) {
 	n.deleted, n.deletedBy = 0, 0
 }
 
-func (n *inode) discard(tx *quota.Books) {
+func (n *inode) discard(tx *quota.Txn) {
 	n.leaveTrash(tx)
 	n.setOrphan(tx, false)
 	n.store(tx)
@@ -85,7 +85,7 @@ func Expired(r kv.Reader, now int64, visit func(ino uint64) bool) error {
 // Expire makes an orphan of an inode whose time in the trash is up. It leaves any
 // other alone, and is always done in one step.
 func Expire(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
-	return true, amend(tx, ino, func(tx *quota.Books, n *inode) error {
+	return true, amend(tx, ino, func(tx *quota.Txn, n *inode) error {
 		project, err := quota.Load(tx.Get, quota.Project(n.project))
 		if err == nil && n.trashed() && n.deleted < env.Now-project.Retention {
 			n.discard(tx)
@@ -110,7 +110,7 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 	switch {
 	case err != nil && err != wire.Gone:
 		return result{}, err
-	case err != nil, !n.trashed(), !c.who.Root() && !c.mayTakeOut(n, c.newAtlas(0).find(n.parent)):
+	case err != nil, !n.trashed(), !c.who.Root() && !c.mayTakeOut(n, c.newPathCache(0).find(n.parent)):
 		return result{}, errNotInTrash
 	case op.Discard:
 		n.discard(c.tx)
@@ -139,7 +139,7 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 		return err
 	}
 	c.reply.Trash = new(wire.TrashPage)
-	places := c.newAtlas(dir.ino)
+	places := c.newPathCache(dir.ino)
 	above, err := c.ancestors(dir) // what was deleted here stays with the project of that time
 	// A cursor is a key without its table, so no other table can be read with one.
 	from := append([]byte{trashTable}, op.From...)
@@ -184,7 +184,7 @@ func (c *call) inheritTrash(dir *inode) error {
 }
 
 // listTrash adds to the page from one project's trash.
-func (c *call) listTrash(places *atlas, project uint64, from []byte) error {
+func (c *call) listTrash(places *pathCache, project uint64, from []byte) error {
 	account, err := quota.Load(c.r.Get, quota.Project(project))
 	if err != nil {
 		return err

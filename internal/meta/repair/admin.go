@@ -29,18 +29,18 @@ func (r *Repairer) administer(ctx context.Context, peer auth.Identity, req *wire
 		for _, s := range table {
 			reply.Stores = append(reply.Stores, reportOf(s))
 		}
-		reply.Debts, err = r.Debts(ctx)
+		reply.Backlog, err = r.Backlog(ctx)
 		return err
 	case *wire.Upkeep_SetLinkPolicy:
 		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.SetLinkPolicy(tx, op.SetLinkPolicy) })
-	case *wire.Upkeep_ReleaseStrays:
-		site := op.ReleaseStrays.GetSite()
+	case *wire.Upkeep_ReleaseOrphans:
+		site := op.ReleaseOrphans.GetSite()
 		if site > 1 {
 			return wire.Errorf(wire.Invalid, "there is no site %d", site)
 		}
 		r.log.Info("deletion goes on", "site", r.sites[site], "by", peer.Holder())
 		return r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error {
-			catalog.ReleaseStrays(tx, int(site))
+			catalog.ReleaseOrphans(tx, int(site))
 			return nil
 		})
 	}
@@ -86,14 +86,14 @@ func (r *Repairer) checkNeedless(ctx context.Context, store *wire.StoreReport) e
 	if inService := !store.Draining && store.Info.State != wire.StoreInfo_GONE; store.Copies > 0 || inService {
 		return wire.Errorf(wire.NotPermitted, "store %s has not been drained", name)
 	}
-	debts, err := view(ctx, r, catalog.Debts)
+	backlog, err := view(ctx, r, catalog.Backlog)
 	switch {
 	case err != nil:
 		return err
-	case debts.UnreachableFiles > 0:
+	case backlog.UnreachableFiles > 0:
 		return wire.Errorf(wire.Invalid, "some files have no known copy, and the disk of %s may hold one; "+
 			"start it and see `twinfs fsck`, or give them up with --force", name)
-	case wire.Sites(debts.KeptSites).Has(site):
+	case wire.Sites(backlog.KeptSites).Has(site):
 		return wire.Errorf(wire.Invalid, "the disk of %s may hold files that a promotion or a restore gave up; "+
 			"salvage them and run `twinfs node release %s`, or give them up with --force", name, r.sites[site])
 	}

@@ -29,7 +29,7 @@ func (r *Repairer) compact(ctx context.Context) {
 	var working claims[uint64]
 	for ctx.Err() == nil {
 		last, err := view(ctx, r, catalog.LastPlace)
-		span, ok := queue.next(last, r.scene.Load().news)
+		span, ok := queue.next(last, r.clusterState.Load().news)
 		var places, inos []uint64
 		if start := time.Now(); err == nil && ok {
 			err = r.primary.View(ctx, func(rd kv.Reader) error {
@@ -102,7 +102,7 @@ func (r *Repairer) compactFile(ctx context.Context, ino uint64) (reviewed bool, 
 // compose has two stores each build the merged blob from the copies nearest to
 // it, so that nothing crosses the link.
 func (r *Repairer) compose(ctx context.Context, m *catalog.Merge, id catalog.BlobID, sites wire.Sites) ([]*wire.Receipt, error) {
-	sc := r.scene.Load()
+	sc := r.clusterState.Load()
 	recipe := &wire.ComposeBlob{Ino: m.Ino, Id: id.Wire()}
 	for _, b := range m.Sources {
 		recipe.Sources = append(recipe.Sources, sc.source(b))

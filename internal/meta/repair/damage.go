@@ -30,7 +30,7 @@ func (s suspect) copy() *wire.Copy { return &wire.Copy{Store: s.store, Serial: s
 // copy of a file written off, so their word only has the copy verified.
 func (r *Repairer) report(ctx context.Context, peer auth.Identity, req *wire.ReportCopy) error {
 	s := suspect{catalog.BlobName{Ino: req.GetIno(), ID: catalog.IDOf(req.GetBlob())}, req.GetCopy().GetStore(), req.GetCopy().GetSerial()}
-	store := r.scene.Load().stores[s.store]
+	store := r.clusterState.Load().stores[s.store]
 	own := store != nil && peer.Role == auth.RoleStore && peer.Name == store.Name
 	news, err := view(ctx, r, func(rd kv.Reader) (bool, error) {
 		if unheard, err := catalog.UnheardOf(rd, req); err != nil || own && unheard {
@@ -99,7 +99,7 @@ func (r *Repairer) verifyOne(ctx context.Context, s suspect) error {
 // readThrough has stores read copies from start to end, and returns the outcomes. A copy
 // whose store did not answer for it is left out.
 func (r *Repairer) readThrough(ctx context.Context, asked []catalog.Reading, urgent bool) (answered []catalog.Reading) {
-	sc, byStore := r.scene.Load(), make(map[uint32][]catalog.Reading)
+	sc, byStore := r.clusterState.Load(), make(map[uint32][]catalog.Reading)
 	for _, reading := range asked {
 		if id := reading.Copy.Store; sc.up(id) {
 			byStore[id] = append(byStore[id], reading)
@@ -144,7 +144,7 @@ func (r *Repairer) record(ctx context.Context, readings []catalog.Reading) error
 	}
 	for _, reading := range readings {
 		if !reading.Intact {
-			r.complainOfDamage(r.scene.Load().stores[reading.Copy.Store], suspect{reading.BlobName, reading.Copy.Store, reading.Copy.Serial})
+			r.complainOfDamage(r.clusterState.Load().stores[reading.Copy.Store], suspect{reading.BlobName, reading.Copy.Store, reading.Copy.Serial})
 		}
 	}
 	return r.primary.Update(ctx, func(tx kv.Txn, env catalog.Env) error { return catalog.Prove(tx, env, readings) })
@@ -152,9 +152,9 @@ func (r *Repairer) record(ctx context.Context, readings []catalog.Reading) error
 
 // proveTakenBack has the blobs' unproven copies read through, and returns the blobs
 // that have gained no copy by it.
-func (r *Repairer) proveTakenBack(ctx context.Context, debts []catalog.Debt, urgent bool) ([]catalog.Debt, error) {
+func (r *Repairer) proveTakenBack(ctx context.Context, backlog []catalog.QueueEntry, urgent bool) ([]catalog.QueueEntry, error) {
 	var asked []catalog.Reading
-	for _, d := range debts {
+	for _, d := range backlog {
 		for _, c := range d.Copies {
 			if c.Unproven {
 				asked = append(asked, catalog.Reading{BlobName: d.BlobName, Copy: c})
@@ -162,11 +162,11 @@ func (r *Repairer) proveTakenBack(ctx context.Context, debts []catalog.Debt, urg
 		}
 	}
 	if len(asked) == 0 {
-		return debts, nil
+		return backlog, nil
 	}
 	readings, gained := r.readThrough(ctx, asked, urgent), make(map[catalog.BlobName]bool)
 	for _, reading := range readings {
 		gained[reading.BlobName] = gained[reading.BlobName] || reading.Intact
 	}
-	return slices.DeleteFunc(slices.Clone(debts), func(d catalog.Debt) bool { return gained[d.BlobName] }), r.record(ctx, readings)
+	return slices.DeleteFunc(slices.Clone(backlog), func(d catalog.QueueEntry) bool { return gained[d.BlobName] }), r.record(ctx, readings)
 }

@@ -18,9 +18,9 @@ const (
 )
 
 // deleteDead does a bounded share of the deletion queue.
-func (k *keeper) deleteDead(ctx context.Context) error {
+func (k *storeWorker) deleteDead(ctx context.Context) error {
 	for range pagesPerRound {
-		sc := k.scene.Load()
+		sc := k.clusterState.Load()
 		span, ok := k.dead.next(sc.ripe, sc.news)
 		if !ok {
 			break
@@ -48,7 +48,7 @@ func (k *keeper) deleteDead(ctx context.Context) error {
 }
 
 // nextCandidates returns the next dead copies that seem fit to delete or to take back.
-func (k *keeper) nextCandidates(ctx context.Context, span catalog.Span) (s *catalog.Store, candidates []catalog.Candidate, err error) {
+func (k *storeWorker) nextCandidates(ctx context.Context, span catalog.Span) (s *catalog.Store, candidates []catalog.Candidate, err error) {
 	start, sites, through := time.Now(), k.primary.Sites(), span.Through
 	var verdicts []catalog.Verdict
 	var seen []catalog.Candidate
@@ -86,7 +86,7 @@ func (k *keeper) nextCandidates(ctx context.Context, span catalog.Span) (s *cata
 // yet commit it. Until the clients at its site have had time to say what they hold,
 // since the promotion and since the site came into sync, any may.
 func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) bool {
-	sc := r.scene.Load()
+	sc := r.clusterState.Load()
 	if !sc.sites.Has(s.Site) || r.clock.now()-sc.since[s.Site] <= r.tuning.Grace {
 		return true
 	}
@@ -96,7 +96,7 @@ func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) 
 // delete has the candidates judged, and deletes those that are condemned. It returns
 // their places. The order names each copy by its serial and the store by its
 // incarnation, so however late it arrives it can touch nothing else.
-func (k *keeper) delete(ctx context.Context, s *catalog.Store, candidates []catalog.Candidate) (deleted map[uint64]bool, err error) {
+func (k *storeWorker) delete(ctx context.Context, s *catalog.Store, candidates []catalog.Candidate) (deleted map[uint64]bool, err error) {
 	if len(candidates) == 0 {
 		return nil, nil
 	}
@@ -133,7 +133,7 @@ func (k *keeper) delete(ctx context.Context, s *catalog.Store, candidates []cata
 // askOthers has the copies that make the candidates needless read through, and leaves
 // each candidate with those that were intact. The others may have rotted, or be on
 // stores that died a moment ago, and then the candidate is the best that there is.
-func (k *keeper) askOthers(ctx context.Context, candidates []catalog.Candidate) error {
+func (k *storeWorker) askOthers(ctx context.Context, candidates []catalog.Candidate) error {
 	var asked []catalog.Reading
 	for _, c := range candidates {
 		for _, other := range c.Others {

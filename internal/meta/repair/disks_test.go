@@ -52,8 +52,8 @@ func (g *rig) counted(ino uint64) (stores []uint32) {
 
 func (g *rig) wantSafe(ino uint64, text string) {
 	g.Helper()
-	if got, _ := g.read(ino); got != text || len(g.counted(ino)) != 2 || g.debts().Files != 0 {
-		g.Errorf("read %q from stores %v; debts: %v", got, g.counted(ino), g.debts())
+	if got, _ := g.read(ino); got != text || len(g.counted(ino)) != 2 || g.backlog().Files != 0 {
+		g.Errorf("read %q from stores %v; backlog: %v", got, g.counted(ino), g.backlog())
 	}
 }
 
@@ -63,8 +63,8 @@ func TestRealDisksAreTakenBackAfterEmptyOnes(t *testing.T) {
 		time.Sleep(aWhile)
 		north, south := g.swap(north1, emptyDisk()), g.swap(south1, emptyDisk())
 		time.Sleep(aWhile)
-		if g.debts().UnreachableFiles != 1 {
-			g.Errorf("debts: %v", g.debts())
+		if g.backlog().UnreachableFiles != 1 {
+			g.Errorf("backlog: %v", g.backlog())
 		}
 		g.swap(north1, north)
 		g.swap(south1, south)
@@ -125,8 +125,8 @@ func TestARestartCostsOnlyTheNewestCopies(t *testing.T) {
 		g.locked(func() { g.disks[south1].life, g.listed = 0, 0 })
 		time.Sleep(aMoment)
 		var listed int
-		if g.locked(func() { listed = g.listed }); listed > 2*catalog.InventoryPage+10 || g.debts().StoresInSurvey != 0 { // a page of each audit
-			g.Errorf("%d copies were listed; debts: %v", listed, g.debts())
+		if g.locked(func() { listed = g.listed }); listed > 2*catalog.InventoryPage+10 || g.backlog().StoresInSurvey != 0 { // a page of each audit
+			g.Errorf("%d copies were listed; backlog: %v", listed, g.backlog())
 		}
 		g.must(g.save(file, g.upload(file, "more", north1, south1)))
 	})
@@ -186,7 +186,11 @@ func TestAStoreIsTakenBackWhileDeletionIsStopped(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.write(file, "data", north1, south1)
 		g.upload(file+1, "of another history", north1, south1)
-		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { catalog.KeepStrays(tx, 0); catalog.KeepStrays(tx, 1); return nil }))
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error {
+			catalog.KeepOrphans(tx, 0)
+			catalog.KeepOrphans(tx, 1)
+			return nil
+		}))
 		g.power(false, north1, south1)
 		time.Sleep(goneAfter + aWhile)
 		g.power(true, north1, south1)
@@ -310,8 +314,8 @@ func TestAComparisonDoesNotWaitForADeletion(t *testing.T) {
 		})
 		time.Sleep(aWhile) // the surplus copy's deletion now waits for the other two
 		g.swap(north2, emptyDisk())
-		if time.Sleep(aMoment); g.debts().StoresInSurvey != 0 {
-			g.Errorf("debts: %v", g.debts())
+		if time.Sleep(aMoment); g.backlog().StoresInSurvey != 0 {
+			g.Errorf("backlog: %v", g.backlog())
 		}
 	})
 }
@@ -442,7 +446,7 @@ func TestNoSaveCountsACopyOnceItsStoresReportIsAnswered(t *testing.T) {
 		})
 		report := &wire.ReportCopy{Ino: file, Blob: u.Id, Copy: bad.Copy, Size: bad.Size, Checksum: bad.Checksum}
 		for _, from := range []uint32{south2, south1} {
-			if g.debts().DeadCopies != 0 {
+			if g.backlog().DeadCopies != 0 {
 				g.Error("another store was believed")
 			}
 			_, err := g.repairer.Handle(g.Context(), identity(from), &wire.Upkeep{Op: &wire.Upkeep_Report{Report: report}})

@@ -19,7 +19,7 @@ func TestALastCopyOnAReadOnlyDiskIsCopiedAtOnce(t *testing.T) {
 		g.swap(north1, emptyDisk())
 		time.Sleep(2 * aMoment)
 		if len(g.copiesMade()) != 1 {
-			g.Errorf("%d copies were made; debts: %v", len(g.copiesMade()), g.debts())
+			g.Errorf("%d copies were made; backlog: %v", len(g.copiesMade()), g.backlog())
 		}
 		time.Sleep(goneAfter + aWhile)
 		g.wantSafe(file, "data")
@@ -45,8 +45,8 @@ func TestAReadOnlyDiskIsReadAndCopiedAfterItsStoreIsGivenUp(t *testing.T) {
 		g.locked(func() { g.disks[north2].full, g.disks[south2].full = false, false })
 		time.Sleep(aWhile)
 		g.wantSafe(file, "data")
-		if debts := g.debts(); debts.DeadCopies+debts.UntidyBlobs != 0 {
-			g.Errorf("debts: %v", debts)
+		if backlog := g.backlog(); backlog.DeadCopies+backlog.UntidyBlobs != 0 {
+			g.Errorf("backlog: %v", backlog)
 		}
 	})
 }
@@ -56,8 +56,8 @@ func TestAStoreThatWasGivenUpReturnsWithAReadOnlyDisk(t *testing.T) {
 		g.write(file, "data", north1, south1)
 		g.power(false, north1, south1)
 		time.Sleep(goneAfter + aWhile)
-		if g.debts().UnreachableFiles != 1 {
-			g.Errorf("debts: %v", g.debts())
+		if g.backlog().UnreachableFiles != 1 {
+			g.Errorf("backlog: %v", g.backlog())
 		}
 		g.turnReadOnly(south1)
 		g.power(true, south1)

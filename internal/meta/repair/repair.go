@@ -1,6 +1,6 @@
 // Package repair is the primary's upkeep of stores and copies. It keeps track of
 // which stores are running, makes the copies that the catalog lists as missing,
-// settles inline blobs, compacts fragmented files, and deletes what is dead.
+// destages inline blobs, compacts fragmented files, and deletes what is dead.
 //
 // A Repairer lasts for one term of office. All that matters is in the catalog;
 // what it keeps in memory is timers and cursors, which start again with the next
@@ -69,11 +69,11 @@ type Repairer struct {
 	tuning  config.Tuning
 	log     *slog.Logger
 
-	tasks      sync.WaitGroup
-	clock      clock
-	heartbeats heartbeats
-	scene      atomic.Pointer[scene]
-	look       wait.Bell // asks the watcher for a new scene now
+	tasks        sync.WaitGroup
+	clock        clock
+	heartbeats   heartbeats
+	clusterState atomic.Pointer[clusterState]
+	look         wait.Notifier // asks the watcher for a new cluster state now
 
 	busy     claims[catalog.BlobName] // being copied or composed in the background
 	urged    claims[catalog.BlobName] // being copied for a save that waits
@@ -84,7 +84,7 @@ type Repairer struct {
 	verified recent[suspect]
 	suspects chan suspect
 	progress progress
-	patience atomic.Int64  // with an order to settle, in nanoseconds
+	patience atomic.Int64  // with an order to destage, in nanoseconds
 	composed atomic.Uint64 // the number of the last blob that compaction named
 
 	complaints complaints
@@ -101,16 +101,16 @@ func New(p Primary, d *transport.Dialer, t config.Tuning, log *slog.Logger) *Rep
 func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slog.Logger) *Repairer {
 	r := &Repairer{
 		primary: p, sites: sites, near: near, tuning: t, log: log,
-		look: wait.NewBell(), suspects: make(chan suspect, maxSuspects),
+		look: wait.NewNotifier(), suspects: make(chan suspect, maxSuspects),
 	}
-	r.scene.Store(&scene{outdated: make(chan struct{})})
+	r.clusterState.Store(&clusterState{outdated: make(chan struct{})})
 	r.patience.Store(int64(firstPatience))
 	return r
 }
 
 // Run works until ctx ends, and returns when all its work has stopped.
 func (r *Repairer) Run(ctx context.Context) {
-	for _, task := range []func(context.Context){r.watch, r.payDebts, r.settle, r.compact, r.release, r.verify} {
+	for _, task := range []func(context.Context){r.watch, r.workOffBacklog, r.destage, r.compact, r.release, r.verify} {
 		r.tasks.Go(func() { r.keepRunning(ctx, task) })
 	}
 	r.tasks.Wait()
@@ -139,15 +139,15 @@ func (r *Repairer) Handle(ctx context.Context, peer auth.Identity, req *wire.Upk
 	return reply, nil
 }
 
-// Debts sums up the missing copies, and how fast they are being made.
-func (r *Repairer) Debts(ctx context.Context) (*wire.Debts, error) {
+// Backlog sums up the missing copies, and how fast they are being made.
+func (r *Repairer) Backlog(ctx context.Context) (*wire.Backlog, error) {
 	sites := r.primary.Sites()
-	debts, err := view(ctx, r, func(rd kv.Reader) (*wire.Debts, error) { return catalog.DebtsFor(rd, sites) })
+	backlog, err := view(ctx, r, func(rd kv.Reader) (*wire.Backlog, error) { return catalog.BacklogFor(rd, sites) })
 	if err != nil {
 		return nil, err
 	}
-	debts.BytesPerSecond, debts.FilesPerSecond = r.progress.rates()
-	return debts, nil
+	backlog.BytesPerSecond, backlog.FilesPerSecond = r.progress.rates()
+	return backlog, nil
 }
 
 func (r *Repairer) listStores(ctx context.Context) ([]*wire.StoreInfo, error) {

@@ -79,8 +79,8 @@ func TestASiteThatReturnsGetsOnlyWhatChanged(t *testing.T) {
 			g.write(file+1, "new", north1, north2)
 		}
 		time.Sleep(3 * goneAfter)
-		if g.wantCopies(3, 0); g.debts().SingleSiteFiles != 1 || g.repairer.HasStore(1) {
-			g.Errorf("debts: %v", g.debts())
+		if g.wantCopies(3, 0); g.backlog().SingleSiteFiles != 1 || g.repairer.HasStore(1) {
+			g.Errorf("backlog: %v", g.backlog())
 		}
 
 		g.power(true, south2)
@@ -109,7 +109,7 @@ func TestACopyIsNotMadeAgainWhileItsRestartedStoreIsCompared(t *testing.T) {
 		time.Sleep(aMoment)
 		g.setSites(wire.BothSites)
 		time.Sleep(aWhile)
-		if len(g.copiesMade()) > 0 || g.debts().UntidyBlobs > 0 {
+		if len(g.copiesMade()) > 0 || g.backlog().UntidyBlobs > 0 {
 			g.Errorf("copied %v", g.copiesMade())
 		}
 	})
@@ -140,8 +140,8 @@ func TestTheMostEndangeredGoFirstAndABadFileHoldsUpNothing(t *testing.T) {
 		g.beat(g.Context(), g.repairer, north1)
 		g.promote()
 		time.Sleep(aMoment)
-		if at := slices.Index(g.copiesMade(), file+1); at < 0 || at > 20*batchBlobs || g.debts().Files != 1 {
-			g.Errorf("the lone copy was number %d; debts: %v", at, g.debts())
+		if at := slices.Index(g.copiesMade(), file+1); at < 0 || at > 20*batchBlobs || g.backlog().Files != 1 {
+			g.Errorf("the lone copy was number %d; backlog: %v", at, g.backlog())
 		}
 		time.Sleep(aWhile)
 		g.wantCopies(many+1+2, many+1)
@@ -189,15 +189,15 @@ func TestUrgeSaysWhyItCannotHelp(t *testing.T) {
 	})
 }
 
-func TestInlineBlobsSettleInBatches(t *testing.T) {
+func TestInlineBlobsDestageInBatches(t *testing.T) {
 	withRig(t, func(g *rig) {
 		for i := range uint64(2000) {
 			g.write(file+i, "inline")
 		}
 		time.Sleep(aMoment)
 		g.wantCopies(2000, 2000)
-		if text, layout := g.read(file); text != "inline" || layout.Blobs[0].Inline != nil || g.debts().Files != 0 {
-			g.Errorf("layout %v; debts %v", layout, g.debts())
+		if text, layout := g.read(file); text != "inline" || layout.Blobs[0].Inline != nil || g.backlog().Files != 0 {
+			g.Errorf("layout %v; missing copies %v", layout, g.backlog())
 		}
 		g.setSites(northOnly)
 		g.write(file-1, "inline")
@@ -282,8 +282,8 @@ func TestAStoreIsRemovedOnlyOnceItIsDrained(t *testing.T) {
 		g.must(ask(admin, wire.ChangeStore_REMOVE))
 		time.Sleep(aWhile)
 		g.power(false, north1)
-		if g.wantCopies(1, 1); g.debts().DeadCopies != 0 {
-			g.Errorf("debts: %v", g.debts())
+		if g.wantCopies(1, 1); g.backlog().DeadCopies != 0 {
+			g.Errorf("backlog: %v", g.backlog())
 		}
 	})
 }
@@ -311,9 +311,9 @@ func TestAStoreThatMayHaveALastCopyIsRemovedOnlyByForce(t *testing.T) {
 	})
 }
 
-func TestAStoreWhoseStraysAreKeptIsRemovedOnlyByForce(t *testing.T) {
+func TestAStoreWhoseOrphansAreKeptIsRemovedOnlyByForce(t *testing.T) {
 	withRig(t, func(g *rig) {
-		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { catalog.KeepStrays(tx, 1); return nil }))
+		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { catalog.KeepOrphans(tx, 1); return nil }))
 		g.changeStores(catalog.Drain, north1, south1)
 		if err := g.remove(south1, false); !errors.Is(err, wire.Invalid) {
 			g.Fatalf("removing a store that has not been released: %v", err)
@@ -352,7 +352,7 @@ func TestCopiesThatAGivenUpHistoryDeletedAreReplaced(t *testing.T) {
 		}
 		g.setSites(northOnly)
 		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error {
-			catalog.KeepStrays(tx, 1)
+			catalog.KeepOrphans(tx, 1)
 			return nil
 		}))
 		g.promote()
@@ -360,7 +360,7 @@ func TestCopiesThatAGivenUpHistoryDeletedAreReplaced(t *testing.T) {
 		g.setSites(wire.BothSites)
 		time.Sleep(2 * aMoment)
 		// What was found missing while Southmere was away got a second copy at Northgate.
-		g.wantCopies(files+int(g.debts().DeadCopies), files)
+		g.wantCopies(files+int(g.backlog().DeadCopies), files)
 		time.Sleep(aWhile)
 		g.wantCopies(files, files)
 	})

@@ -54,8 +54,8 @@ type rig struct {
 	disks      map[uint32]*disk
 	number     uint64
 	records    int
-	mislays    int           // orders to settle that will never be answered
-	settling   time.Duration // how long the others take
+	mislays    int           // orders to destage that will never be answered
+	destaging  time.Duration // how long the others take
 	copying    time.Duration // how long an order to replicate takes
 	verifying  time.Duration // and one to verify
 	listing    time.Duration // how long a store takes to list its copies
@@ -246,7 +246,7 @@ func (g *rig) delay(cmd *wire.StoreCommand) time.Duration {
 		g.mislays--
 		return 1000 * time.Hour
 	}
-	return roundTrip + g.settling
+	return roundTrip + g.destaging
 }
 
 func (g *rig) Command(ctx context.Context, store *wire.StoreInfo, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
@@ -370,10 +370,10 @@ func (g *rig) power(on bool, stores ...uint32) {
 
 func (g *rig) setSites(sites wire.Sites) { g.locked(func() { g.sites = sites }) }
 
-func (g *rig) debts() *wire.Debts {
-	debts, err := g.repairer.Debts(g.Context())
+func (g *rig) backlog() *wire.Backlog {
+	backlog, err := g.repairer.Backlog(g.Context())
 	g.must(err)
-	return debts
+	return backlog
 }
 
 // wantCopies counts the copies on the running stores of each site.
@@ -388,7 +388,7 @@ func (g *rig) wantCopies(north, south int) {
 		}
 	})
 	if got != [2]int{north, south} {
-		g.Fatalf("the sites have %v copies, and should have %d and %d; debts: %v", got, north, south, g.debts())
+		g.Fatalf("the sites have %v copies, and should have %d and %d; backlog: %v", got, north, south, g.backlog())
 	}
 }
 

@@ -119,7 +119,7 @@ func (r *recent[K]) clear() {
 	r.until = nil
 }
 
-// progress measures how fast debts are paid, over the last few seconds.
+// progress measures how fast missing copies are paid, over the last few seconds.
 type progress struct {
 	mu                 sync.Mutex
 	bytes, files       float64 // since the last tick

@@ -74,9 +74,9 @@ func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
 
 func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 	const tries = 4
-	var before []catalog.Debt
+	var before []catalog.QueueEntry
 	for failures, rested := 0, true; ; {
-		sc := r.scene.Load() // before the look, so that no later news is missed
+		sc := r.clusterState.Load() // before the look, so that no later news is missed
 		short, err := r.survey(ctx, ino)
 		if err != nil || len(short) == 0 {
 			return err
@@ -85,7 +85,7 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 			failures = 0
 		}
 		before = short
-		// A try that met no error may still have made nothing, if the scene had yet to
+		// A try that met no error may still have made nothing, if the cluster state had yet to
 		// show that a store is down.
 		if failures > 0 && !rested {
 			if rested = wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond); !rested {
@@ -94,7 +94,7 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 			continue
 		}
 		// A small blob is copied again rather than wait for a batch in the background.
-		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.Debt) bool { return d.Size > batchBytes && r.busy.has(d.BlobName) })
+		mine := slices.DeleteFunc(slices.Clone(short), func(d catalog.QueueEntry) bool { return d.Size > batchBytes && r.busy.has(d.BlobName) })
 		if len(mine) == 0 {
 			select {
 			case <-r.busy.dropped(short[0].BlobName):
@@ -112,13 +112,15 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 	}
 }
 
-func (r *Repairer) shortfalls(ctx context.Context, ino uint64, sites wire.Sites) ([]catalog.Debt, error) {
-	return view(ctx, r, func(rd kv.Reader) ([]catalog.Debt, error) { return catalog.Shortfalls(rd, ino, sites, batchBlobs) })
+func (r *Repairer) shortfalls(ctx context.Context, ino uint64, sites wire.Sites) ([]catalog.QueueEntry, error) {
+	return view(ctx, r, func(rd kv.Reader) ([]catalog.QueueEntry, error) {
+		return catalog.Shortfalls(rd, ino, sites, batchBlobs)
+	})
 }
 
 // survey returns some of a file's shortfalls. If a large file has none, it records
 // that, since a save cannot look at so many blobs.
-func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.Debt, error) {
+func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.QueueEntry, error) {
 	sites := r.primary.Sites()
 	short, err := r.shortfalls(ctx, ino, sites)
 	if err != nil || len(short) > 0 {
@@ -128,7 +130,7 @@ func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.Debt, erro
 	if err != nil || !needed {
 		return nil, err
 	}
-	ticket, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (uint64, error) { return catalog.BeginSurvey(tx, ino, sites) })
+	signature, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (uint64, error) { return catalog.BeginSurvey(tx, ino, sites) })
 	if err != nil {
 		return nil, err
 	}
@@ -136,26 +138,26 @@ func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.Debt, erro
 	if err != nil || len(short) > 0 {
 		return short, err
 	}
-	return nil, r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.EndSurvey(tx, ino, ticket) })
+	return nil, r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.EndSurvey(tx, ino, signature) })
 }
 
 // copyUntilWhole makes the copies that blobs lack, but stops if the file becomes
 // whole without them, or the mode comes to ask for others.
-func (r *Repairer) copyUntilWhole(ctx context.Context, sc *scene, ino uint64, debts []catalog.Debt) error {
+func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, ino uint64, backlog []catalog.QueueEntry) error {
 	const workers = 8
 	sites := r.primary.Sites()
 	copying, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, d := range debts {
+	for _, d := range backlog {
 		r.urged.take(d.BlobName)
 	}
 	done := make(chan error, 1)
-	parts := slices.Collect(slices.Chunk(debts, (len(debts)+workers-1)/workers))
+	parts := slices.Collect(slices.Chunk(backlog, (len(backlog)+workers-1)/workers))
 	go func() {
 		var group sync.WaitGroup
 		errs := make([]error, len(parts))
 		for i, part := range parts {
-			group.Go(func() { errs[i] = r.contain(func() error { return r.pay(copying, part, true) }) })
+			group.Go(func() { errs[i] = r.contain(func() error { return r.replicate(copying, part, true) }) })
 		}
 		group.Wait()
 		done <- errors.Join(errs...)
@@ -166,7 +168,7 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *scene, ino uint64, de
 			return err
 		case <-sc.outdated:
 		}
-		sc = r.scene.Load()
+		sc = r.clusterState.Load()
 		if short, err := r.shortfalls(ctx, ino, sites); err == nil && len(short) == 0 || r.primary.Sites() != sites {
 			stop()
 			<-done

@@ -20,8 +20,8 @@ const (
 	lookPerStore = 100 * time.Microsecond
 )
 
-// A scene is the grid as the watcher last saw it. It is never changed.
-type scene struct {
+// A clusterState is the grid as the watcher last saw it. It is never changed.
+type clusterState struct {
 	stores map[uint32]*catalog.Store
 	// The stores at each site that are up, and those that are down but not given up.
 	running, silent [2]int
@@ -30,24 +30,24 @@ type scene struct {
 	ripe            uint64           // what died at or before this place has had its grace
 	news            uint64           // rises when work that had to be skipped may have become possible
 	// outdated is closed when there is news.
-	outdated chan struct{}
-	keepers  map[uint32]*keeper
+	outdated     chan struct{}
+	storeWorkers map[uint32]*storeWorker
 }
 
 // up reports whether a store is worth asking.
-func (s *scene) up(store uint32) bool {
+func (s *clusterState) up(store uint32) bool {
 	return s.stores[store] != nil && s.stores[store].State == catalog.Up
 }
 
 // readable reports whether a store is worth copying from.
-func (s *scene) readable(store uint32) bool {
+func (s *clusterState) readable(store uint32) bool {
 	return s.stores[store] != nil && s.stores[store].Readable()
 }
 
 // mayGiveUp reports whether a site's running stores are at least as many as its silent
 // ones. Otherwise the fault is more likely a switch's than the disks', and the few that
 // are left would be flooded with copies for nothing.
-func (s *scene) mayGiveUp(site int) bool { return s.running[site] >= s.silent[site] }
+func (s *clusterState) mayGiveUp(site int) bool { return s.running[site] >= s.silent[site] }
 
 // heartbeats is what the stores last said, and when by the Repairer's clock. One that
 // has not been heard at all counts as heard at the promotion.
@@ -142,7 +142,7 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 			h.failing, h.readOnly, h.complained = true, fault.Kind == wire.DiskFault_READ_ONLY, r.clock.now()
 		})
 		if err == nil && s.State == catalog.Up {
-			r.look.Ring()
+			r.look.Notify()
 		}
 		return nil
 	}
@@ -152,11 +152,11 @@ func (r *Repairer) heartbeat(ctx context.Context, peer auth.Identity, req *wire.
 	}
 	room := catalog.Room{Capacity: req.Capacity, Free: req.Free, Full: req.Full || req.GetDisk() != nil}
 	r.heartbeats.hear(peer.Name, site, r.clock.now(), s.Incarnation, room)
-	if k := r.scene.Load().keepers[s.ID]; k != nil {
+	if k := r.clusterState.Load().storeWorkers[s.ID]; k != nil {
 		k.audit.findings.Store(req.Findings)
 	}
 	if s.State == catalog.Down || s.Full != room.Full {
-		r.look.Ring()
+		r.look.Notify()
 	}
 	return nil
 }
@@ -172,8 +172,8 @@ func worthRecording(was, is catalog.Room, since time.Duration, stores int) bool 
 // changeStore commits a change to the table of stores, and has it acted on.
 func (r *Repairer) changeStore(ctx context.Context, change func(kv.Txn) (*catalog.Store, error)) (*catalog.Store, error) {
 	s, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (*catalog.Store, error) { return change(tx) })
-	if err == nil && differs(s, r.scene.Load().stores[s.ID]) {
-		r.look.Ring()
+	if err == nil && differs(s, r.clusterState.Load().stores[s.ID]) {
+		r.look.Notify()
 	}
 	return s, err
 }
@@ -184,7 +184,7 @@ func differs(s, was *catalog.Store) bool {
 		s.Draining != was.Draining || s.Full != was.Full || s.ReadOnly != was.ReadOnly
 }
 
-// watch keeps the clock and the scene, starts a keeper for each store, and
+// watch keeps the clock and the cluster state, starts a store worker for each store, and
 // notices silence. It never waits for a commit.
 func (r *Repairer) watch(ctx context.Context) {
 	ticker := time.NewTicker(watchEvery)
@@ -198,7 +198,7 @@ func (r *Repairer) watch(ctx context.Context) {
 		r.progress.tick(elapsed)
 		r.note(ctx, "reading the table of stores", r.observe(ctx, &deaths))
 
-		for _, s := range r.scene.Load().stores {
+		for _, s := range r.clusterState.Load().stores {
 			if r.verdict(s) != nil && judging.take(s.ID) {
 				r.tasks.Go(func() {
 					defer judging.drop(s.ID)
@@ -228,11 +228,11 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 	if err != nil {
 		return err
 	}
-	was, now := r.scene.Load(), r.clock.now()
-	is := &scene{
+	was, now := r.clusterState.Load(), r.clock.now()
+	is := &clusterState{
 		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
-		keepers: make(map[uint32]*keeper, len(table)),
+		storeWorkers: make(map[uint32]*storeWorker, len(table)),
 	}
 	changed := is.sites != was.sites
 	for site := range is.since {
@@ -241,7 +241,7 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 		}
 	}
 	for _, s := range table {
-		is.stores[s.ID], is.keepers[s.ID] = s, was.keepers[s.ID]
+		is.stores[s.ID], is.storeWorkers[s.ID] = s, was.storeWorkers[s.ID]
 		changed = changed || differs(s, was.stores[s.ID])
 		switch s.State {
 		case catalog.Up:
@@ -249,8 +249,8 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 		case catalog.Down:
 			is.silent[s.Site]++
 		}
-		if is.keepers[s.ID] == nil {
-			is.keepers[s.ID] = r.newKeeper(s.ID)
+		if is.storeWorkers[s.ID] == nil {
+			is.storeWorkers[s.ID] = r.newStoreWorker(s.ID)
 		}
 	}
 	if changed {
@@ -258,10 +258,10 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 		r.hopeless.clear()
 		defer close(was.outdated)
 	}
-	r.scene.Store(is)
-	for id, k := range is.keepers {
+	r.clusterState.Store(is)
+	for id, k := range is.storeWorkers {
 		switch {
-		case was.keepers[id] == nil:
+		case was.storeWorkers[id] == nil:
 			r.tasks.Go(func() { r.keepRunning(ctx, k.run) })
 		case differs(is.stores[id], was.stores[id]):
 			k.wake()
@@ -274,7 +274,7 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 // The clock gives a store up only while its site is in sync and has others to take its
 // place. So a site that is away keeps its copies however long it takes to return.
 func (r *Repairer) verdict(s *catalog.Store) func(kv.Txn, uint32) (*catalog.Store, error) {
-	sc, now := r.scene.Load(), r.clock.now()
+	sc, now := r.clusterState.Load(), r.clock.now()
 	h, siteBack := r.heartbeats.last(s)
 	readOnly := h.readOnly && now-h.complained < downAfter
 	switch {
@@ -328,7 +328,7 @@ func (r *Repairer) judge(ctx context.Context, id uint32) {
 
 // UsableStores counts the stores at each site that could take a new copy.
 func (r *Repairer) UsableStores() (usable [2]int) {
-	for _, s := range r.scene.Load().stores {
+	for _, s := range r.clusterState.Load().stores {
 		if s.State == catalog.Up && !s.Draining && !s.Full {
 			usable[s.Site]++
 		}
@@ -336,6 +336,6 @@ func (r *Repairer) UsableStores() (usable [2]int) {
 	return usable
 }
 
-// CanSettle reports whether inline bytes would find the stores that a save to the
+// CanDestage reports whether inline bytes would find the stores that a save to the
 // given sites needs.
-func (r *Repairer) CanSettle(sites wire.Sites) bool { return sites.CoveredBy(r.UsableStores()) }
+func (r *Repairer) CanDestage(sites wire.Sites) bool { return sites.CoveredBy(r.UsableStores()) }

@@ -30,8 +30,8 @@ type Coordinator struct {
 	site   int
 	log    *slog.Logger
 	born   time.Time
-	asked  wait.Bell // a claim has joined the queue
-	woken  wait.Bell // likewise, after a quiet spell
+	asked  wait.Notifier // a claim has joined the queue
+	woken  wait.Notifier // likewise, after a quiet spell
 
 	mu       sync.Mutex
 	queue    *queue
@@ -50,7 +50,7 @@ type Coordinator struct {
 type sender struct {
 	claims  map[uint64]*claim // those in the queue
 	permits []*wire.Permit
-	ready   wait.Bell
+	ready   wait.Notifier
 	dozing  bool // its replier has no timer running
 }
 
@@ -58,7 +58,7 @@ type sender struct {
 func NewCoordinator(d *transport.Dialer, log *slog.Logger) *Coordinator {
 	site, _ := d.Grid.SiteIndex(d.Site)
 	return &Coordinator{
-		dialer: d, site: site, log: log, born: time.Now(), asked: wait.NewBell(), woken: wait.NewBell(),
+		dialer: d, site: site, log: log, born: time.Now(), asked: wait.NewNotifier(), woken: wait.NewNotifier(),
 		queue: newQueue(), governor: newGovernor(), senders: map[*sender]bool{}, lastAsk: -time.Hour,
 	}
 }
@@ -124,7 +124,7 @@ func (c *Coordinator) handOut() time.Duration {
 		if s.permits = append(s.permits, &wire.Permit{Flow: claim.id, Bytes: uint64(bytes)}); claim.wanted == 0 {
 			delete(s.claims, claim.id)
 		}
-		s.ready.Ring()
+		s.ready.Notify()
 	}
 	if c.tally.waiting = !c.queue.empty(); !c.tally.waiting {
 		return 0
@@ -145,7 +145,7 @@ func (c *Coordinator) Pace(stream wire.Pacing_PaceServer) error {
 	if err := onlyServers(stream.Context()); err != nil {
 		return err
 	}
-	s := &sender{claims: map[uint64]*claim{}, ready: wait.NewBell()}
+	s := &sender{claims: map[uint64]*claim{}, ready: wait.NewNotifier()}
 	c.mu.Lock()
 	c.senders[s] = true
 	c.mu.Unlock()
@@ -167,17 +167,17 @@ func (c *Coordinator) Pace(stream wire.Pacing_PaceServer) error {
 }
 
 func (c *Coordinator) note(s *sender, asks []*wire.Ask) error {
-	defer c.asked.Ring()
+	defer c.asked.Notify()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.now()
 	if now-c.lastAsk > busyFor {
-		c.woken.Ring()
+		c.woken.Notify()
 	}
 	c.lastAsk = now
 	if s.dozing {
 		s.dozing = false
-		s.ready.Ring()
+		s.ready.Notify()
 	}
 	for _, ask := range asks {
 		held := s.claims[ask.Flow]

@@ -28,8 +28,8 @@ const (
 type Pacer struct {
 	dialer  *transport.Dialer
 	log     *slog.Logger
-	changed wait.Bell // there are asks to send
-	opened  wait.Bell // there is a new account
+	changed wait.Notifier // there are asks to send
+	opened  wait.Notifier // there is a new account
 	quantum atomic.Int64
 
 	mu       sync.Mutex
@@ -62,7 +62,7 @@ func Start(d *transport.Dialer, log *slog.Logger) (p *Pacer, stop func()) {
 	if !d.Grid.Tuning.Pace {
 		return nil, func() {}
 	}
-	p = &Pacer{dialer: d, log: log, changed: wait.NewBell(), opened: wait.NewBell(), accounts: map[Flow]*account{}, byID: map[uint64]*account{}}
+	p = &Pacer{dialer: d, log: log, changed: wait.NewNotifier(), opened: wait.NewNotifier(), accounts: map[Flow]*account{}, byID: map[uint64]*account{}}
 	p.quantum.Store(minQuantum)
 	ctx, cancel := context.WithCancel(context.Background())
 	var task sync.WaitGroup
@@ -113,7 +113,7 @@ func (p *Pacer) join(f Flow, bytes int64) (a *account, w *waiter) {
 		p.lastID++
 		a = &account{Flow: f, id: p.lastID}
 		p.accounts[f], p.byID[a.id] = a, a
-		p.opened.Ring()
+		p.opened.Notify()
 	}
 	if a.idle = 0; len(a.waiters) == 0 && a.affords(bytes) {
 		a.credit, a.used = a.credit-bytes, a.used+bytes
@@ -152,7 +152,7 @@ func (p *Pacer) askLocked(a *account) {
 	}
 	a.asked += short + ahead
 	p.asks = append(p.asks, ask)
-	p.changed.Ring()
+	p.changed.Notify()
 }
 
 // End gives up what a flow has asked for and no longer needs.
@@ -172,7 +172,7 @@ func (p *Pacer) endLocked(a *account) {
 	delete(p.byID, a.id)
 	if a.asked > 0 {
 		p.asks = append(p.asks, &wire.Ask{Flow: a.id, End: true})
-		p.changed.Ring()
+		p.changed.Notify()
 	}
 }
 

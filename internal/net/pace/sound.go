@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	soundingTries = 3 // of each size, since the first finds buffers and windows cold
-	leastSounding = 32 << 10
-	mostSounding  = 256 << 10
+	probeTries = 3 // of each size, since the first finds buffers and windows cold
+	leastProbe = 32 << 10
+	mostProbe  = 256 << 10
 	// After a sounding that took this long, the next would be in the journal's way.
-	longSounding = 2 * time.Millisecond
-	// soundingError is added to each time, so that noise cannot pass for great speed.
-	soundingError    = 250 * time.Microsecond
-	soundingPatience = 5 * time.Second
+	longProbe = 2 * time.Millisecond
+	// probeError is added to each time, so that noise cannot pass for great speed.
+	probeError    = 250 * time.Microsecond
+	probePatience = 5 * time.Second
 )
 
 // sound gives a new coordinator its first guess, since searching up from nothing
@@ -45,7 +45,7 @@ func (c *Coordinator) sound(ctx context.Context) {
 }
 
 func (c *Coordinator) soundVia(ctx context.Context, conn *grpc.ClientConn) (float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, soundingPatience)
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	stream, err := wire.NewPacingClient(conn).Echo(ctx)
 	if err != nil {
@@ -65,7 +65,7 @@ func (c *Coordinator) soundVia(ctx context.Context, conn *grpc.ClientConn) (floa
 func soundedRate(delayOf func(bytes int) (time.Duration, error)) (rate float64, err error) {
 	least := func(bytes int) time.Duration {
 		least := never
-		for i := 0; i < soundingTries && err == nil; i++ {
+		for i := 0; i < probeTries && err == nil; i++ {
 			var delay time.Duration
 			delay, err = delayOf(bytes)
 			least = min(least, delay)
@@ -73,9 +73,9 @@ func soundedRate(delayOf func(bytes int) (time.Duration, error)) (rate float64, 
 		return least
 	}
 	base := min(least(0), least(0))
-	for bytes, took := leastSounding, time.Duration(0); err == nil && bytes <= mostSounding && took < longSounding; bytes *= 2 {
+	for bytes, took := leastProbe, time.Duration(0); err == nil && bytes <= mostProbe && took < longProbe; bytes *= 2 {
 		took = max(least(bytes)-base, 0)
-		rate = max(rate, float64(bytes)/(took+soundingError).Seconds())
+		rate = max(rate, float64(bytes)/(took+probeError).Seconds())
 	}
 	return rate * 3 / 4, err
 }

@@ -18,7 +18,7 @@ func TestASoundingStaysBelowTheLinksRateAndOutOfTheWay(t *testing.T) {
 	}
 }
 
-func TestALateSoundingDoesNotOverruleAQueue(t *testing.T) {
+func TestALateProbeDoesNotOverruleAQueue(t *testing.T) {
 	p := newPipe(500, 9*time.Millisecond)
 	p.run(2 * time.Second)
 	p.startAt(1e9)

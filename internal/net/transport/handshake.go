@@ -26,10 +26,10 @@ type handshaker struct {
 	speaks versions
 
 	// For a server only:
-	serving   context.Context
-	turnstile *turnstile
-	limits    *peerLimits
-	peers     *peers
+	serving          context.Context
+	handshakeLimiter *handshakeLimiter
+	limits           *peerLimits
+	peers            *peers
 
 	// For a dialer only:
 	to    config.Node
@@ -92,7 +92,7 @@ func (h *handshaker) ServerHandshake(raw net.Conn) (_ net.Conn, _ credentials.Au
 	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
 		info.choice = h.speaks.choose(hello.SupportedProtos)
 		settings.NextProtos = []string{info.choice}
-		socket.leave, err = h.turnstile.enter(hello.ServerName)
+		socket.leave, err = h.handshakeLimiter.enter(hello.ServerName)
 		return nil, err
 	}
 	secure := tls.Server(socket, settings)

@@ -14,13 +14,13 @@ type Network interface {
 // A Host is what all of one process's connections share.
 type Host struct {
 	network             Network
-	watching, screening patrol // screening may wait for a disk, so it has its own
+	watching, screening idleSweeper // screening may wait for a disk, so it has its own
 	storeRedials        redials
 }
 
 // NewHost returns the Host of a process on a network.
 func NewHost(network Network) *Host {
-	return &Host{network: network, watching: patrol{every: watchTick}, screening: patrol{every: screenEvery}}
+	return &Host{network: network, watching: idleSweeper{every: watchTick}, screening: idleSweeper{every: screenEvery}}
 }
 
 // ThisHost returns the calling process's Host. Only the simulation replaces it, before

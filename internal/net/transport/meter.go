@@ -16,7 +16,7 @@ type Class int
 // The classes. A plain Dialer's is Requests.
 const (
 	Requests      Class = iota // to metadata servers
-	Roster                     // gossip and leases
+	Membership                 // gossip and leases
 	Journal                    // records and their acknowledgements
 	State                      // a metadata server's catch-up without the journal
 	SmallContents              // small saves and reads
@@ -24,7 +24,7 @@ const (
 	classes
 )
 
-var classNames = [classes]string{"requests", "roster", "journal", "state", "small_contents", "bulk_contents"}
+var classNames = [classes]string{"requests", "membership", "journal", "state", "small_contents", "bulk_contents"}
 
 // A meter counts bytes between the storage sites. Only the end that dialled knows
 // that a connection crosses the link, so it counts both ways, and a sum over all

@@ -76,7 +76,7 @@ func newServer(cred *auth.Credential, limits *peerLimits, speaks versions, opts 
 	serving, hangUp := context.WithCancel(context.Background())
 	peers := newPeers(speaks)
 	return &Server{hangUp: hangUp, peers: peers, Server: grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(&handshaker{cred: cred, speaks: speaks, peers: peers, serving: serving, turnstile: newTurnstile(), limits: limits}),
+		grpc.Creds(&handshaker{cred: cred, speaks: speaks, peers: peers, serving: serving, handshakeLimiter: newHandshakeLimiter(), limits: limits}),
 		grpc.InTapHandle(peers.admitCall),
 		grpc.ChainStreamInterceptor(containStream, keepTab),
 		grpc.ChainUnaryInterceptor(containUnary),

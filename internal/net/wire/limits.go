@@ -9,10 +9,10 @@ const (
 	// ChecksumBlock is how many bytes of a copy a store verifies as one, and so how much
 	// of it one damaged byte makes unreadable.
 	ChecksumBlock = 64 << 10
-	// LifeShift divides a copy's serial. The bits above it are the life of the store that
+	// IncarnationShift divides a copy's serial. The bits above it are the life of the store that
 	// made the copy, and those below count the copies made in that life.
-	LifeShift = 40
-	// MaxOutcomes is how far the ids of a session's changes may run ahead of its floor,
+	IncarnationShift = 40
+	// MaxOutcomes is how far the ids of a session's changes may run ahead of its low-water mark,
 	// and so how many outcomes a primary remembers for it.
 	MaxOutcomes = 1 << 17
 	// ChangeWindow is how much a client's unanswered changes may cost in all, each its size
@@ -34,7 +34,7 @@ func (s Sites) CoveredBy(copies [2]int) bool {
 	return s.Has(0) && copies[0] > 1 || s.Has(1) && copies[1] > 1
 }
 
-// SaveIn returns the save that a request is, or that rides in its Create, or nil.
+// SaveIn returns the save that a request is, or that goes inline in its Create, or nil.
 func SaveIn(r *Request) *Save {
 	if save := r.GetSave(); save != nil {
 		return save

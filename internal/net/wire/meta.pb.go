@@ -431,9 +431,9 @@ type Standing struct {
 	Primary     string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`                             // as far as this server knows
 	Sites       uint32                 `protobuf:"varint,4,opt,name=sites,proto3" json:"sites,omitempty"`                                // the Sites that a save must reach
 	Writable    bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"`                          // PRIMARY only: enough machines are in sync to take changes
-	LeftOut     bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the roster has dropped it, so waiting will not help
+	LeftOut     bool                   `protobuf:"varint,6,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`             // it knows that the membership has dropped it, so waiting will not help
 	Position    *Position              `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`                           // the end of its journal, for choosing among stale servers
-	InlineLimit uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to ride in one save
+	InlineLimit uint32                 `protobuf:"varint,8,opt,name=inline_limit,json=inlineLimit,proto3" json:"inline_limit,omitempty"` // PRIMARY only: the most bytes that it wants to go inline in one save
 	Full        bool                   `protobuf:"varint,9,opt,name=full,proto3" json:"full,omitempty"`                                  // PRIMARY only: it refuses new files for want of space
 	// STALE only: the other server at its site has a newer journal, and is running or may
 	// only be restarting. It is worth waiting for.
@@ -555,9 +555,9 @@ type Request struct {
 	// A change is identified by (session, id), and happens at most once.
 	Id         uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Session    uint64  `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	Secret     uint64  `protobuf:"fixed64,7,opt,name=secret,proto3" json:"secret,omitempty"` // the session's, from the reply that opened it
-	Floor      uint64  `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`    // no change of this session with a lower id will be sent again
-	Retry      bool    `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`    // an earlier attempt may have reached a primary
+	Secret     uint64  `protobuf:"fixed64,7,opt,name=secret,proto3" json:"secret,omitempty"`                    // the session's, from the reply that opened it
+	LowWater   uint64  `protobuf:"varint,3,opt,name=low_water,json=lowWater,proto3" json:"low_water,omitempty"` // no change of this session with a lower id will be sent again
+	Retry      bool    `protobuf:"varint,4,opt,name=retry,proto3" json:"retry,omitempty"`                       // an earlier attempt may have reached a primary
 	AllowStale bool    `protobuf:"varint,5,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	Caller     *Caller `protobuf:"bytes,6,opt,name=caller,proto3" json:"caller,omitempty"`
 	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
@@ -603,7 +603,7 @@ type Request struct {
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
-	//	*Request_Confine
+	//	*Request_ForceSingleSite
 	//	*Request_AskHolder
 	//	*Request_GetStatus
 	//	*Request_Promote
@@ -664,9 +664,9 @@ func (x *Request) GetSecret() uint64 {
 	return 0
 }
 
-func (x *Request) GetFloor() uint64 {
+func (x *Request) GetLowWater() uint64 {
 	if x != nil {
-		return x.Floor
+		return x.LowWater
 	}
 	return 0
 }
@@ -1040,10 +1040,10 @@ func (x *Request) GetSwitchover() *Switchover {
 	return nil
 }
 
-func (x *Request) GetConfine() *Confine {
+func (x *Request) GetForceSingleSite() *ForceSingleSite {
 	if x != nil {
-		if x, ok := x.Op.(*Request_Confine); ok {
-			return x.Confine
+		if x, ok := x.Op.(*Request_ForceSingleSite); ok {
+			return x.ForceSingleSite
 		}
 	}
 	return nil
@@ -1228,8 +1228,8 @@ type Request_Switchover struct {
 	Switchover *Switchover `protobuf:"bytes,72,opt,name=switchover,proto3,oneof"`
 }
 
-type Request_Confine struct {
-	Confine *Confine `protobuf:"bytes,75,opt,name=confine,proto3,oneof"`
+type Request_ForceSingleSite struct {
+	ForceSingleSite *ForceSingleSite `protobuf:"bytes,75,opt,name=forceSingleSite,proto3,oneof"`
 }
 
 type Request_AskHolder struct {
@@ -1317,7 +1317,7 @@ func (*Request_Upkeep) isRequest_Op() {}
 
 func (*Request_Switchover) isRequest_Op() {}
 
-func (*Request_Confine) isRequest_Op() {}
+func (*Request_ForceSingleSite) isRequest_Op() {}
 
 func (*Request_AskHolder) isRequest_Op() {}
 
@@ -2529,9 +2529,9 @@ type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Ticket        uint64                 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // as in a Ref; without it the hold is ignored
-	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`        // as in a Caller: whom the old generations and uncommitted uploads count against
-	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`    // the first version that the client has not seen; zero is no limit
+	Signature     uint64                 `protobuf:"fixed64,3,opt,name=signature,proto3" json:"signature,omitempty"` // as in a Ref; without it the hold is ignored
+	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`              // as in a Caller: whom the old generations and uncommitted uploads count against
+	Until         uint64                 `protobuf:"varint,5,opt,name=until,proto3" json:"until,omitempty"`          // the first version that the client has not seen; zero is no limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2580,9 +2580,9 @@ func (x *Hold) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Hold) GetTicket() uint64 {
+func (x *Hold) GetSignature() uint64 {
 	if x != nil {
-		return x.Ticket
+		return x.Signature
 	}
 	return 0
 }
@@ -4079,29 +4079,29 @@ func (x *Switchover) GetSite() uint32 {
 	return 0
 }
 
-// Confine asks for a roster that leaves one site out, or no longer does. It is
+// ForceSingleSite asks for a membership that leaves one site out, or no longer does. It is
 // answered before that is committed.
-type Confine struct {
+type ForceSingleSite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OnlySite      uint32                 `protobuf:"varint,1,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // the Sites with the one that stays, or zero for both
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Confine) Reset() {
-	*x = Confine{}
+func (x *ForceSingleSite) Reset() {
+	*x = ForceSingleSite{}
 	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Confine) String() string {
+func (x *ForceSingleSite) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Confine) ProtoMessage() {}
+func (*ForceSingleSite) ProtoMessage() {}
 
-func (x *Confine) ProtoReflect() protoreflect.Message {
+func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -4113,12 +4113,12 @@ func (x *Confine) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Confine.ProtoReflect.Descriptor instead.
-func (*Confine) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
+func (*ForceSingleSite) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
-func (x *Confine) GetOnlySite() uint32 {
+func (x *ForceSingleSite) GetOnlySite() uint32 {
 	if x != nil {
 		return x.OnlySite
 	}
@@ -4162,7 +4162,7 @@ func (*GetStatus) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
-// Promote makes the server that is asked primary although the roster cannot
+// Promote makes the server that is asked primary although the membership cannot
 // show that it has every saved change. The witness must agree.
 type Promote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4249,12 +4249,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\x83\x13\n" +
+	"\aPRIMARY\x10\x03\"\xa2\x13\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
-	"\x06secret\x18\a \x01(\x06R\x06secret\x12\x14\n" +
-	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x14\n" +
+	"\x06secret\x18\a \x01(\x06R\x06secret\x12\x1b\n" +
+	"\tlow_water\x18\x03 \x01(\x04R\blowWater\x12\x14\n" +
 	"\x05retry\x18\x04 \x01(\bR\x05retry\x12\x1f\n" +
 	"\vallow_stale\x18\x05 \x01(\bR\n" +
 	"allowStale\x12)\n" +
@@ -4308,8 +4308,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
 	"\n" +
 	"switchover\x18H \x01(\v2\x15.twinfs.v1.SwitchoverH\x00R\n" +
-	"switchover\x12.\n" +
-	"\aconfine\x18K \x01(\v2\x12.twinfs.v1.ConfineH\x00R\aconfine\x125\n" +
+	"switchover\x12F\n" +
+	"\x0fforceSingleSite\x18K \x01(\v2\x1a.twinfs.v1.ForceSingleSiteH\x00R\x0fforceSingleSite\x125\n" +
 	"\n" +
 	"ask_holder\x18M \x01(\v2\x14.twinfs.v1.AskHolderH\x00R\taskHolder\x125\n" +
 	"\n" +
@@ -4413,11 +4413,11 @@ const file_meta_proto_rawDesc = "" +
 	"TakeInodes\"\x0e\n" +
 	"\fCloseSession\"2\n" +
 	"\tKeepAlive\x12%\n" +
-	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"r\n" +
+	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"x\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x10\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\x06R\tsignature\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\"\x96\x04\n" +
 	"\x06Create\x12 \n" +
@@ -4561,8 +4561,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bquestion\x18\x01 \x01(\x04R\bquestion\" \n" +
 	"\n" +
 	"Switchover\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\rR\x04site\"&\n" +
-	"\aConfine\x12\x1b\n" +
+	"\x04site\x18\x01 \x01(\rR\x04site\".\n" +
+	"\x0fForceSingleSite\x12\x1b\n" +
 	"\tonly_site\x18\x01 \x01(\rR\bonlySite\"\v\n" +
 	"\tGetStatus\"&\n" +
 	"\aPromote\x12\x1b\n" +
@@ -4585,83 +4585,83 @@ func file_meta_proto_rawDescGZIP() []byte {
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_meta_proto_goTypes = []any{
-	(Standing_Role)(0),     // 0: twinfs.v1.Standing.Role
-	(Create_Replace)(0),    // 1: twinfs.v1.Create.Replace
-	(Edit_Kind)(0),         // 2: twinfs.v1.Edit.Kind
-	(Lock_Kind)(0),         // 3: twinfs.v1.Lock.Kind
-	(*Requests)(nil),       // 4: twinfs.v1.Requests
-	(*Replies)(nil),        // 5: twinfs.v1.Replies
-	(*Standing)(nil),       // 6: twinfs.v1.Standing
-	(*Request)(nil),        // 7: twinfs.v1.Request
-	(*Expect)(nil),         // 8: twinfs.v1.Expect
-	(*Reply)(nil),          // 9: twinfs.v1.Reply
-	(*Made)(nil),           // 10: twinfs.v1.Made
-	(*Lookup)(nil),         // 11: twinfs.v1.Lookup
-	(*GetAttr)(nil),        // 12: twinfs.v1.GetAttr
-	(*Access)(nil),         // 13: twinfs.v1.Access
-	(*ReadDir)(nil),        // 14: twinfs.v1.ReadDir
-	(*Entry)(nil),          // 15: twinfs.v1.Entry
-	(*ReadLink)(nil),       // 16: twinfs.v1.ReadLink
-	(*Open)(nil),           // 17: twinfs.v1.Open
-	(*GetXattr)(nil),       // 18: twinfs.v1.GetXattr
-	(*ListXattr)(nil),      // 19: twinfs.v1.ListXattr
-	(*ListStores)(nil),     // 20: twinfs.v1.ListStores
-	(*OpenSession)(nil),    // 21: twinfs.v1.OpenSession
-	(*TakeInodes)(nil),     // 22: twinfs.v1.TakeInodes
-	(*CloseSession)(nil),   // 23: twinfs.v1.CloseSession
-	(*KeepAlive)(nil),      // 24: twinfs.v1.KeepAlive
-	(*Hold)(nil),           // 25: twinfs.v1.Hold
-	(*Create)(nil),         // 26: twinfs.v1.Create
-	(*EndHold)(nil),        // 27: twinfs.v1.EndHold
-	(*Reserve)(nil),        // 28: twinfs.v1.Reserve
-	(*Link)(nil),           // 29: twinfs.v1.Link
-	(*Remove)(nil),         // 30: twinfs.v1.Remove
-	(*Rename)(nil),         // 31: twinfs.v1.Rename
-	(*AttrChange)(nil),     // 32: twinfs.v1.AttrChange
-	(*SetAttr)(nil),        // 33: twinfs.v1.SetAttr
-	(*SetXattr)(nil),       // 34: twinfs.v1.SetXattr
-	(*Save)(nil),           // 35: twinfs.v1.Save
-	(*TakeRanges)(nil),     // 36: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil), // 37: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),         // 38: twinfs.v1.Upload
-	(*Edit)(nil),           // 39: twinfs.v1.Edit
-	(*Lock)(nil),           // 40: twinfs.v1.Lock
-	(*TestLock)(nil),       // 41: twinfs.v1.TestLock
-	(*SetLock)(nil),        // 42: twinfs.v1.SetLock
-	(*AskHolder)(nil),      // 43: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),   // 44: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),     // 45: twinfs.v1.Switchover
-	(*Confine)(nil),        // 46: twinfs.v1.Confine
-	(*GetStatus)(nil),      // 47: twinfs.v1.GetStatus
-	(*Promote)(nil),        // 48: twinfs.v1.Promote
-	(*LeaseRequest)(nil),   // 49: twinfs.v1.LeaseRequest
-	(*Position)(nil),       // 50: twinfs.v1.Position
-	(*Receipt)(nil),        // 51: twinfs.v1.Receipt
-	(*LeaseReply)(nil),     // 52: twinfs.v1.LeaseReply
-	(*Caller)(nil),         // 53: twinfs.v1.Caller
-	(*AccountQuery)(nil),   // 54: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),     // 55: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),     // 56: twinfs.v1.TrashQuery
-	(*AccountChange)(nil),  // 57: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),    // 58: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),    // 59: twinfs.v1.TrashChange
-	(*Upkeep)(nil),         // 60: twinfs.v1.Upkeep
-	(*Ref)(nil),            // 61: twinfs.v1.Ref
-	(*Failure)(nil),        // 62: twinfs.v1.Failure
-	(*Attr)(nil),           // 63: twinfs.v1.Attr
-	(*Layout)(nil),         // 64: twinfs.v1.Layout
-	(*Grant)(nil),          // 65: twinfs.v1.Grant
-	(*StoreInfo)(nil),      // 66: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),   // 67: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),    // 68: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),      // 69: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),      // 70: twinfs.v1.TrashPage
-	(*Status)(nil),         // 71: twinfs.v1.Status
-	(*Dependencies)(nil),   // 72: twinfs.v1.Dependencies
-	(*LeasedRanges)(nil),   // 73: twinfs.v1.LeasedRanges
-	(*RangeLease)(nil),     // 74: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil), // 75: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),         // 76: twinfs.v1.BlobID
+	(Standing_Role)(0),      // 0: twinfs.v1.Standing.Role
+	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
+	(Edit_Kind)(0),          // 2: twinfs.v1.Edit.Kind
+	(Lock_Kind)(0),          // 3: twinfs.v1.Lock.Kind
+	(*Requests)(nil),        // 4: twinfs.v1.Requests
+	(*Replies)(nil),         // 5: twinfs.v1.Replies
+	(*Standing)(nil),        // 6: twinfs.v1.Standing
+	(*Request)(nil),         // 7: twinfs.v1.Request
+	(*Expect)(nil),          // 8: twinfs.v1.Expect
+	(*Reply)(nil),           // 9: twinfs.v1.Reply
+	(*Made)(nil),            // 10: twinfs.v1.Made
+	(*Lookup)(nil),          // 11: twinfs.v1.Lookup
+	(*GetAttr)(nil),         // 12: twinfs.v1.GetAttr
+	(*Access)(nil),          // 13: twinfs.v1.Access
+	(*ReadDir)(nil),         // 14: twinfs.v1.ReadDir
+	(*Entry)(nil),           // 15: twinfs.v1.Entry
+	(*ReadLink)(nil),        // 16: twinfs.v1.ReadLink
+	(*Open)(nil),            // 17: twinfs.v1.Open
+	(*GetXattr)(nil),        // 18: twinfs.v1.GetXattr
+	(*ListXattr)(nil),       // 19: twinfs.v1.ListXattr
+	(*ListStores)(nil),      // 20: twinfs.v1.ListStores
+	(*OpenSession)(nil),     // 21: twinfs.v1.OpenSession
+	(*TakeInodes)(nil),      // 22: twinfs.v1.TakeInodes
+	(*CloseSession)(nil),    // 23: twinfs.v1.CloseSession
+	(*KeepAlive)(nil),       // 24: twinfs.v1.KeepAlive
+	(*Hold)(nil),            // 25: twinfs.v1.Hold
+	(*Create)(nil),          // 26: twinfs.v1.Create
+	(*EndHold)(nil),         // 27: twinfs.v1.EndHold
+	(*Reserve)(nil),         // 28: twinfs.v1.Reserve
+	(*Link)(nil),            // 29: twinfs.v1.Link
+	(*Remove)(nil),          // 30: twinfs.v1.Remove
+	(*Rename)(nil),          // 31: twinfs.v1.Rename
+	(*AttrChange)(nil),      // 32: twinfs.v1.AttrChange
+	(*SetAttr)(nil),         // 33: twinfs.v1.SetAttr
+	(*SetXattr)(nil),        // 34: twinfs.v1.SetXattr
+	(*Save)(nil),            // 35: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 36: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 37: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 38: twinfs.v1.Upload
+	(*Edit)(nil),            // 39: twinfs.v1.Edit
+	(*Lock)(nil),            // 40: twinfs.v1.Lock
+	(*TestLock)(nil),        // 41: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 42: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 43: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 44: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 45: twinfs.v1.Switchover
+	(*ForceSingleSite)(nil), // 46: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 47: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 48: twinfs.v1.Promote
+	(*LeaseRequest)(nil),    // 49: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 50: twinfs.v1.Position
+	(*Receipt)(nil),         // 51: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 52: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 53: twinfs.v1.Caller
+	(*AccountQuery)(nil),    // 54: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 55: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 56: twinfs.v1.TrashQuery
+	(*AccountChange)(nil),   // 57: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 58: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 59: twinfs.v1.TrashChange
+	(*Upkeep)(nil),          // 60: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 61: twinfs.v1.Ref
+	(*Failure)(nil),         // 62: twinfs.v1.Failure
+	(*Attr)(nil),            // 63: twinfs.v1.Attr
+	(*Layout)(nil),          // 64: twinfs.v1.Layout
+	(*Grant)(nil),           // 65: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 66: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 67: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 68: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 69: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 70: twinfs.v1.TrashPage
+	(*Status)(nil),          // 71: twinfs.v1.Status
+	(*Dependencies)(nil),    // 72: twinfs.v1.Dependencies
+	(*LeasedRanges)(nil),    // 73: twinfs.v1.LeasedRanges
+	(*RangeLease)(nil),      // 74: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 75: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 76: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -4711,7 +4711,7 @@ var file_meta_proto_depIdxs = []int32{
 	24,  // 44: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
 	60,  // 45: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
 	45,  // 46: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	46,  // 47: twinfs.v1.Request.confine:type_name -> twinfs.v1.Confine
+	46,  // 47: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
 	43,  // 48: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
 	47,  // 49: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
 	48,  // 50: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
@@ -4837,7 +4837,7 @@ func file_meta_proto_init() {
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
-		(*Request_Confine)(nil),
+		(*Request_ForceSingleSite)(nil),
 		(*Request_AskHolder)(nil),
 		(*Request_GetStatus)(nil),
 		(*Request_Promote)(nil),

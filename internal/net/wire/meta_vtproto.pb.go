@@ -131,7 +131,7 @@ func (m *Request) CloneVT() *Request {
 	r.Id = m.Id
 	r.Session = m.Session
 	r.Secret = m.Secret
-	r.Floor = m.Floor
+	r.LowWater = m.LowWater
 	r.Retry = m.Retry
 	r.AllowStale = m.AllowStale
 	r.Caller = m.Caller.CloneVT()
@@ -460,12 +460,12 @@ func (m *Request_Switchover) CloneVT() isRequest_Op {
 	return r
 }
 
-func (m *Request_Confine) CloneVT() isRequest_Op {
+func (m *Request_ForceSingleSite) CloneVT() isRequest_Op {
 	if m == nil {
-		return (*Request_Confine)(nil)
+		return (*Request_ForceSingleSite)(nil)
 	}
-	r := new(Request_Confine)
-	r.Confine = m.Confine.CloneVT()
+	r := new(Request_ForceSingleSite)
+	r.ForceSingleSite = m.ForceSingleSite.CloneVT()
 	return r
 }
 
@@ -911,7 +911,7 @@ func (m *Hold) CloneVT() *Hold {
 	r := new(Hold)
 	r.Ino = m.Ino
 	r.Version = m.Version
-	r.Ticket = m.Ticket
+	r.Signature = m.Signature
 	r.Uid = m.Uid
 	r.Until = m.Until
 	if len(m.unknownFields) > 0 {
@@ -1422,11 +1422,11 @@ func (m *Switchover) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Confine) CloneVT() *Confine {
+func (m *ForceSingleSite) CloneVT() *ForceSingleSite {
 	if m == nil {
-		return (*Confine)(nil)
+		return (*ForceSingleSite)(nil)
 	}
-	r := new(Confine)
+	r := new(ForceSingleSite)
 	r.OnlySite = m.OnlySite
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1435,7 +1435,7 @@ func (m *Confine) CloneVT() *Confine {
 	return r
 }
 
-func (m *Confine) CloneMessageVT() proto.Message {
+func (m *ForceSingleSite) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1687,7 +1687,7 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.Session != that.Session {
 		return false
 	}
-	if this.Floor != that.Floor {
+	if this.LowWater != that.LowWater {
 		return false
 	}
 	if this.Retry != that.Retry {
@@ -2502,8 +2502,8 @@ func (this *Request_Switchover) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
-func (this *Request_Confine) EqualVT(thatIface isRequest_Op) bool {
-	that, ok := thatIface.(*Request_Confine)
+func (this *Request_ForceSingleSite) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_ForceSingleSite)
 	if !ok {
 		return false
 	}
@@ -2513,12 +2513,12 @@ func (this *Request_Confine) EqualVT(thatIface isRequest_Op) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.Confine, that.Confine; p != q {
+	if p, q := this.ForceSingleSite, that.ForceSingleSite; p != q {
 		if p == nil {
-			p = &Confine{}
+			p = &ForceSingleSite{}
 		}
 		if q == nil {
-			q = &Confine{}
+			q = &ForceSingleSite{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3247,7 +3247,7 @@ func (this *Hold) EqualVT(that *Hold) bool {
 	if this.Version != that.Version {
 		return false
 	}
-	if this.Ticket != that.Ticket {
+	if this.Signature != that.Signature {
 		return false
 	}
 	if this.Uid != that.Uid {
@@ -3923,7 +3923,7 @@ func (this *Switchover) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Confine) EqualVT(that *Confine) bool {
+func (this *ForceSingleSite) EqualVT(that *ForceSingleSite) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -3935,8 +3935,8 @@ func (this *Confine) EqualVT(that *Confine) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Confine) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Confine)
+func (this *ForceSingleSite) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ForceSingleSite)
 	if !ok {
 		return false
 	}
@@ -4422,8 +4422,8 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Floor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
+	if m.LowWater != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowWater))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -5253,15 +5253,15 @@ func (m *Request_Switchover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_Confine) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Request_ForceSingleSite) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Request_Confine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Request_ForceSingleSite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Confine != nil {
-		size, err := m.Confine.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ForceSingleSite != nil {
+		size, err := m.ForceSingleSite.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -6695,9 +6695,9 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Ticket != 0 {
+	if m.Signature != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Signature))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -8110,7 +8110,7 @@ func (m *Switchover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Confine) MarshalVT() (dAtA []byte, err error) {
+func (m *ForceSingleSite) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -8123,12 +8123,12 @@ func (m *Confine) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Confine) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ForceSingleSite) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Confine) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ForceSingleSite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -8359,8 +8359,8 @@ func (m *Request) SizeVT() (n int) {
 	if m.Session != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Session))
 	}
-	if m.Floor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	if m.LowWater != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowWater))
 	}
 	if m.Retry {
 		n += 2
@@ -8832,14 +8832,14 @@ func (m *Request_Switchover) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_Confine) SizeVT() (n int) {
+func (m *Request_ForceSingleSite) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Confine != nil {
-		l = m.Confine.SizeVT()
+	if m.ForceSingleSite != nil {
+		l = m.ForceSingleSite.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -9383,7 +9383,7 @@ func (m *Hold) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
-	if m.Ticket != 0 {
+	if m.Signature != 0 {
 		n += 9
 	}
 	if m.Uid != 0 {
@@ -9914,7 +9914,7 @@ func (m *Switchover) SizeVT() (n int) {
 	return n
 }
 
-func (m *Confine) SizeVT() (n int) {
+func (m *ForceSingleSite) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -10826,9 +10826,9 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LowWater", wireType)
 			}
-			m.Floor = 0
+			m.LowWater = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10838,7 +10838,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Floor |= uint64(b&0x7F) << shift
+				m.LowWater |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12238,7 +12238,7 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 75:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Confine", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForceSingleSite", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12265,16 +12265,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Op.(*Request_Confine); ok {
-				if err := oneof.Confine.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Op.(*Request_ForceSingleSite); ok {
+				if err := oneof.ForceSingleSite.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Confine{}
+				v := &ForceSingleSite{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Op = &Request_Confine{Confine: v}
+				m.Op = &Request_ForceSingleSite{ForceSingleSite: v}
 			}
 			iNdEx = postIndex
 		case 77:
@@ -15550,13 +15550,13 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
 			}
-			m.Ticket = 0
+			m.Signature = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Signature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 0 {
@@ -18984,7 +18984,7 @@ func (m *Switchover) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Confine) UnmarshalVT(dAtA []byte) error {
+func (m *ForceSingleSite) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -19007,10 +19007,10 @@ func (m *Confine) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Confine: wiretype end group for non-group")
+			return fmt.Errorf("proto: ForceSingleSite: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Confine: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ForceSingleSite: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

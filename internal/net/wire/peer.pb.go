@@ -60,7 +60,7 @@ func (*PeerClosed) Descriptor() ([]byte, []int) {
 // PeerMessage carries one of the three. Its sender is the connection's peer.
 type PeerMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                    // seat
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                    // member
 	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`                   // random, new each time that the sender starts
 	ToBoot        uint64                 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the receiver's, as the sender last heard it
 	Gossip        *Gossip                `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
@@ -219,38 +219,38 @@ func (x *Relay) GetNeighbourBoot() uint64 {
 	return 0
 }
 
-// Roster says who is primary and which metadata servers have every commit.
-type Roster struct {
+// Membership says who is primary and which metadata servers have every commit.
+type Membership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises by one with each change
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`     // rises with each promotion
 	Primary       uint32                 `protobuf:"varint,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	InSync        uint32                 `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`                // a set of seats
+	InSync        uint32                 `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`                // a set of members
 	ForcedEpoch   uint64                 `protobuf:"varint,5,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"` // the last epoch that an operator forced
 	ForcedSite    uint32                 `protobuf:"varint,6,opt,name=forced_site,json=forcedSite,proto3" json:"forced_site,omitempty"`    // and the site that was promoted then
 	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
 	Parted        uint64                 `protobuf:"varint,8,opt,name=parted,proto3" json:"parted,omitempty"`                     // while it is single-site, the first record that the other site may lack
 	OnlySite      uint32                 `protobuf:"varint,9,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"` // as Sites: an operator wants the other left out, if this one can do alone
-	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                   // the last epochs that led to this roster, oldest first
+	Lineage       []*EpochStart          `protobuf:"bytes,50,rep,name=lineage,proto3" json:"lineage,omitempty"`                   // the last epochs that led to this membership, oldest first
 	Choice        *Choice                `protobuf:"bytes,51,opt,name=choice,proto3" json:"choice,omitempty"`                     // the last that an operator made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Roster) Reset() {
-	*x = Roster{}
+func (x *Membership) Reset() {
+	*x = Membership{}
 	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Roster) String() string {
+func (x *Membership) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Roster) ProtoMessage() {}
+func (*Membership) ProtoMessage() {}
 
-func (x *Roster) ProtoReflect() protoreflect.Message {
+func (x *Membership) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -262,82 +262,82 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
-func (*Roster) Descriptor() ([]byte, []int) {
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Roster) GetVersion() uint64 {
+func (x *Membership) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Roster) GetEpoch() uint64 {
+func (x *Membership) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Roster) GetPrimary() uint32 {
+func (x *Membership) GetPrimary() uint32 {
 	if x != nil {
 		return x.Primary
 	}
 	return 0
 }
 
-func (x *Roster) GetInSync() uint32 {
+func (x *Membership) GetInSync() uint32 {
 	if x != nil {
 		return x.InSync
 	}
 	return 0
 }
 
-func (x *Roster) GetForcedEpoch() uint64 {
+func (x *Membership) GetForcedEpoch() uint64 {
 	if x != nil {
 		return x.ForcedEpoch
 	}
 	return 0
 }
 
-func (x *Roster) GetForcedSite() uint32 {
+func (x *Membership) GetForcedSite() uint32 {
 	if x != nil {
 		return x.ForcedSite
 	}
 	return 0
 }
 
-func (x *Roster) GetEvents() []*Event {
+func (x *Membership) GetEvents() []*Event {
 	if x != nil {
 		return x.Events
 	}
 	return nil
 }
 
-func (x *Roster) GetParted() uint64 {
+func (x *Membership) GetParted() uint64 {
 	if x != nil {
 		return x.Parted
 	}
 	return 0
 }
 
-func (x *Roster) GetOnlySite() uint32 {
+func (x *Membership) GetOnlySite() uint32 {
 	if x != nil {
 		return x.OnlySite
 	}
 	return 0
 }
 
-func (x *Roster) GetLineage() []*EpochStart {
+func (x *Membership) GetLineage() []*EpochStart {
 	if x != nil {
 		return x.Lineage
 	}
 	return nil
 }
 
-func (x *Roster) GetChoice() *Choice {
+func (x *Membership) GetChoice() *Choice {
 	if x != nil {
 		return x.Choice
 	}
@@ -348,7 +348,7 @@ func (x *Roster) GetChoice() *Choice {
 type EpochStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of its first roster
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of its first membership
 	Boot          uint64                 `protobuf:"fixed64,3,opt,name=boot,proto3" json:"boot,omitempty"`      // of its primary
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -470,8 +470,8 @@ func (x *Choice) GetLostSite() uint32 {
 // History is what a voter tells of its log, so that others can see if theirs contradicts it.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Committed     uint64                 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"` // a roster's version
-	Latest        uint64                 `protobuf:"varint,2,opt,name=latest,proto3" json:"latest,omitempty"`       // likewise; the rest is from that roster
+	Committed     uint64                 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"` // a membership's version
+	Latest        uint64                 `protobuf:"varint,2,opt,name=latest,proto3" json:"latest,omitempty"`       // likewise; the rest is from that membership
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Lineage       []*EpochStart          `protobuf:"bytes,4,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	Overrules     uint64                 `protobuf:"varint,5,opt,name=overrules,proto3" json:"overrules,omitempty"` // its Choice's epoch
@@ -597,30 +597,30 @@ func (x *Conflict) GetThroughEpoch() uint64 {
 	return 0
 }
 
-// RosterEntry is a Raft entry. The entry that opens a term has no roster.
-type RosterEntry struct {
+// MembershipEntry is a Raft entry. The entry that opens a term has no membership.
+type MembershipEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Roster        *Roster                `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Membership    *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RosterEntry) Reset() {
-	*x = RosterEntry{}
+func (x *MembershipEntry) Reset() {
+	*x = MembershipEntry{}
 	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RosterEntry) String() string {
+func (x *MembershipEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RosterEntry) ProtoMessage() {}
+func (*MembershipEntry) ProtoMessage() {}
 
-func (x *RosterEntry) ProtoReflect() protoreflect.Message {
+func (x *MembershipEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -632,58 +632,58 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
-func (*RosterEntry) Descriptor() ([]byte, []int) {
+// Deprecated: Use MembershipEntry.ProtoReflect.Descriptor instead.
+func (*MembershipEntry) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *RosterEntry) GetTerm() uint64 {
+func (x *MembershipEntry) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *RosterEntry) GetIndex() uint64 {
+func (x *MembershipEntry) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *RosterEntry) GetRoster() *Roster {
+func (x *MembershipEntry) GetMembership() *Membership {
 	if x != nil {
-		return x.Roster
+		return x.Membership
 	}
 	return nil
 }
 
-// RosterLog is a voter's whole durable state.
-type RosterLog struct {
+// MembershipLog is a voter's whole durable state.
+type MembershipLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote          uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
-	Base          *RosterEntry           `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`          // the last committed entry, with the roster then in force
-	Tail          []*RosterEntry         `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`          // not known to be committed
+	Base          *MembershipEntry       `protobuf:"bytes,3,opt,name=base,proto3" json:"base,omitempty"`          // the last committed entry, with the membership then in force
+	Tail          []*MembershipEntry     `protobuf:"bytes,4,rep,name=tail,proto3" json:"tail,omitempty"`          // not known to be committed
 	Conflict      *Conflict              `protobuf:"bytes,50,opt,name=conflict,proto3" json:"conflict,omitempty"` // the last that this voter has heard of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RosterLog) Reset() {
-	*x = RosterLog{}
+func (x *MembershipLog) Reset() {
+	*x = MembershipLog{}
 	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RosterLog) String() string {
+func (x *MembershipLog) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RosterLog) ProtoMessage() {}
+func (*MembershipLog) ProtoMessage() {}
 
-func (x *RosterLog) ProtoReflect() protoreflect.Message {
+func (x *MembershipLog) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -695,40 +695,40 @@ func (x *RosterLog) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RosterLog.ProtoReflect.Descriptor instead.
-func (*RosterLog) Descriptor() ([]byte, []int) {
+// Deprecated: Use MembershipLog.ProtoReflect.Descriptor instead.
+func (*MembershipLog) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *RosterLog) GetTerm() uint64 {
+func (x *MembershipLog) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *RosterLog) GetVote() uint64 {
+func (x *MembershipLog) GetVote() uint64 {
 	if x != nil {
 		return x.Vote
 	}
 	return 0
 }
 
-func (x *RosterLog) GetBase() *RosterEntry {
+func (x *MembershipLog) GetBase() *MembershipEntry {
 	if x != nil {
 		return x.Base
 	}
 	return nil
 }
 
-func (x *RosterLog) GetTail() []*RosterEntry {
+func (x *MembershipLog) GetTail() []*MembershipEntry {
 	if x != nil {
 		return x.Tail
 	}
 	return nil
 }
 
-func (x *RosterLog) GetConflict() *Conflict {
+func (x *MembershipLog) GetConflict() *Conflict {
 	if x != nil {
 		return x.Conflict
 	}
@@ -741,21 +741,21 @@ type Gossip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	Echo          int64                  `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`           // the last sent that came from the receiver
-	Boots         []uint64               `protobuf:"fixed64,3,rep,packed,name=boots,proto3" json:"boots,omitempty"` // by seat, of the voters that the sender hears; else zero
+	Boots         []uint64               `protobuf:"fixed64,3,rep,packed,name=boots,proto3" json:"boots,omitempty"` // by member, of the voters that the sender hears; else zero
 	Recovering    bool                   `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`     // recovering from an empty disk
 	Forcing       bool                   `protobuf:"varint,6,opt,name=forcing,proto3" json:"forcing,omitempty"` // an operator has told the sender to promote itself
 	Term          uint64                 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	LastEntry     *Position              `protobuf:"bytes,8,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"` // term and index
 	BaseIndex     uint64                 `protobuf:"varint,9,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
-	Log           *RosterLog             `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"` // only if the receiver is behind
+	Log           *MembershipLog         `protobuf:"bytes,10,opt,name=log,proto3" json:"log,omitempty"` // only if the receiver is behind
 	Raft          [][]byte               `protobuf:"bytes,11,rep,name=raft,proto3" json:"raft,omitempty"`
 	Asks          uint64                 `protobuf:"varint,12,opt,name=asks,proto3" json:"asks,omitempty"`                               // the epoch for which the sender wants the write lease
 	Grants        uint64                 `protobuf:"varint,13,opt,name=grants,proto3" json:"grants,omitempty"`                           // the epoch for which it granted that to the receiver
 	GrantedAsk    int64                  `protobuf:"varint,14,opt,name=granted_ask,json=grantedAsk,proto3" json:"granted_ask,omitempty"` // the sent of the ask that it granted
 	Promised      bool                   `protobuf:"varint,15,opt,name=promised,proto3" json:"promised,omitempty"`                       // it backs a primary, and will not help to elect another
 	Released      uint64                 `protobuf:"varint,16,opt,name=released,proto3" json:"released,omitempty"`                       // the sender has given up this epoch's lease
-	Successors    uint32                 `protobuf:"varint,17,opt,name=successors,proto3" json:"successors,omitempty"`                   // and would like one of these seats to take over
+	Successors    uint32                 `protobuf:"varint,17,opt,name=successors,proto3" json:"successors,omitempty"`                   // and would like one of these members to take over
 	Journal       *JournalState          `protobuf:"bytes,18,opt,name=journal,proto3" json:"journal,omitempty"`
 	HighWater     *Position              `protobuf:"bytes,19,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the newest commit that the sender has heard of
 	History       *History               `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
@@ -857,7 +857,7 @@ func (x *Gossip) GetBaseIndex() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetLog() *RosterLog {
+func (x *Gossip) GetLog() *MembershipLog {
 	if x != nil {
 		return x.Log
 	}
@@ -1036,8 +1036,8 @@ type Append struct {
 	Diverged     bool                   `protobuf:"varint,13,opt,name=diverged,proto3" json:"diverged,omitempty"`                               // the follower has commits that the primary's history lacks
 	GrantTime    int64                  `protobuf:"varint,14,opt,name=grant_time,json=grantTime,proto3" json:"grant_time,omitempty"`            // in a beat, the time on the clock by which grants expire
 	GrantClock   uint64                 `protobuf:"fixed64,30,opt,name=grant_clock,json=grantClock,proto3" json:"grant_clock,omitempty"`        // and which clock that is
-	SingleSiteIn uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the roster's version, if it is single-site
-	// The roster does not list the follower, so its site may lack the contents of the
+	SingleSiteIn uint64                 `protobuf:"varint,15,opt,name=single_site_in,json=singleSiteIn,proto3" json:"single_site_in,omitempty"` // the membership's version, if it is single-site
+	// The membership does not list the follower, so its site may lack the contents of the
 	// saves in these records.
 	LeftOut       bool `protobuf:"varint,50,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1334,29 +1334,29 @@ func (x *Ack) GetEpochs() []*Position {
 	return nil
 }
 
-type ExportRequest struct {
+type SnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`   // the asker has every commit through here
 	Packed        bool                   `protobuf:"varint,2,opt,name=packed,proto3" json:"packed,omitempty"` // it can take packed chunks
-	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`     // for Ride: the seat whose state it wants
+	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`     // for Relay: the member whose state it wants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExportRequest) Reset() {
-	*x = ExportRequest{}
+func (x *SnapshotRequest) Reset() {
+	*x = SnapshotRequest{}
 	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExportRequest) String() string {
+func (x *SnapshotRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExportRequest) ProtoMessage() {}
+func (*SnapshotRequest) ProtoMessage() {}
 
-func (x *ExportRequest) ProtoReflect() protoreflect.Message {
+func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1368,26 +1368,26 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
-func (*ExportRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
+func (*SnapshotRequest) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *ExportRequest) GetSince() uint64 {
+func (x *SnapshotRequest) GetSince() uint64 {
 	if x != nil {
 		return x.Since
 	}
 	return 0
 }
 
-func (x *ExportRequest) GetPacked() bool {
+func (x *SnapshotRequest) GetPacked() bool {
 	if x != nil {
 		return x.Packed
 	}
 	return false
 }
 
-func (x *ExportRequest) GetFrom() uint32 {
+func (x *SnapshotRequest) GetFrom() uint32 {
 	if x != nil {
 		return x.From
 	}
@@ -1414,8 +1414,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12'\n" +
 	"\x0fawait_neighbour\x18\x03 \x01(\bR\x0eawaitNeighbour\x12%\n" +
-	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\xea\x02\n" +
-	"\x06Roster\x12\x18\n" +
+	"\x0eneighbour_boot\x18\x04 \x01(\x06R\rneighbourBoot\"\xee\x02\n" +
+	"\n" +
+	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aprimary\x18\x03 \x01(\rR\aprimary\x12\x17\n" +
@@ -1446,17 +1447,19 @@ const file_peer_proto_rawDesc = "" +
 	"\bConflict\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x12#\n" +
-	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\"b\n" +
-	"\vRosterEntry\x12\x12\n" +
+	"\rthrough_epoch\x18\x02 \x01(\x04R\fthroughEpoch\"r\n" +
+	"\x0fMembershipEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12)\n" +
-	"\x06roster\x18\x03 \x01(\v2\x11.twinfs.v1.RosterR\x06roster\"\xbc\x01\n" +
-	"\tRosterLog\x12\x12\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x125\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x15.twinfs.v1.MembershipR\n" +
+	"membership\"\xc8\x01\n" +
+	"\rMembershipLog\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12*\n" +
-	"\x04base\x18\x03 \x01(\v2\x16.twinfs.v1.RosterEntryR\x04base\x12*\n" +
-	"\x04tail\x18\x04 \x03(\v2\x16.twinfs.v1.RosterEntryR\x04tail\x12/\n" +
-	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xa4\x05\n" +
+	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12.\n" +
+	"\x04base\x18\x03 \x01(\v2\x1a.twinfs.v1.MembershipEntryR\x04base\x12.\n" +
+	"\x04tail\x18\x04 \x03(\v2\x1a.twinfs.v1.MembershipEntryR\x04tail\x12/\n" +
+	"\bconflict\x182 \x01(\v2\x13.twinfs.v1.ConflictR\bconflict\"\xa8\x05\n" +
 	"\x06Gossip\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x03R\x04echo\x12\x14\n" +
@@ -1470,9 +1473,9 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_entry\x18\b \x01(\v2\x13.twinfs.v1.PositionR\tlastEntry\x12\x1d\n" +
 	"\n" +
-	"base_index\x18\t \x01(\x04R\tbaseIndex\x12&\n" +
+	"base_index\x18\t \x01(\x04R\tbaseIndex\x12*\n" +
 	"\x03log\x18\n" +
-	" \x01(\v2\x14.twinfs.v1.RosterLogR\x03log\x12\x12\n" +
+	" \x01(\v2\x18.twinfs.v1.MembershipLogR\x03log\x12\x12\n" +
 	"\x04raft\x18\v \x03(\fR\x04raft\x12\x12\n" +
 	"\x04asks\x18\f \x01(\x04R\x04asks\x12\x16\n" +
 	"\x06grants\x18\r \x01(\x04R\x06grants\x12\x1f\n" +
@@ -1532,18 +1535,18 @@ const file_peer_proto_rawDesc = "" +
 	"\arefused\x18\b \x01(\bR\arefused\x12\x1c\n" +
 	"\tcommitted\x18\t \x01(\x04R\tcommitted\x12+\n" +
 	"\x06epochs\x18\n" +
-	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochsJ\x04\b\f\x10\r\"Q\n" +
-	"\rExportRequest\x12\x14\n" +
+	" \x03(\v2\x13.twinfs.v1.PositionR\x06epochsJ\x04\b\f\x10\r\"S\n" +
+	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x16\n" +
 	"\x06packed\x18\x02 \x01(\bR\x06packed\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from2z\n" +
 	"\x04Peer\x127\n" +
 	"\x04Send\x12\x16.twinfs.v1.PeerMessage\x1a\x15.twinfs.v1.PeerClosed(\x01\x129\n" +
 	"\n" +
-	"ReportDisk\x12\x14.twinfs.v1.DiskFault\x1a\x15.twinfs.v1.PeerClosed2\x7f\n" +
-	"\x05State\x12;\n" +
-	"\x06Export\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01\x129\n" +
-	"\x04Ride\x12\x18.twinfs.v1.ExportRequest\x1a\x15.twinfs.v1.StateChunk0\x01B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"ReportDisk\x12\x14.twinfs.v1.DiskFault\x1a\x15.twinfs.v1.PeerClosed2\x84\x01\n" +
+	"\x05State\x12=\n" +
+	"\x06Export\x12\x1a.twinfs.v1.SnapshotRequest\x1a\x15.twinfs.v1.StateChunk0\x01\x12<\n" +
+	"\x05Relay\x12\x1a.twinfs.v1.SnapshotRequest\x1a\x15.twinfs.v1.StateChunk0\x01B,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -1559,42 +1562,42 @@ func file_peer_proto_rawDescGZIP() []byte {
 
 var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_peer_proto_goTypes = []any{
-	(*PeerClosed)(nil),    // 0: twinfs.v1.PeerClosed
-	(*PeerMessage)(nil),   // 1: twinfs.v1.PeerMessage
-	(*Relay)(nil),         // 2: twinfs.v1.Relay
-	(*Roster)(nil),        // 3: twinfs.v1.Roster
-	(*EpochStart)(nil),    // 4: twinfs.v1.EpochStart
-	(*Choice)(nil),        // 5: twinfs.v1.Choice
-	(*History)(nil),       // 6: twinfs.v1.History
-	(*Conflict)(nil),      // 7: twinfs.v1.Conflict
-	(*RosterEntry)(nil),   // 8: twinfs.v1.RosterEntry
-	(*RosterLog)(nil),     // 9: twinfs.v1.RosterLog
-	(*Gossip)(nil),        // 10: twinfs.v1.Gossip
-	(*JournalState)(nil),  // 11: twinfs.v1.JournalState
-	(*Append)(nil),        // 12: twinfs.v1.Append
-	(*Ack)(nil),           // 13: twinfs.v1.Ack
-	(*ExportRequest)(nil), // 14: twinfs.v1.ExportRequest
-	(*Event)(nil),         // 15: twinfs.v1.Event
-	(*Position)(nil),      // 16: twinfs.v1.Position
-	(*Record)(nil),        // 17: twinfs.v1.Record
-	(*DiskFault)(nil),     // 18: twinfs.v1.DiskFault
-	(*StateChunk)(nil),    // 19: twinfs.v1.StateChunk
+	(*PeerClosed)(nil),      // 0: twinfs.v1.PeerClosed
+	(*PeerMessage)(nil),     // 1: twinfs.v1.PeerMessage
+	(*Relay)(nil),           // 2: twinfs.v1.Relay
+	(*Membership)(nil),      // 3: twinfs.v1.Membership
+	(*EpochStart)(nil),      // 4: twinfs.v1.EpochStart
+	(*Choice)(nil),          // 5: twinfs.v1.Choice
+	(*History)(nil),         // 6: twinfs.v1.History
+	(*Conflict)(nil),        // 7: twinfs.v1.Conflict
+	(*MembershipEntry)(nil), // 8: twinfs.v1.MembershipEntry
+	(*MembershipLog)(nil),   // 9: twinfs.v1.MembershipLog
+	(*Gossip)(nil),          // 10: twinfs.v1.Gossip
+	(*JournalState)(nil),    // 11: twinfs.v1.JournalState
+	(*Append)(nil),          // 12: twinfs.v1.Append
+	(*Ack)(nil),             // 13: twinfs.v1.Ack
+	(*SnapshotRequest)(nil), // 14: twinfs.v1.SnapshotRequest
+	(*Event)(nil),           // 15: twinfs.v1.Event
+	(*Position)(nil),        // 16: twinfs.v1.Position
+	(*Record)(nil),          // 17: twinfs.v1.Record
+	(*DiskFault)(nil),       // 18: twinfs.v1.DiskFault
+	(*StateChunk)(nil),      // 19: twinfs.v1.StateChunk
 }
 var file_peer_proto_depIdxs = []int32{
 	10, // 0: twinfs.v1.PeerMessage.gossip:type_name -> twinfs.v1.Gossip
 	12, // 1: twinfs.v1.PeerMessage.append:type_name -> twinfs.v1.Append
 	13, // 2: twinfs.v1.PeerMessage.ack:type_name -> twinfs.v1.Ack
 	2,  // 3: twinfs.v1.PeerMessage.relay:type_name -> twinfs.v1.Relay
-	15, // 4: twinfs.v1.Roster.events:type_name -> twinfs.v1.Event
-	4,  // 5: twinfs.v1.Roster.lineage:type_name -> twinfs.v1.EpochStart
-	5,  // 6: twinfs.v1.Roster.choice:type_name -> twinfs.v1.Choice
+	15, // 4: twinfs.v1.Membership.events:type_name -> twinfs.v1.Event
+	4,  // 5: twinfs.v1.Membership.lineage:type_name -> twinfs.v1.EpochStart
+	5,  // 6: twinfs.v1.Membership.choice:type_name -> twinfs.v1.Choice
 	4,  // 7: twinfs.v1.History.lineage:type_name -> twinfs.v1.EpochStart
-	3,  // 8: twinfs.v1.RosterEntry.roster:type_name -> twinfs.v1.Roster
-	8,  // 9: twinfs.v1.RosterLog.base:type_name -> twinfs.v1.RosterEntry
-	8,  // 10: twinfs.v1.RosterLog.tail:type_name -> twinfs.v1.RosterEntry
-	7,  // 11: twinfs.v1.RosterLog.conflict:type_name -> twinfs.v1.Conflict
+	3,  // 8: twinfs.v1.MembershipEntry.membership:type_name -> twinfs.v1.Membership
+	8,  // 9: twinfs.v1.MembershipLog.base:type_name -> twinfs.v1.MembershipEntry
+	8,  // 10: twinfs.v1.MembershipLog.tail:type_name -> twinfs.v1.MembershipEntry
+	7,  // 11: twinfs.v1.MembershipLog.conflict:type_name -> twinfs.v1.Conflict
 	16, // 12: twinfs.v1.Gossip.last_entry:type_name -> twinfs.v1.Position
-	9,  // 13: twinfs.v1.Gossip.log:type_name -> twinfs.v1.RosterLog
+	9,  // 13: twinfs.v1.Gossip.log:type_name -> twinfs.v1.MembershipLog
 	11, // 14: twinfs.v1.Gossip.journal:type_name -> twinfs.v1.JournalState
 	16, // 15: twinfs.v1.Gossip.high_water:type_name -> twinfs.v1.Position
 	6,  // 16: twinfs.v1.Gossip.history:type_name -> twinfs.v1.History
@@ -1606,12 +1609,12 @@ var file_peer_proto_depIdxs = []int32{
 	16, // 22: twinfs.v1.Ack.epochs:type_name -> twinfs.v1.Position
 	1,  // 23: twinfs.v1.Peer.Send:input_type -> twinfs.v1.PeerMessage
 	18, // 24: twinfs.v1.Peer.ReportDisk:input_type -> twinfs.v1.DiskFault
-	14, // 25: twinfs.v1.State.Export:input_type -> twinfs.v1.ExportRequest
-	14, // 26: twinfs.v1.State.Ride:input_type -> twinfs.v1.ExportRequest
+	14, // 25: twinfs.v1.State.Export:input_type -> twinfs.v1.SnapshotRequest
+	14, // 26: twinfs.v1.State.Relay:input_type -> twinfs.v1.SnapshotRequest
 	0,  // 27: twinfs.v1.Peer.Send:output_type -> twinfs.v1.PeerClosed
 	0,  // 28: twinfs.v1.Peer.ReportDisk:output_type -> twinfs.v1.PeerClosed
 	19, // 29: twinfs.v1.State.Export:output_type -> twinfs.v1.StateChunk
-	19, // 30: twinfs.v1.State.Ride:output_type -> twinfs.v1.StateChunk
+	19, // 30: twinfs.v1.State.Relay:output_type -> twinfs.v1.StateChunk
 	27, // [27:31] is the sub-list for method output_type
 	23, // [23:27] is the sub-list for method input_type
 	23, // [23:23] is the sub-list for extension type_name

@@ -162,7 +162,7 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	State_Export_FullMethodName = "/twinfs.v1.State/Export"
-	State_Ride_FullMethodName   = "/twinfs.v1.State/Ride"
+	State_Relay_FullMethodName  = "/twinfs.v1.State/Relay"
 )
 
 // StateClient is the client API for State service.
@@ -171,9 +171,9 @@ const (
 //
 // State is how a metadata server fetches another's namespace.
 type StateClient interface {
-	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error)
-	// Ride passes on, packed, an export that this server is about to fetch for itself.
-	Ride(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error)
+	Export(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error)
+	// Relay passes on, packed, a snapshot that this server is about to fetch for itself.
+	Relay(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error)
 }
 
 type stateClient struct {
@@ -184,13 +184,13 @@ func NewStateClient(cc grpc.ClientConnInterface) StateClient {
 	return &stateClient{cc}
 }
 
-func (c *stateClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error) {
+func (c *stateClient) Export(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &State_ServiceDesc.Streams[0], State_Export_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ExportRequest, StateChunk]{ClientStream: stream}
+	x := &grpc.GenericClientStream[SnapshotRequest, StateChunk]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -203,13 +203,13 @@ func (c *stateClient) Export(ctx context.Context, in *ExportRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type State_ExportClient = grpc.ServerStreamingClient[StateChunk]
 
-func (c *stateClient) Ride(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error) {
+func (c *stateClient) Relay(ctx context.Context, in *SnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[StateChunk], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &State_ServiceDesc.Streams[1], State_Ride_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &State_ServiceDesc.Streams[1], State_Relay_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ExportRequest, StateChunk]{ClientStream: stream}
+	x := &grpc.GenericClientStream[SnapshotRequest, StateChunk]{ClientStream: stream}
 	if err := x.ClientStream.SendMsg(in); err != nil {
 		return nil, err
 	}
@@ -220,7 +220,7 @@ func (c *stateClient) Ride(ctx context.Context, in *ExportRequest, opts ...grpc.
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type State_RideClient = grpc.ServerStreamingClient[StateChunk]
+type State_RelayClient = grpc.ServerStreamingClient[StateChunk]
 
 // StateServer is the server API for State service.
 // All implementations must embed UnimplementedStateServer
@@ -228,9 +228,9 @@ type State_RideClient = grpc.ServerStreamingClient[StateChunk]
 //
 // State is how a metadata server fetches another's namespace.
 type StateServer interface {
-	Export(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error
-	// Ride passes on, packed, an export that this server is about to fetch for itself.
-	Ride(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error
+	Export(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error
+	// Relay passes on, packed, a snapshot that this server is about to fetch for itself.
+	Relay(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error
 	mustEmbedUnimplementedStateServer()
 }
 
@@ -241,11 +241,11 @@ type StateServer interface {
 // pointer dereference when methods are called.
 type UnimplementedStateServer struct{}
 
-func (UnimplementedStateServer) Export(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error {
+func (UnimplementedStateServer) Export(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
 }
-func (UnimplementedStateServer) Ride(*ExportRequest, grpc.ServerStreamingServer[StateChunk]) error {
-	return status.Error(codes.Unimplemented, "method Ride not implemented")
+func (UnimplementedStateServer) Relay(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error {
+	return status.Error(codes.Unimplemented, "method Relay not implemented")
 }
 func (UnimplementedStateServer) mustEmbedUnimplementedStateServer() {}
 func (UnimplementedStateServer) testEmbeddedByValue()               {}
@@ -269,26 +269,26 @@ func RegisterStateServer(s grpc.ServiceRegistrar, srv StateServer) {
 }
 
 func _State_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ExportRequest)
+	m := new(SnapshotRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(StateServer).Export(m, &grpc.GenericServerStream[ExportRequest, StateChunk]{ServerStream: stream})
+	return srv.(StateServer).Export(m, &grpc.GenericServerStream[SnapshotRequest, StateChunk]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type State_ExportServer = grpc.ServerStreamingServer[StateChunk]
 
-func _State_Ride_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(ExportRequest)
+func _State_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SnapshotRequest)
 	if err := stream.RecvMsg(m); err != nil {
 		return err
 	}
-	return srv.(StateServer).Ride(m, &grpc.GenericServerStream[ExportRequest, StateChunk]{ServerStream: stream})
+	return srv.(StateServer).Relay(m, &grpc.GenericServerStream[SnapshotRequest, StateChunk]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type State_RideServer = grpc.ServerStreamingServer[StateChunk]
+type State_RelayServer = grpc.ServerStreamingServer[StateChunk]
 
 // State_ServiceDesc is the grpc.ServiceDesc for State service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -304,8 +304,8 @@ var State_ServiceDesc = grpc.ServiceDesc{
 			ServerStreams: true,
 		},
 		{
-			StreamName:    "Ride",
-			Handler:       _State_Ride_Handler,
+			StreamName:    "Relay",
+			Handler:       _State_Relay_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -79,11 +79,11 @@ func (m *Relay) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Roster) CloneVT() *Roster {
+func (m *Membership) CloneVT() *Membership {
 	if m == nil {
-		return (*Roster)(nil)
+		return (*Membership)(nil)
 	}
-	r := new(Roster)
+	r := new(Membership)
 	r.Version = m.Version
 	r.Epoch = m.Epoch
 	r.Primary = m.Primary
@@ -114,7 +114,7 @@ func (m *Roster) CloneVT() *Roster {
 	return r
 }
 
-func (m *Roster) CloneMessageVT() proto.Message {
+func (m *Membership) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -201,14 +201,14 @@ func (m *Conflict) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RosterEntry) CloneVT() *RosterEntry {
+func (m *MembershipEntry) CloneVT() *MembershipEntry {
 	if m == nil {
-		return (*RosterEntry)(nil)
+		return (*MembershipEntry)(nil)
 	}
-	r := new(RosterEntry)
+	r := new(MembershipEntry)
 	r.Term = m.Term
 	r.Index = m.Index
-	r.Roster = m.Roster.CloneVT()
+	r.Membership = m.Membership.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -216,21 +216,21 @@ func (m *RosterEntry) CloneVT() *RosterEntry {
 	return r
 }
 
-func (m *RosterEntry) CloneMessageVT() proto.Message {
+func (m *MembershipEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RosterLog) CloneVT() *RosterLog {
+func (m *MembershipLog) CloneVT() *MembershipLog {
 	if m == nil {
-		return (*RosterLog)(nil)
+		return (*MembershipLog)(nil)
 	}
-	r := new(RosterLog)
+	r := new(MembershipLog)
 	r.Term = m.Term
 	r.Vote = m.Vote
 	r.Base = m.Base.CloneVT()
 	r.Conflict = m.Conflict.CloneVT()
 	if rhs := m.Tail; rhs != nil {
-		tmpContainer := make([]*RosterEntry, len(rhs))
+		tmpContainer := make([]*MembershipEntry, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -243,7 +243,7 @@ func (m *RosterLog) CloneVT() *RosterLog {
 	return r
 }
 
-func (m *RosterLog) CloneMessageVT() proto.Message {
+func (m *MembershipLog) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -391,11 +391,11 @@ func (m *Ack) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ExportRequest) CloneVT() *ExportRequest {
+func (m *SnapshotRequest) CloneVT() *SnapshotRequest {
 	if m == nil {
-		return (*ExportRequest)(nil)
+		return (*SnapshotRequest)(nil)
 	}
-	r := new(ExportRequest)
+	r := new(SnapshotRequest)
 	r.Since = m.Since
 	r.Packed = m.Packed
 	r.From = m.From
@@ -406,7 +406,7 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 	return r
 }
 
-func (m *ExportRequest) CloneMessageVT() proto.Message {
+func (m *SnapshotRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -491,7 +491,7 @@ func (this *Relay) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Roster) EqualVT(that *Roster) bool {
+func (this *Membership) EqualVT(that *Membership) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -561,8 +561,8 @@ func (this *Roster) EqualVT(that *Roster) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Roster) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Roster)
+func (this *Membership) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Membership)
 	if !ok {
 		return false
 	}
@@ -685,7 +685,7 @@ func (this *Conflict) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *RosterEntry) EqualVT(that *RosterEntry) bool {
+func (this *MembershipEntry) EqualVT(that *MembershipEntry) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -697,20 +697,20 @@ func (this *RosterEntry) EqualVT(that *RosterEntry) bool {
 	if this.Index != that.Index {
 		return false
 	}
-	if !this.Roster.EqualVT(that.Roster) {
+	if !this.Membership.EqualVT(that.Membership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RosterEntry) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RosterEntry)
+func (this *MembershipEntry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MembershipEntry)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *RosterLog) EqualVT(that *RosterLog) bool {
+func (this *MembershipLog) EqualVT(that *MembershipLog) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -732,10 +732,10 @@ func (this *RosterLog) EqualVT(that *RosterLog) bool {
 		vy := that.Tail[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &RosterEntry{}
+				p = &MembershipEntry{}
 			}
 			if q == nil {
-				q = &RosterEntry{}
+				q = &MembershipEntry{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -748,8 +748,8 @@ func (this *RosterLog) EqualVT(that *RosterLog) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *RosterLog) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RosterLog)
+func (this *MembershipLog) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*MembershipLog)
 	if !ok {
 		return false
 	}
@@ -1027,7 +1027,7 @@ func (this *Ack) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
+func (this *SnapshotRequest) EqualVT(that *SnapshotRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1045,8 +1045,8 @@ func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ExportRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ExportRequest)
+func (this *SnapshotRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SnapshotRequest)
 	if !ok {
 		return false
 	}
@@ -1234,7 +1234,7 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Roster) MarshalVT() (dAtA []byte, err error) {
+func (m *Membership) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1247,12 +1247,12 @@ func (m *Roster) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Roster) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Membership) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1550,7 +1550,7 @@ func (m *Conflict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RosterEntry) MarshalVT() (dAtA []byte, err error) {
+func (m *MembershipEntry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1563,12 +1563,12 @@ func (m *RosterEntry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RosterEntry) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MembershipEntry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RosterEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MembershipEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1580,8 +1580,8 @@ func (m *RosterEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Roster != nil {
-		size, err := m.Roster.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Membership != nil {
+		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1603,7 +1603,7 @@ func (m *RosterEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RosterLog) MarshalVT() (dAtA []byte, err error) {
+func (m *MembershipLog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1616,12 +1616,12 @@ func (m *RosterLog) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RosterLog) MarshalToVT(dAtA []byte) (int, error) {
+func (m *MembershipLog) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RosterLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *MembershipLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2275,7 +2275,7 @@ func (m *Ack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ExportRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *SnapshotRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2288,12 +2288,12 @@ func (m *ExportRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ExportRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SnapshotRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SnapshotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2395,7 +2395,7 @@ func (m *Relay) SizeVT() (n int) {
 	return n
 }
 
-func (m *Roster) SizeVT() (n int) {
+func (m *Membership) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2527,7 +2527,7 @@ func (m *Conflict) SizeVT() (n int) {
 	return n
 }
 
-func (m *RosterEntry) SizeVT() (n int) {
+func (m *MembershipEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2539,15 +2539,15 @@ func (m *RosterEntry) SizeVT() (n int) {
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
 	}
-	if m.Roster != nil {
-		l = m.Roster.SizeVT()
+	if m.Membership != nil {
+		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *RosterLog) SizeVT() (n int) {
+func (m *MembershipLog) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2803,7 +2803,7 @@ func (m *Ack) SizeVT() (n int) {
 	return n
 }
 
-func (m *ExportRequest) SizeVT() (n int) {
+func (m *SnapshotRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3226,7 +3226,7 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Roster) UnmarshalVT(dAtA []byte) error {
+func (m *Membership) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3249,10 +3249,10 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Roster: wiretype end group for non-group")
+			return fmt.Errorf("proto: Membership: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Roster: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Membership: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3990,7 +3990,7 @@ func (m *Conflict) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RosterEntry) UnmarshalVT(dAtA []byte) error {
+func (m *MembershipEntry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4013,10 +4013,10 @@ func (m *RosterEntry) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RosterEntry: wiretype end group for non-group")
+			return fmt.Errorf("proto: MembershipEntry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RosterEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MembershipEntry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4059,7 +4059,7 @@ func (m *RosterEntry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4086,10 +4086,10 @@ func (m *RosterEntry) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Roster == nil {
-				m.Roster = &Roster{}
+			if m.Membership == nil {
+				m.Membership = &Membership{}
 			}
-			if err := m.Roster.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Membership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4115,7 +4115,7 @@ func (m *RosterEntry) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RosterLog) UnmarshalVT(dAtA []byte) error {
+func (m *MembershipLog) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4138,10 +4138,10 @@ func (m *RosterLog) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RosterLog: wiretype end group for non-group")
+			return fmt.Errorf("proto: MembershipLog: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RosterLog: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: MembershipLog: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4212,7 +4212,7 @@ func (m *RosterLog) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Base == nil {
-				m.Base = &RosterEntry{}
+				m.Base = &MembershipEntry{}
 			}
 			if err := m.Base.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4247,7 +4247,7 @@ func (m *RosterLog) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tail = append(m.Tail, &RosterEntry{})
+			m.Tail = append(m.Tail, &MembershipEntry{})
 			if err := m.Tail[len(m.Tail)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -4593,7 +4593,7 @@ func (m *Gossip) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Log == nil {
-				m.Log = &RosterLog{}
+				m.Log = &MembershipLog{}
 			}
 			if err := m.Log.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5817,7 +5817,7 @@ func (m *Ack) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
+func (m *SnapshotRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5840,10 +5840,10 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ExportRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: SnapshotRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ExportRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SnapshotRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -72,35 +72,35 @@ func (PeerBuild_Fit) EnumDescriptor() ([]byte, []int) {
 
 // Status is the grid as one metadata server sees it.
 type Status struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Server         string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	Epoch          uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Primary        string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`    // named by the roster, though it may not hold the lease
-	Serving        bool                   `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`   // this server is the primary, under the lease
-	Writable       bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"` // and it takes changes
-	Sites          uint32                 `protobuf:"varint,6,opt,name=sites,proto3" json:"sites,omitempty"`       // the Sites that the roster counts in sync
-	Voters         []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
-	Stores         []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
-	Debts          *Debts                 `protobuf:"bytes,9,opt,name=debts,proto3" json:"debts,omitempty"`
-	Events         []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                           // the last roster changes, oldest first
-	Committed      *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
-	WaitingFor     string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
-	ReadLease      bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
-	Conflict       bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                      // two histories have met, and an operator must choose one
-	OnlySite       uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the roster
-	Traffic        *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	SilentStores   uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
-	HungUpStores   []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
-	DiskFaults     map[string]*DiskFault  `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by node, as each has lately told this server
-	DiskCare       map[string]*DiskCare   `protobuf:"bytes,65,rep,name=disk_care,json=diskCare,proto3" json:"disk_care,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // by store, likewise
-	Full           bool                   `protobuf:"varint,61,opt,name=full,proto3" json:"full,omitempty"`                                                                                                        // it is the primary, and refuses what takes space
-	DamagedLedgers []string               `protobuf:"bytes,62,rep,name=damaged_ledgers,json=damagedLedgers,proto3" json:"damaged_ledgers,omitempty"`                                                               // the folders that this server has set aside
-	LinkPolicy     *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
-	LinkUse        []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
-	Build          string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
-	Peers          []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Server           string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	Epoch            uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Primary          string                 `protobuf:"bytes,3,opt,name=primary,proto3" json:"primary,omitempty"`    // named by the membership, though it may not hold the lease
+	Serving          bool                   `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`   // this server is the primary, under the lease
+	Writable         bool                   `protobuf:"varint,5,opt,name=writable,proto3" json:"writable,omitempty"` // and it takes changes
+	Sites            uint32                 `protobuf:"varint,6,opt,name=sites,proto3" json:"sites,omitempty"`       // the Sites that the membership counts in sync
+	Voters           []*VoterStatus         `protobuf:"bytes,7,rep,name=voters,proto3" json:"voters,omitempty"`
+	Stores           []*StoreInfo           `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`
+	Backlog          *Backlog               `protobuf:"bytes,9,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Events           []*Event               `protobuf:"bytes,10,rep,name=events,proto3" json:"events,omitempty"`                           // the last membership changes, oldest first
+	Committed        *Position              `protobuf:"bytes,11,opt,name=committed,proto3" json:"committed,omitempty"`                     // the newest commit that any voter has heard of
+	WaitingFor       string                 `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // why this server cannot take changes, in plain words
+	ReadLease        bool                   `protobuf:"varint,40,opt,name=read_lease,json=readLease,proto3" json:"read_lease,omitempty"`   // this server follows a primary, under its lease
+	Conflict         bool                   `protobuf:"varint,50,opt,name=conflict,proto3" json:"conflict,omitempty"`                      // two histories have met, and an operator must choose one
+	OnlySite         uint32                 `protobuf:"varint,13,opt,name=only_site,json=onlySite,proto3" json:"only_site,omitempty"`      // as in the membership
+	Traffic          *Traffic               `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
+	SilentStores     uint32                 `protobuf:"varint,21,opt,name=silent_stores,json=silentStores,proto3" json:"silent_stores,omitempty"`                                                                    // the Sites from which no store's last heartbeat has come here on time
+	HungUpStores     []string               `protobuf:"bytes,22,rep,name=hung_up_stores,json=hungUpStores,proto3" json:"hung_up_stores,omitempty"`                                                                   // their streams have ended since they were last heard
+	DiskFaults       map[string]*DiskFault  `protobuf:"bytes,60,rep,name=disk_faults,json=diskFaults,proto3" json:"disk_faults,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by node, as each has lately told this server
+	DiskCare         map[string]*DiskCare   `protobuf:"bytes,65,rep,name=disk_care,json=diskCare,proto3" json:"disk_care,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // by store, likewise
+	Full             bool                   `protobuf:"varint,61,opt,name=full,proto3" json:"full,omitempty"`                                                                                                        // it is the primary, and refuses what takes space
+	DamagedDatabases []string               `protobuf:"bytes,62,rep,name=damaged_databases,json=damagedDatabases,proto3" json:"damaged_databases,omitempty"`                                                         // the folders that this server has set aside
+	LinkPolicy       *LinkPolicy            `protobuf:"bytes,30,opt,name=link_policy,json=linkPolicy,proto3" json:"link_policy,omitempty"`
+	LinkUse          []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
+	Build            string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
+	Peers            []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -189,9 +189,9 @@ func (x *Status) GetStores() []*StoreInfo {
 	return nil
 }
 
-func (x *Status) GetDebts() *Debts {
+func (x *Status) GetBacklog() *Backlog {
 	if x != nil {
-		return x.Debts
+		return x.Backlog
 	}
 	return nil
 }
@@ -280,9 +280,9 @@ func (x *Status) GetFull() bool {
 	return false
 }
 
-func (x *Status) GetDamagedLedgers() []string {
+func (x *Status) GetDamagedDatabases() []string {
 	if x != nil {
-		return x.DamagedLedgers
+		return x.DamagedDatabases
 	}
 	return nil
 }
@@ -687,7 +687,7 @@ var File_status_proto protoreflect.FileDescriptor
 const file_status_proto_rawDesc = "" +
 	"\n" +
 	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x80\t\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x8a\t\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -696,8 +696,8 @@ const file_status_proto_rawDesc = "" +
 	"\bwritable\x18\x05 \x01(\bR\bwritable\x12\x14\n" +
 	"\x05sites\x18\x06 \x01(\rR\x05sites\x12.\n" +
 	"\x06voters\x18\a \x03(\v2\x16.twinfs.v1.VoterStatusR\x06voters\x12,\n" +
-	"\x06stores\x18\b \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12&\n" +
-	"\x05debts\x18\t \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\x12(\n" +
+	"\x06stores\x18\b \x03(\v2\x14.twinfs.v1.StoreInfoR\x06stores\x12,\n" +
+	"\abacklog\x18\t \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12(\n" +
 	"\x06events\x18\n" +
 	" \x03(\v2\x10.twinfs.v1.EventR\x06events\x121\n" +
 	"\tcommitted\x18\v \x01(\v2\x13.twinfs.v1.PositionR\tcommitted\x12\x1f\n" +
@@ -713,8 +713,8 @@ const file_status_proto_rawDesc = "" +
 	"\vdisk_faults\x18< \x03(\v2!.twinfs.v1.Status.DiskFaultsEntryR\n" +
 	"diskFaults\x12<\n" +
 	"\tdisk_care\x18A \x03(\v2\x1f.twinfs.v1.Status.DiskCareEntryR\bdiskCare\x12\x12\n" +
-	"\x04full\x18= \x01(\bR\x04full\x12'\n" +
-	"\x0fdamaged_ledgers\x18> \x03(\tR\x0edamagedLedgers\x126\n" +
+	"\x04full\x18= \x01(\bR\x04full\x12+\n" +
+	"\x11damaged_databases\x18> \x03(\tR\x10damagedDatabases\x126\n" +
 	"\vlink_policy\x18\x1e \x01(\v2\x15.twinfs.v1.LinkPolicyR\n" +
 	"linkPolicy\x12-\n" +
 	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\x12\x14\n" +
@@ -789,7 +789,7 @@ var file_status_proto_goTypes = []any{
 	nil,                 // 7: twinfs.v1.Status.DiskFaultsEntry
 	nil,                 // 8: twinfs.v1.Status.DiskCareEntry
 	(*StoreInfo)(nil),   // 9: twinfs.v1.StoreInfo
-	(*Debts)(nil),       // 10: twinfs.v1.Debts
+	(*Backlog)(nil),     // 10: twinfs.v1.Backlog
 	(*Position)(nil),    // 11: twinfs.v1.Position
 	(*LinkPolicy)(nil),  // 12: twinfs.v1.LinkPolicy
 	(*LinkUse)(nil),     // 13: twinfs.v1.LinkUse
@@ -799,7 +799,7 @@ var file_status_proto_goTypes = []any{
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
 	9,  // 1: twinfs.v1.Status.stores:type_name -> twinfs.v1.StoreInfo
-	10, // 2: twinfs.v1.Status.debts:type_name -> twinfs.v1.Debts
+	10, // 2: twinfs.v1.Status.backlog:type_name -> twinfs.v1.Backlog
 	6,  // 3: twinfs.v1.Status.events:type_name -> twinfs.v1.Event
 	11, // 4: twinfs.v1.Status.committed:type_name -> twinfs.v1.Position
 	3,  // 5: twinfs.v1.Status.traffic:type_name -> twinfs.v1.Traffic

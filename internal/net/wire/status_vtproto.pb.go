@@ -32,7 +32,7 @@ func (m *Status) CloneVT() *Status {
 	r.Serving = m.Serving
 	r.Writable = m.Writable
 	r.Sites = m.Sites
-	r.Debts = m.Debts.CloneVT()
+	r.Backlog = m.Backlog.CloneVT()
 	r.Committed = m.Committed.CloneVT()
 	r.WaitingFor = m.WaitingFor
 	r.ReadLease = m.ReadLease
@@ -83,10 +83,10 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.DiskCare = tmpContainer
 	}
-	if rhs := m.DamagedLedgers; rhs != nil {
+	if rhs := m.DamagedDatabases; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
-		r.DamagedLedgers = tmpContainer
+		r.DamagedDatabases = tmpContainer
 	}
 	if rhs := m.LinkUse; rhs != nil {
 		tmpContainer := make([]*LinkUse, len(rhs))
@@ -284,7 +284,7 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
-	if !this.Debts.EqualVT(that.Debts) {
+	if !this.Backlog.EqualVT(that.Backlog) {
 		return false
 	}
 	if len(this.Events) != len(that.Events) {
@@ -377,11 +377,11 @@ func (this *Status) EqualVT(that *Status) bool {
 	if this.Full != that.Full {
 		return false
 	}
-	if len(this.DamagedLedgers) != len(that.DamagedLedgers) {
+	if len(this.DamagedDatabases) != len(that.DamagedDatabases) {
 		return false
 	}
-	for i, vx := range this.DamagedLedgers {
-		vy := that.DamagedLedgers[i]
+	for i, vx := range this.DamagedDatabases {
+		vy := that.DamagedDatabases[i]
 		if vx != vy {
 			return false
 		}
@@ -682,11 +682,11 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x8a
 		}
 	}
-	if len(m.DamagedLedgers) > 0 {
-		for iNdEx := len(m.DamagedLedgers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.DamagedLedgers[iNdEx])
-			copy(dAtA[i:], m.DamagedLedgers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DamagedLedgers[iNdEx])))
+	if len(m.DamagedDatabases) > 0 {
+		for iNdEx := len(m.DamagedDatabases) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DamagedDatabases[iNdEx])
+			copy(dAtA[i:], m.DamagedDatabases[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DamagedDatabases[iNdEx])))
 			i--
 			dAtA[i] = 0x3
 			i--
@@ -843,8 +843,8 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
-	if m.Debts != nil {
-		size, err := m.Debts.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Backlog != nil {
+		size, err := m.Backlog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1315,8 +1315,8 @@ func (m *Status) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Debts != nil {
-		l = m.Debts.SizeVT()
+	if m.Backlog != nil {
+		l = m.Backlog.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Events) > 0 {
@@ -1381,8 +1381,8 @@ func (m *Status) SizeVT() (n int) {
 	if m.Full {
 		n += 3
 	}
-	if len(m.DamagedLedgers) > 0 {
-		for _, s := range m.DamagedLedgers {
+	if len(m.DamagedDatabases) > 0 {
+		for _, s := range m.DamagedDatabases {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1787,7 +1787,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1814,10 +1814,10 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Debts == nil {
-				m.Debts = &Debts{}
+			if m.Backlog == nil {
+				m.Backlog = &Backlog{}
 			}
-			if err := m.Debts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Backlog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2290,7 +2290,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			m.Full = bool(v != 0)
 		case 62:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DamagedLedgers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedDatabases", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -2318,7 +2318,7 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DamagedLedgers = append(m.DamagedLedgers, string(dAtA[iNdEx:postIndex]))
+			m.DamagedDatabases = append(m.DamagedDatabases, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 65:
 			if wireType != 2 {

@@ -187,13 +187,13 @@ func (x *Failure) GetDetail() string {
 	return ""
 }
 
-// Ref names an inode. The ticket proves that the credential which sends it
+// Ref names an inode. The handle signature proves that the credential which sends it
 // reached the inode by a permitted look-up, so guessing a number gains nothing.
 // The root, and inodes numbered by the request's own session, need none.
 type Ref struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Ticket        uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Signature     uint64                 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,9 +235,9 @@ func (x *Ref) GetIno() uint64 {
 	return 0
 }
 
-func (x *Ref) GetTicket() uint64 {
+func (x *Ref) GetSignature() uint64 {
 	if x != nil {
-		return x.Ticket
+		return x.Signature
 	}
 	return 0
 }
@@ -318,7 +318,7 @@ func (x *Caller) GetGroupsLeftOut() bool {
 type Attr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Ticket        uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Signature     uint64                 `protobuf:"fixed64,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"` // type and permission bits, as in st_mode
 	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"`
 	Gid           uint32                 `protobuf:"varint,5,opt,name=gid,proto3" json:"gid,omitempty"`
@@ -373,9 +373,9 @@ func (x *Attr) GetIno() uint64 {
 	return 0
 }
 
-func (x *Attr) GetTicket() uint64 {
+func (x *Attr) GetSignature() uint64 {
 	if x != nil {
-		return x.Ticket
+		return x.Signature
 	}
 	return 0
 }
@@ -587,7 +587,7 @@ type Blob struct {
 	Size          uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum      uint32                 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"` // CRC-32C of all its bytes
 	Copies        []*Copy                `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
-	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"` // the bytes themselves, while they ride in the journal
+	Inline        []byte                 `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"` // the bytes themselves, while they go inline in the journal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,18 +1289,18 @@ const file_types_proto_rawDesc = "" +
 	"\vtypes.proto\x12\ttwinfs.v1\"5\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"/\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"5\n" +
 	"\x03Ref\x12\x10\n" +
-	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\"l\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\x06R\tsignature\"l\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xdf\x02\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xe5\x02\n" +
 	"\x04Attr\x12\x10\n" +
-	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x12\x14\n" +

@@ -44,7 +44,7 @@ func (m *Ref) CloneVT() *Ref {
 	}
 	r := new(Ref)
 	r.Ino = m.Ino
-	r.Ticket = m.Ticket
+	r.Signature = m.Signature
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -86,7 +86,7 @@ func (m *Attr) CloneVT() *Attr {
 	}
 	r := new(Attr)
 	r.Ino = m.Ino
-	r.Ticket = m.Ticket
+	r.Signature = m.Signature
 	r.Mode = m.Mode
 	r.Uid = m.Uid
 	r.Gid = m.Gid
@@ -402,7 +402,7 @@ func (this *Ref) EqualVT(that *Ref) bool {
 	if this.Ino != that.Ino {
 		return false
 	}
-	if this.Ticket != that.Ticket {
+	if this.Signature != that.Signature {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -458,7 +458,7 @@ func (this *Attr) EqualVT(that *Attr) bool {
 	if this.Ino != that.Ino {
 		return false
 	}
-	if this.Ticket != that.Ticket {
+	if this.Signature != that.Signature {
 		return false
 	}
 	if this.Mode != that.Mode {
@@ -953,9 +953,9 @@ func (m *Ref) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Ticket != 0 {
+	if m.Signature != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Signature))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1145,9 +1145,9 @@ func (m *Attr) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Ticket != 0 {
+	if m.Signature != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Signature))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1873,7 +1873,7 @@ func (m *Ref) SizeVT() (n int) {
 	if m.Ino != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ino))
 	}
-	if m.Ticket != 0 {
+	if m.Signature != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -1915,7 +1915,7 @@ func (m *Attr) SizeVT() (n int) {
 	if m.Ino != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ino))
 	}
-	if m.Ticket != 0 {
+	if m.Signature != 0 {
 		n += 9
 	}
 	if m.Mode != 0 {
@@ -2393,13 +2393,13 @@ func (m *Ref) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
 			}
-			m.Ticket = 0
+			m.Signature = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Signature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2658,13 +2658,13 @@ func (m *Attr) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ticket", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Signature", wireType)
 			}
-			m.Ticket = 0
+			m.Signature = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Ticket = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Signature = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
 			if wireType != 0 {

@@ -83,7 +83,7 @@ type Upkeep struct {
 	//	*Upkeep_Report
 	//	*Upkeep_ChangeStore
 	//	*Upkeep_SurveyStores
-	//	*Upkeep_ReleaseStrays
+	//	*Upkeep_ReleaseOrphans
 	//	*Upkeep_SetLinkPolicy
 	Op            isUpkeep_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -172,10 +172,10 @@ func (x *Upkeep) GetSurveyStores() *SurveyStores {
 	return nil
 }
 
-func (x *Upkeep) GetReleaseStrays() *ReleaseStrays {
+func (x *Upkeep) GetReleaseOrphans() *ReleaseOrphans {
 	if x != nil {
-		if x, ok := x.Op.(*Upkeep_ReleaseStrays); ok {
-			return x.ReleaseStrays
+		if x, ok := x.Op.(*Upkeep_ReleaseOrphans); ok {
+			return x.ReleaseOrphans
 		}
 	}
 	return nil
@@ -215,8 +215,8 @@ type Upkeep_SurveyStores struct {
 	SurveyStores *SurveyStores `protobuf:"bytes,11,opt,name=survey_stores,json=surveyStores,proto3,oneof"`
 }
 
-type Upkeep_ReleaseStrays struct {
-	ReleaseStrays *ReleaseStrays `protobuf:"bytes,12,opt,name=release_strays,json=releaseStrays,proto3,oneof"`
+type Upkeep_ReleaseOrphans struct {
+	ReleaseOrphans *ReleaseOrphans `protobuf:"bytes,12,opt,name=release_orphans,json=releaseOrphans,proto3,oneof"`
 }
 
 type Upkeep_SetLinkPolicy struct {
@@ -233,7 +233,7 @@ func (*Upkeep_ChangeStore) isUpkeep_Op() {}
 
 func (*Upkeep_SurveyStores) isUpkeep_Op() {}
 
-func (*Upkeep_ReleaseStrays) isUpkeep_Op() {}
+func (*Upkeep_ReleaseOrphans) isUpkeep_Op() {}
 
 func (*Upkeep_SetLinkPolicy) isUpkeep_Op() {}
 
@@ -723,7 +723,7 @@ func (x *ChangeStore) GetForce() bool {
 	return false
 }
 
-// SurveyStores' reply: stores, debts.
+// SurveyStores' reply: stores, missing copies.
 type SurveyStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -760,28 +760,28 @@ func (*SurveyStores) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{7}
 }
 
-// ReleaseStrays lets deletion go on at a site where a forced promotion stopped it.
-type ReleaseStrays struct {
+// ReleaseOrphans lets deletion go on at a site where a forced promotion stopped it.
+type ReleaseOrphans struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          uint32                 `protobuf:"varint,1,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReleaseStrays) Reset() {
-	*x = ReleaseStrays{}
+func (x *ReleaseOrphans) Reset() {
+	*x = ReleaseOrphans{}
 	mi := &file_upkeep_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReleaseStrays) String() string {
+func (x *ReleaseOrphans) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReleaseStrays) ProtoMessage() {}
+func (*ReleaseOrphans) ProtoMessage() {}
 
-func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
+func (x *ReleaseOrphans) ProtoReflect() protoreflect.Message {
 	mi := &file_upkeep_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -793,12 +793,12 @@ func (x *ReleaseStrays) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReleaseStrays.ProtoReflect.Descriptor instead.
-func (*ReleaseStrays) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReleaseOrphans.ProtoReflect.Descriptor instead.
+func (*ReleaseOrphans) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *ReleaseStrays) GetSite() uint32 {
+func (x *ReleaseOrphans) GetSite() uint32 {
 	if x != nil {
 		return x.Site
 	}
@@ -891,7 +891,7 @@ type UpkeepReply struct {
 	Clock         uint64                 `protobuf:"fixed64,6,opt,name=clock,proto3" json:"clock,omitempty"` // and which clock that is
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
 	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
-	Debts         *Debts                 `protobuf:"bytes,11,opt,name=debts,proto3" json:"debts,omitempty"`
+	Backlog       *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Revoked       []*Visitor             `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -976,9 +976,9 @@ func (x *UpkeepReply) GetStores() []*StoreReport {
 	return nil
 }
 
-func (x *UpkeepReply) GetDebts() *Debts {
+func (x *UpkeepReply) GetBacklog() *Backlog {
 	if x != nil {
-		return x.Debts
+		return x.Backlog
 	}
 	return nil
 }
@@ -990,8 +990,8 @@ func (x *UpkeepReply) GetRevoked() []*Visitor {
 	return nil
 }
 
-// Debts sums up the list of missing copies.
-type Debts struct {
+// Backlog sums up the list of missing copies.
+type Backlog struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	SingleSiteFiles  uint64                 `protobuf:"varint,1,opt,name=single_site_files,json=singleSiteFiles,proto3" json:"single_site_files,omitempty"` // files whose contents are not whole at both sites
 	Files            uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`                                              // files short of any copy
@@ -999,30 +999,30 @@ type Debts struct {
 	UnreachableFiles uint64                 `protobuf:"varint,4,opt,name=unreachable_files,json=unreachableFiles,proto3" json:"unreachable_files,omitempty"` // files with a part that no running store holds
 	BytesPerSecond   float64                `protobuf:"fixed64,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	FilesPerSecond   float64                `protobuf:"fixed64,6,opt,name=files_per_second,json=filesPerSecond,proto3" json:"files_per_second,omitempty"`
-	UnsettledFiles   uint64                 `protobuf:"varint,7,opt,name=unsettled_files,json=unsettledFiles,proto3" json:"unsettled_files,omitempty"`    // those of files whose bytes are still in the journal
+	InlineFiles      uint64                 `protobuf:"varint,7,opt,name=inline_files,json=inlineFiles,proto3" json:"inline_files,omitempty"`             // those of files whose bytes are still in the journal
 	UntidyBlobs      uint64                 `protobuf:"varint,8,opt,name=untidy_blobs,json=untidyBlobs,proto3" json:"untidy_blobs,omitempty"`             // safe, but with a copy to replace or to spare
 	DeadCopies       uint64                 `protobuf:"varint,9,opt,name=dead_copies,json=deadCopies,proto3" json:"dead_copies,omitempty"`                // awaiting deletion
 	StoresInSurvey   uint32                 `protobuf:"varint,10,opt,name=stores_in_survey,json=storesInSurvey,proto3" json:"stores_in_survey,omitempty"` // whose inventory is not yet compared, or whose leaving copies are not all counted
 	KeptSites        uint32                 `protobuf:"varint,11,opt,name=kept_sites,json=keptSites,proto3" json:"kept_sites,omitempty"`                  // the Sites where a forced promotion has stopped deletion
-	UnsettledBytes   uint64                 `protobuf:"varint,12,opt,name=unsettled_bytes,json=unsettledBytes,proto3" json:"unsettled_bytes,omitempty"`   // those of bytes that are still in the journal
+	InlineBytes      uint64                 `protobuf:"varint,12,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`            // those of bytes that are still in the journal
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Debts) Reset() {
-	*x = Debts{}
+func (x *Backlog) Reset() {
+	*x = Backlog{}
 	mi := &file_upkeep_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Debts) String() string {
+func (x *Backlog) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Debts) ProtoMessage() {}
+func (*Backlog) ProtoMessage() {}
 
-func (x *Debts) ProtoReflect() protoreflect.Message {
+func (x *Backlog) ProtoReflect() protoreflect.Message {
 	mi := &file_upkeep_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1034,91 +1034,91 @@ func (x *Debts) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Debts.ProtoReflect.Descriptor instead.
-func (*Debts) Descriptor() ([]byte, []int) {
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Debts) GetSingleSiteFiles() uint64 {
+func (x *Backlog) GetSingleSiteFiles() uint64 {
 	if x != nil {
 		return x.SingleSiteFiles
 	}
 	return 0
 }
 
-func (x *Debts) GetFiles() uint64 {
+func (x *Backlog) GetFiles() uint64 {
 	if x != nil {
 		return x.Files
 	}
 	return 0
 }
 
-func (x *Debts) GetBytes() uint64 {
+func (x *Backlog) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
 	}
 	return 0
 }
 
-func (x *Debts) GetUnreachableFiles() uint64 {
+func (x *Backlog) GetUnreachableFiles() uint64 {
 	if x != nil {
 		return x.UnreachableFiles
 	}
 	return 0
 }
 
-func (x *Debts) GetBytesPerSecond() float64 {
+func (x *Backlog) GetBytesPerSecond() float64 {
 	if x != nil {
 		return x.BytesPerSecond
 	}
 	return 0
 }
 
-func (x *Debts) GetFilesPerSecond() float64 {
+func (x *Backlog) GetFilesPerSecond() float64 {
 	if x != nil {
 		return x.FilesPerSecond
 	}
 	return 0
 }
 
-func (x *Debts) GetUnsettledFiles() uint64 {
+func (x *Backlog) GetInlineFiles() uint64 {
 	if x != nil {
-		return x.UnsettledFiles
+		return x.InlineFiles
 	}
 	return 0
 }
 
-func (x *Debts) GetUntidyBlobs() uint64 {
+func (x *Backlog) GetUntidyBlobs() uint64 {
 	if x != nil {
 		return x.UntidyBlobs
 	}
 	return 0
 }
 
-func (x *Debts) GetDeadCopies() uint64 {
+func (x *Backlog) GetDeadCopies() uint64 {
 	if x != nil {
 		return x.DeadCopies
 	}
 	return 0
 }
 
-func (x *Debts) GetStoresInSurvey() uint32 {
+func (x *Backlog) GetStoresInSurvey() uint32 {
 	if x != nil {
 		return x.StoresInSurvey
 	}
 	return 0
 }
 
-func (x *Debts) GetKeptSites() uint32 {
+func (x *Backlog) GetKeptSites() uint32 {
 	if x != nil {
 		return x.KeptSites
 	}
 	return 0
 }
 
-func (x *Debts) GetUnsettledBytes() uint64 {
+func (x *Backlog) GetInlineBytes() uint64 {
 	if x != nil {
-		return x.UnsettledBytes
+		return x.InlineBytes
 	}
 	return 0
 }
@@ -1128,15 +1128,15 @@ var File_upkeep_proto protoreflect.FileDescriptor
 const file_upkeep_proto_rawDesc = "" +
 	"\n" +
 	"\fupkeep.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\"\xb3\x03\n" +
+	"link.proto\x1a\vtypes.proto\"\xb6\x03\n" +
 	"\x06Upkeep\x126\n" +
 	"\bregister\x18\x01 \x01(\v2\x18.twinfs.v1.RegisterStoreH\x00R\bregister\x129\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x19.twinfs.v1.StoreHeartbeatH\x00R\theartbeat\x12/\n" +
 	"\x06report\x18\x03 \x01(\v2\x15.twinfs.v1.ReportCopyH\x00R\x06report\x12;\n" +
 	"\fchange_store\x18\n" +
 	" \x01(\v2\x16.twinfs.v1.ChangeStoreH\x00R\vchangeStore\x12>\n" +
-	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12A\n" +
-	"\x0erelease_strays\x18\f \x01(\v2\x18.twinfs.v1.ReleaseStraysH\x00R\rreleaseStrays\x12?\n" +
+	"\rsurvey_stores\x18\v \x01(\v2\x17.twinfs.v1.SurveyStoresH\x00R\fsurveyStores\x12D\n" +
+	"\x0frelease_orphans\x18\f \x01(\v2\x19.twinfs.v1.ReleaseOrphansH\x00R\x0ereleaseOrphans\x12?\n" +
 	"\x0fset_link_policy\x18\x14 \x01(\v2\x15.twinfs.v1.LinkPolicyH\x00R\rsetLinkPolicyB\x04\n" +
 	"\x02op\"\xbe\x01\n" +
 	"\rRegisterStore\x12\x12\n" +
@@ -1187,8 +1187,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\v\n" +
 	"\aRESTORE\x10\x03\"\x0e\n" +
-	"\fSurveyStores\"#\n" +
-	"\rReleaseStrays\x12\x12\n" +
+	"\fSurveyStores\"$\n" +
+	"\x0eReleaseOrphans\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\rR\x04site\"\xa6\x01\n" +
 	"\vStoreReport\x12(\n" +
 	"\x04info\x18\x01 \x01(\v2\x14.twinfs.v1.StoreInfoR\x04info\x12\x1a\n" +
@@ -1196,7 +1196,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\xa5\x02\n" +
+	"moreCopies\"\xab\x02\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1205,25 +1205,25 @@ const file_upkeep_proto_rawDesc = "" +
 	"\x05clock\x18\x06 \x01(\x06R\x05clock\x12\x1a\n" +
 	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
 	"\x06stores\x18\n" +
-	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12&\n" +
-	"\x05debts\x18\v \x01(\v2\x10.twinfs.v1.DebtsR\x05debts\x12,\n" +
-	"\arevoked\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\arevoked\"\xbf\x03\n" +
-	"\x05Debts\x12*\n" +
+	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12,\n" +
+	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12,\n" +
+	"\arevoked\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\arevoked\"\xb5\x03\n" +
+	"\aBacklog\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12+\n" +
 	"\x11unreachable_files\x18\x04 \x01(\x04R\x10unreachableFiles\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x01R\x0ebytesPerSecond\x12(\n" +
-	"\x10files_per_second\x18\x06 \x01(\x01R\x0efilesPerSecond\x12'\n" +
-	"\x0funsettled_files\x18\a \x01(\x04R\x0eunsettledFiles\x12!\n" +
+	"\x10files_per_second\x18\x06 \x01(\x01R\x0efilesPerSecond\x12!\n" +
+	"\finline_files\x18\a \x01(\x04R\vinlineFiles\x12!\n" +
 	"\funtidy_blobs\x18\b \x01(\x04R\vuntidyBlobs\x12\x1f\n" +
 	"\vdead_copies\x18\t \x01(\x04R\n" +
 	"deadCopies\x12(\n" +
 	"\x10stores_in_survey\x18\n" +
 	" \x01(\rR\x0estoresInSurvey\x12\x1d\n" +
 	"\n" +
-	"kept_sites\x18\v \x01(\rR\tkeptSites\x12'\n" +
-	"\x0funsettled_bytes\x18\f \x01(\x04R\x0eunsettledBytesB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"kept_sites\x18\v \x01(\rR\tkeptSites\x12!\n" +
+	"\finline_bytes\x18\f \x01(\x04R\vinlineBytesB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_upkeep_proto_rawDescOnce sync.Once
@@ -1249,10 +1249,10 @@ var file_upkeep_proto_goTypes = []any{
 	(*ReportCopy)(nil),      // 6: twinfs.v1.ReportCopy
 	(*ChangeStore)(nil),     // 7: twinfs.v1.ChangeStore
 	(*SurveyStores)(nil),    // 8: twinfs.v1.SurveyStores
-	(*ReleaseStrays)(nil),   // 9: twinfs.v1.ReleaseStrays
+	(*ReleaseOrphans)(nil),  // 9: twinfs.v1.ReleaseOrphans
 	(*StoreReport)(nil),     // 10: twinfs.v1.StoreReport
 	(*UpkeepReply)(nil),     // 11: twinfs.v1.UpkeepReply
-	(*Debts)(nil),           // 12: twinfs.v1.Debts
+	(*Backlog)(nil),         // 12: twinfs.v1.Backlog
 	(*LinkPolicy)(nil),      // 13: twinfs.v1.LinkPolicy
 	(*DiskFault)(nil),       // 14: twinfs.v1.DiskFault
 	(*BlobID)(nil),          // 15: twinfs.v1.BlobID
@@ -1265,7 +1265,7 @@ var file_upkeep_proto_depIdxs = []int32{
 	6,  // 2: twinfs.v1.Upkeep.report:type_name -> twinfs.v1.ReportCopy
 	7,  // 3: twinfs.v1.Upkeep.change_store:type_name -> twinfs.v1.ChangeStore
 	8,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
-	9,  // 5: twinfs.v1.Upkeep.release_strays:type_name -> twinfs.v1.ReleaseStrays
+	9,  // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
 	13, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
 	5,  // 7: twinfs.v1.StoreHeartbeat.visitors:type_name -> twinfs.v1.Visitor
 	14, // 8: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
@@ -1275,7 +1275,7 @@ var file_upkeep_proto_depIdxs = []int32{
 	0,  // 12: twinfs.v1.ChangeStore.action:type_name -> twinfs.v1.ChangeStore.Action
 	17, // 13: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
 	10, // 14: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
-	12, // 15: twinfs.v1.UpkeepReply.debts:type_name -> twinfs.v1.Debts
+	12, // 15: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
 	5,  // 16: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
@@ -1297,7 +1297,7 @@ func file_upkeep_proto_init() {
 		(*Upkeep_Report)(nil),
 		(*Upkeep_ChangeStore)(nil),
 		(*Upkeep_SurveyStores)(nil),
-		(*Upkeep_ReleaseStrays)(nil),
+		(*Upkeep_ReleaseOrphans)(nil),
 		(*Upkeep_SetLinkPolicy)(nil),
 	}
 	file_upkeep_proto_msgTypes[3].OneofWrappers = []any{}

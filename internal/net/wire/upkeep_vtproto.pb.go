@@ -85,12 +85,12 @@ func (m *Upkeep_SurveyStores) CloneVT() isUpkeep_Op {
 	return r
 }
 
-func (m *Upkeep_ReleaseStrays) CloneVT() isUpkeep_Op {
+func (m *Upkeep_ReleaseOrphans) CloneVT() isUpkeep_Op {
 	if m == nil {
-		return (*Upkeep_ReleaseStrays)(nil)
+		return (*Upkeep_ReleaseOrphans)(nil)
 	}
-	r := new(Upkeep_ReleaseStrays)
-	r.ReleaseStrays = m.ReleaseStrays.CloneVT()
+	r := new(Upkeep_ReleaseOrphans)
+	r.ReleaseOrphans = m.ReleaseOrphans.CloneVT()
 	return r
 }
 
@@ -256,11 +256,11 @@ func (m *SurveyStores) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReleaseStrays) CloneVT() *ReleaseStrays {
+func (m *ReleaseOrphans) CloneVT() *ReleaseOrphans {
 	if m == nil {
-		return (*ReleaseStrays)(nil)
+		return (*ReleaseOrphans)(nil)
 	}
-	r := new(ReleaseStrays)
+	r := new(ReleaseOrphans)
 	r.Site = m.Site
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -269,7 +269,7 @@ func (m *ReleaseStrays) CloneVT() *ReleaseStrays {
 	return r
 }
 
-func (m *ReleaseStrays) CloneMessageVT() proto.Message {
+func (m *ReleaseOrphans) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -305,7 +305,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 	r.Now = m.Now
 	r.Clock = m.Clock
 	r.Register = m.Register
-	r.Debts = m.Debts.CloneVT()
+	r.Backlog = m.Backlog.CloneVT()
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreReport, len(rhs))
 		for k, v := range rhs {
@@ -331,23 +331,23 @@ func (m *UpkeepReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Debts) CloneVT() *Debts {
+func (m *Backlog) CloneVT() *Backlog {
 	if m == nil {
-		return (*Debts)(nil)
+		return (*Backlog)(nil)
 	}
-	r := new(Debts)
+	r := new(Backlog)
 	r.SingleSiteFiles = m.SingleSiteFiles
 	r.Files = m.Files
 	r.Bytes = m.Bytes
 	r.UnreachableFiles = m.UnreachableFiles
 	r.BytesPerSecond = m.BytesPerSecond
 	r.FilesPerSecond = m.FilesPerSecond
-	r.UnsettledFiles = m.UnsettledFiles
+	r.InlineFiles = m.InlineFiles
 	r.UntidyBlobs = m.UntidyBlobs
 	r.DeadCopies = m.DeadCopies
 	r.StoresInSurvey = m.StoresInSurvey
 	r.KeptSites = m.KeptSites
-	r.UnsettledBytes = m.UnsettledBytes
+	r.InlineBytes = m.InlineBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -355,7 +355,7 @@ func (m *Debts) CloneVT() *Debts {
 	return r
 }
 
-func (m *Debts) CloneMessageVT() proto.Message {
+func (m *Backlog) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -510,8 +510,8 @@ func (this *Upkeep_SurveyStores) EqualVT(thatIface isUpkeep_Op) bool {
 	return true
 }
 
-func (this *Upkeep_ReleaseStrays) EqualVT(thatIface isUpkeep_Op) bool {
-	that, ok := thatIface.(*Upkeep_ReleaseStrays)
+func (this *Upkeep_ReleaseOrphans) EqualVT(thatIface isUpkeep_Op) bool {
+	that, ok := thatIface.(*Upkeep_ReleaseOrphans)
 	if !ok {
 		return false
 	}
@@ -521,12 +521,12 @@ func (this *Upkeep_ReleaseStrays) EqualVT(thatIface isUpkeep_Op) bool {
 	if this == nil && that != nil || this != nil && that == nil {
 		return false
 	}
-	if p, q := this.ReleaseStrays, that.ReleaseStrays; p != q {
+	if p, q := this.ReleaseOrphans, that.ReleaseOrphans; p != q {
 		if p == nil {
-			p = &ReleaseStrays{}
+			p = &ReleaseOrphans{}
 		}
 		if q == nil {
-			q = &ReleaseStrays{}
+			q = &ReleaseOrphans{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -782,7 +782,7 @@ func (this *SurveyStores) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *ReleaseStrays) EqualVT(that *ReleaseStrays) bool {
+func (this *ReleaseOrphans) EqualVT(that *ReleaseOrphans) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -794,8 +794,8 @@ func (this *ReleaseStrays) EqualVT(that *ReleaseStrays) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *ReleaseStrays) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ReleaseStrays)
+func (this *ReleaseOrphans) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ReleaseOrphans)
 	if !ok {
 		return false
 	}
@@ -873,7 +873,7 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 			}
 		}
 	}
-	if !this.Debts.EqualVT(that.Debts) {
+	if !this.Backlog.EqualVT(that.Backlog) {
 		return false
 	}
 	if len(this.Revoked) != len(that.Revoked) {
@@ -903,7 +903,7 @@ func (this *UpkeepReply) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Debts) EqualVT(that *Debts) bool {
+func (this *Backlog) EqualVT(that *Backlog) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -927,7 +927,7 @@ func (this *Debts) EqualVT(that *Debts) bool {
 	if this.FilesPerSecond != that.FilesPerSecond {
 		return false
 	}
-	if this.UnsettledFiles != that.UnsettledFiles {
+	if this.InlineFiles != that.InlineFiles {
 		return false
 	}
 	if this.UntidyBlobs != that.UntidyBlobs {
@@ -942,14 +942,14 @@ func (this *Debts) EqualVT(that *Debts) bool {
 	if this.KeptSites != that.KeptSites {
 		return false
 	}
-	if this.UnsettledBytes != that.UnsettledBytes {
+	if this.InlineBytes != that.InlineBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Debts) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Debts)
+func (this *Backlog) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Backlog)
 	if !ok {
 		return false
 	}
@@ -1112,15 +1112,15 @@ func (m *Upkeep_SurveyStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Upkeep_ReleaseStrays) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Upkeep_ReleaseOrphans) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Upkeep_ReleaseStrays) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Upkeep_ReleaseOrphans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.ReleaseStrays != nil {
-		size, err := m.ReleaseStrays.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReleaseOrphans != nil {
+		size, err := m.ReleaseOrphans.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1617,7 +1617,7 @@ func (m *SurveyStores) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReleaseStrays) MarshalVT() (dAtA []byte, err error) {
+func (m *ReleaseOrphans) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1630,12 +1630,12 @@ func (m *ReleaseStrays) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReleaseStrays) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ReleaseOrphans) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReleaseStrays) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ReleaseOrphans) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1777,8 +1777,8 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
-	if m.Debts != nil {
-		size, err := m.Debts.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Backlog != nil {
+		size, err := m.Backlog.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1838,7 +1838,7 @@ func (m *UpkeepReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Debts) MarshalVT() (dAtA []byte, err error) {
+func (m *Backlog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1851,12 +1851,12 @@ func (m *Debts) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Debts) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Backlog) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Debts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Backlog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1868,8 +1868,8 @@ func (m *Debts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnsettledBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsettledBytes))
+	if m.InlineBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InlineBytes))
 		i--
 		dAtA[i] = 0x60
 	}
@@ -1893,8 +1893,8 @@ func (m *Debts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.UnsettledFiles != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsettledFiles))
+	if m.InlineFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InlineFiles))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -2016,14 +2016,14 @@ func (m *Upkeep_SurveyStores) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Upkeep_ReleaseStrays) SizeVT() (n int) {
+func (m *Upkeep_ReleaseOrphans) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ReleaseStrays != nil {
-		l = m.ReleaseStrays.SizeVT()
+	if m.ReleaseOrphans != nil {
+		l = m.ReleaseOrphans.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -2222,7 +2222,7 @@ func (m *SurveyStores) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReleaseStrays) SizeVT() (n int) {
+func (m *ReleaseOrphans) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2291,8 +2291,8 @@ func (m *UpkeepReply) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Debts != nil {
-		l = m.Debts.SizeVT()
+	if m.Backlog != nil {
+		l = m.Backlog.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Revoked) > 0 {
@@ -2305,7 +2305,7 @@ func (m *UpkeepReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *Debts) SizeVT() (n int) {
+func (m *Backlog) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2329,8 +2329,8 @@ func (m *Debts) SizeVT() (n int) {
 	if m.FilesPerSecond != 0 {
 		n += 9
 	}
-	if m.UnsettledFiles != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsettledFiles))
+	if m.InlineFiles != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InlineFiles))
 	}
 	if m.UntidyBlobs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntidyBlobs))
@@ -2344,8 +2344,8 @@ func (m *Debts) SizeVT() (n int) {
 	if m.KeptSites != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptSites))
 	}
-	if m.UnsettledBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsettledBytes))
+	if m.InlineBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InlineBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2587,7 +2587,7 @@ func (m *Upkeep) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 12:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseStrays", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseOrphans", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2614,16 +2614,16 @@ func (m *Upkeep) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Op.(*Upkeep_ReleaseStrays); ok {
-				if err := oneof.ReleaseStrays.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Op.(*Upkeep_ReleaseOrphans); ok {
+				if err := oneof.ReleaseOrphans.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &ReleaseStrays{}
+				v := &ReleaseOrphans{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Op = &Upkeep_ReleaseStrays{ReleaseStrays: v}
+				m.Op = &Upkeep_ReleaseOrphans{ReleaseOrphans: v}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -3788,7 +3788,7 @@ func (m *SurveyStores) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReleaseStrays) UnmarshalVT(dAtA []byte) error {
+func (m *ReleaseOrphans) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3811,10 +3811,10 @@ func (m *ReleaseStrays) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReleaseStrays: wiretype end group for non-group")
+			return fmt.Errorf("proto: ReleaseOrphans: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReleaseStrays: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ReleaseOrphans: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4195,7 +4195,7 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 11:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Debts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4222,10 +4222,10 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Debts == nil {
-				m.Debts = &Debts{}
+			if m.Backlog == nil {
+				m.Backlog = &Backlog{}
 			}
-			if err := m.Debts.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Backlog.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4285,7 +4285,7 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Debts) UnmarshalVT(dAtA []byte) error {
+func (m *Backlog) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4308,10 +4308,10 @@ func (m *Debts) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Debts: wiretype end group for non-group")
+			return fmt.Errorf("proto: Backlog: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Debts: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Backlog: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4414,9 +4414,9 @@ func (m *Debts) UnmarshalVT(dAtA []byte) error {
 			m.FilesPerSecond = float64(math.Float64frombits(v))
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledFiles", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InlineFiles", wireType)
 			}
-			m.UnsettledFiles = 0
+			m.InlineFiles = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4426,7 +4426,7 @@ func (m *Debts) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnsettledFiles |= uint64(b&0x7F) << shift
+				m.InlineFiles |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4509,9 +4509,9 @@ func (m *Debts) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnsettledBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InlineBytes", wireType)
 			}
-			m.UnsettledBytes = 0
+			m.InlineBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4521,7 +4521,7 @@ func (m *Debts) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnsettledBytes |= uint64(b&0x7F) << shift
+				m.InlineBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -90,7 +90,7 @@ func PlainName(name []byte) bool {
 }
 
 // Ref returns the name by which requests refer to the inode.
-func (a *Attr) Ref() *Ref { return &Ref{Ino: a.GetIno(), Ticket: a.GetTicket()} }
+func (a *Attr) Ref() *Ref { return &Ref{Ino: a.GetIno(), Signature: a.GetSignature()} }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -125,7 +125,7 @@ func (r *Request) Class() Class {
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
 		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change
-	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_Confine, *Request_AskHolder:
+	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_ForceSingleSite, *Request_AskHolder:
 		return ForPrimary
 	case *Request_GetStatus, *Request_AnswerHolder, *Request_Promote:
 		return ForServer

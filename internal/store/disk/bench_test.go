@@ -83,7 +83,7 @@ func BenchmarkRebuildAndAuditFiles(b *testing.B) {
 	f := d.volume.Load().folder
 	check(errors.Join(d.Close(), os.RemoveAll(f.path(indexDir))))
 	for n := range uint64(b.N) {
-		p := place{Copy: Copy{Name: Name{Blob{n, 1, n}, 1<<wire.LifeShift + n}, Size: 1 << 20}}
+		p := place{Copy: Copy{Name: Name{Blob{n, 1, n}, 1<<wire.IncarnationShift + n}, Size: 1 << 20}}
 		check(os.MkdirAll(f.groupPath(p.Serial>>groupShift), 0o700))
 		check(errors.Join(os.WriteFile(f.pathOf(p), nil, 0o600), os.Truncate(f.pathOf(p), p.end())))
 	}

@@ -208,7 +208,7 @@ func (d *Disk) Begin(life uint64) error {
 		if v.reopened.Load() {
 			return errOutOfService(errReopening)
 		}
-		if last := v.index.summarize().lastSerial >> wire.LifeShift; life <= last || life >= 1<<(64-wire.LifeShift) {
+		if last := v.index.summarize().lastSerial >> wire.IncarnationShift; life <= last || life >= 1<<(64-wire.IncarnationShift) {
 			return wire.Errorf(wire.Invalid, "life %d cannot follow life %d", life, last)
 		}
 		v.log.serials.begin(life)

@@ -254,7 +254,7 @@ func TestLastSerialOutlivesItsCopyAndItsPack(t *testing.T) {
 	if _, err := f.tryAdd(1); !errors.Is(err, wire.Unreachable) {
 		t.Errorf("between lives, a copy got %v", err)
 	}
-	if f.Begin(c.Serial>>wire.LifeShift) == nil {
+	if f.Begin(c.Serial>>wire.IncarnationShift) == nil {
 		t.Error("a life began twice")
 	}
 	if err := f.Delete(2, nil); !errors.Is(err, wire.OldEpoch) {

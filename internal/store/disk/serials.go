@@ -19,7 +19,7 @@ type serials struct {
 func (s *serials) begin(life uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.last = life << wire.LifeShift
+	s.last = life << wire.IncarnationShift
 }
 
 func (s *serials) suspend() { s.begin(0) }
@@ -28,7 +28,7 @@ func (s *serials) suspend() { s.begin(0) }
 func (s *serials) life() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.last >> wire.LifeShift
+	return s.last >> wire.IncarnationShift
 }
 
 // number gives serials to a job's new packed copies. It fails if the job has a new
@@ -38,7 +38,7 @@ func (s *serials) number(records []record) error {
 	defer s.mu.Unlock()
 	for i := range records {
 		switch r := &records[i]; {
-		case r.op == opPack && s.last == 0, r.op == opFile && r.Serial>>wire.LifeShift != s.last>>wire.LifeShift:
+		case r.op == opPack && s.last == 0, r.op == opFile && r.Serial>>wire.IncarnationShift != s.last>>wire.IncarnationShift:
 			return errSuspended
 		case r.op == opPack:
 			s.last++
@@ -72,13 +72,13 @@ func (s *serials) isPending(serial uint64) bool {
 	return s.pending[serial]
 }
 
-// floor returns a serial below which no file is still to come.
-func (s *serials) floor() uint64 {
+// lowWater returns a serial below which no file is still to come.
+func (s *serials) lowWater() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	floor := s.last
+	lowWater := s.last
 	for serial := range s.pending {
-		floor = min(floor, serial)
+		lowWater = min(lowWater, serial)
 	}
-	return floor
+	return lowWater
 }

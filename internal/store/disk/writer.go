@@ -189,7 +189,7 @@ func (v *volume) removeFiles(files []place) error {
 		if err := v.syncDir(v.groupPath(group)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if group < v.log.serials.floor()>>groupShift {
+		if group < v.log.serials.lowWater()>>groupShift {
 			_ = v.fs.Remove(v.groupPath(group)) // succeeds only if it is empty
 		}
 	}

@@ -7,7 +7,7 @@
 // So a loaded file can be listed, opened, renamed, overwritten and removed, but a
 // read of it fails, and fsck reports it as lost.
 //
-// Each project is made in memory by itself, and written straight into the ledger's
+// Each project is made in memory by itself, and written straight into the database's
 // tables. So all processors work, and memory does not grow with the number of files.
 package bulk
 
@@ -25,7 +25,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/meta"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -41,11 +41,11 @@ const (
 // Load adds files to a small grid whose nodes are all on this machine, and stopped.
 // Each of its stores must have held a copy at some time. NamesOf gives their paths.
 func Load(ctx context.Context, grid *config.Grid, files int) error {
-	return withLedgers(grid, func(dirs []string) error { return load(ctx, grid, dirs, files) })
+	return withDatabases(grid, func(dirs []string) error { return load(ctx, grid, dirs, files) })
 }
 
-// withLedgers gives use the ledgers' folders, by seat, while no server can start.
-func withLedgers(grid *config.Grid, use func(dirs []string) error) error {
+// withDatabases gives use the databases' folders, by member, while no server can start.
+func withDatabases(grid *config.Grid, use func(dirs []string) error) error {
 	var dirs []string
 	for _, node := range grid.Metas() {
 		claim, err := config.ClaimDataDir(vfs.Default, node.Data, grid.ID, node.Name)
@@ -53,7 +53,7 @@ func withLedgers(grid *config.Grid, use func(dirs []string) error) error {
 			return err
 		}
 		defer claim.Close()
-		dirs = append(dirs, filepath.Join(node.Data, meta.LedgerDir))
+		dirs = append(dirs, filepath.Join(node.Data, meta.DatabaseDir))
 	}
 	return use(dirs)
 }
@@ -68,7 +68,7 @@ func load(ctx context.Context, grid *config.Grid, dirs []string, files int) erro
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	builder, err := ledger.NewBuilder(vfs.Default, scratch)
+	builder, err := metadb.NewBuilder(vfs.Default, scratch)
 	if err != nil {
 		return err
 	}
@@ -82,15 +82,15 @@ func load(ctx context.Context, grid *config.Grid, dirs []string, files int) erro
 	return err
 }
 
-// readNewest returns the state of the ledger that reaches furthest.
+// readNewest returns the state of the database that reaches furthest.
 func readNewest(dirs []string) (state *kv.Memory, head *wire.StateHead, err error) {
 	var newest *wire.Position
 	for _, dir := range dirs {
-		l, err := ledger.OpenReadOnly(vfs.Default, dir)
+		l, err := metadb.OpenReadOnly(vfs.Default, dir)
 		if err != nil {
 			return nil, nil, err
 		}
-		view := l.View(ledger.Latest)
+		view := l.View(metadb.Latest)
 		if view.Position().Compare(newest) > 0 {
 			newest, state, head = view.Position(), &kv.Memory{}, &wire.StateHead{Seq: view.Seq(), Epochs: l.Epochs()}
 			err = state.Apply(everything(view))
@@ -114,7 +114,7 @@ func everything(r kv.Reader) (keys kv.Changes) {
 }
 
 // generate gives the builder most of the new keys, and adds the rest to base.
-func generate(ctx context.Context, base *kv.Memory, files int, builder *ledger.Builder) error {
+func generate(ctx context.Context, base *kv.Memory, files int, builder *metadb.Builder) error {
 	tx := kv.NewDraft(base)
 	projects, standIns, err := prepare(tx, 0, files, wire.BothSites)
 	if err := errors.Join(err, base.Apply(tx.Changes())); err != nil {
@@ -129,7 +129,7 @@ func generate(ctx context.Context, base *kv.Memory, files int, builder *ledger.B
 	group.SetLimit(workers)
 	var shares []*share
 	for some := range slices.Chunk(projects, min(shareProjects, 1+len(projects)/workers)) {
-		s := &share{builder: builder, base: stage.Clone(), lanes: map[string]*ledger.Run{}}
+		s := &share{builder: builder, base: stage.Clone(), lanes: map[string]*metadb.Run{}}
 		shares = append(shares, s)
 		group.Go(func() error {
 			for _, p := range some {

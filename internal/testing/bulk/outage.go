@@ -17,7 +17,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,7 +25,7 @@ const recordBytes = 256 << 10
 
 // Outage adds files to a grid that Load has just filled, as if they were saved while
 // a site was away. They pass through the other site's journal, and so into its index
-// of changed keys, and each is owed a copy. The first of them starts a new project.
+// of changed keys, and each lacks a copy. The first of them starts a new project.
 // After a failure the grid is of no use.
 func Outage(ctx context.Context, grid *config.Grid, files int, away string) error {
 	absent := slices.Index(grid.Sites[:], away)
@@ -33,12 +33,12 @@ func Outage(ctx context.Context, grid *config.Grid, files int, away string) erro
 		return fmt.Errorf("there is no site %q", away)
 	}
 	site := 1 - absent
-	return withLedgers(grid, func(dirs []string) error {
-		l, err := ledger.Open(vfs.Default, dirs[2*site], ledger.Options{JournalBytes: grid.Tuning.JournalBytes})
+	return withDatabases(grid, func(dirs []string) error {
+		l, err := metadb.Open(vfs.Default, dirs[2*site], metadb.Options{JournalBytes: grid.Tuning.JournalBytes})
 		if err != nil {
 			return err
 		}
-		o := &outage{ledger: l, journalBytes: grid.Tuning.JournalBytes}
+		o := &outage{database: l, journalBytes: grid.Tuning.JournalBytes}
 		if err := errors.Join(o.run(ctx, files, wire.SiteSet(site)), l.Close()); err != nil {
 			return err
 		}
@@ -48,7 +48,7 @@ func Outage(ctx context.Context, grid *config.Grid, files int, away string) erro
 
 // An outage fills projects side by side, and commits them one after another.
 type outage struct {
-	ledger       *ledger.Ledger
+	database     *metadb.DB
 	journalBytes int64
 	standIns     kv.Changes
 	firstFile    int
@@ -84,7 +84,7 @@ func (o *outage) run(ctx context.Context, files int, sites wire.Sites) error {
 }
 
 func (o *outage) add(ctx context.Context, p *project, turn <-chan struct{}, next chan<- struct{}) (err error) {
-	view := o.ledger.View(ledger.Latest)
+	view := o.database.View(metadb.Latest)
 	defer func() { err = cmp.Or(err, view.Close()) }()
 	base := kv.NewDraft(view)
 	last, err := catalog.LastPlace(base)
@@ -109,18 +109,18 @@ func (o *outage) add(ctx context.Context, p *project, turn <-chan struct{}, next
 	})
 }
 
-// commit appends what change writes, and waits until the ledger has digested that.
+// commit appends what change writes, and waits until the database has digested that.
 func (o *outage) commit(ctx context.Context, change func(kv.Txn) error) error {
-	view := o.ledger.View(ledger.Latest)
+	view := o.database.View(metadb.Latest)
 	tx := kv.NewDraft(view)
 	if err := cmp.Or(change(tx), view.Close(), o.append(tx.Changes())); err != nil {
 		return err
 	}
 	for ctx.Err() == nil {
-		if err := o.ledger.View(ledger.Latest).Close(); err != nil {
+		if err := o.database.View(metadb.Latest).Close(); err != nil {
 			return err
 		}
-		if s := o.ledger.Stats(); s.UnappliedBytes < 32<<20 && s.JournalBytes < o.journalBytes+64<<20 {
+		if s := o.database.Stats(); s.UnappliedBytes < 32<<20 && s.JournalBytes < o.journalBytes+64<<20 {
 			break
 		}
 		wait.Sleep(ctx, 10*time.Millisecond)
@@ -131,9 +131,9 @@ func (o *outage) commit(ctx context.Context, change func(kv.Txn) error) error {
 func (o *outage) append(keys kv.Changes) error {
 	var some kv.Changes
 	flush := func() {
-		epoch, last := o.ledger.Last()
-		o.ledger.Append([]*wire.Record{{Epoch: epoch, Seq: last + 1, Changes: some}})
-		o.ledger.Commit(last + 1)
+		epoch, last := o.database.Last()
+		o.database.Append([]*wire.Record{{Epoch: epoch, Seq: last + 1, Changes: some}})
+		o.database.Commit(last + 1)
 		some = nil
 	}
 	defer flush()

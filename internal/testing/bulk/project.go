@@ -54,7 +54,7 @@ func prepare(tx kv.Txn, first, end int, sites wire.Sites) (projects []*project, 
 			root, err = p.mkdir(tx, &wire.Ref{Ino: wire.RootIno}, Root, 0o1777)
 		}
 		if err == nil {
-			root.Ticket = seal.Ticket(p.env.Peer.Holder(), root.Ino)
+			root.Signature = seal.Signature(p.env.Peer.Holder(), root.Ino)
 			p.top, err = p.mkdir(tx, root, layOut(first, 0)[0].name, 0o755)
 		}
 		if err != nil {
@@ -112,7 +112,7 @@ func (p *project) fill(ctx context.Context, base kv.Reader) (*kv.Draft, error) {
 func (p *project) do(tx kv.Txn, req *wire.Request) (*wire.Reply, error) {
 	p.changes++
 	req.Secret = p.secret
-	req.Session, req.Id, req.Floor, req.Caller = p.session, p.changes, p.changes, &wire.Caller{Uid: p.uid, Gid: p.uid}
+	req.Session, req.Id, req.LowWater, req.Caller = p.session, p.changes, p.changes, &wire.Caller{Uid: p.uid, Gid: p.uid}
 	p.env.Now += p.random.Int64N(int64(time.Millisecond))
 	reply := namespace.Change(tx, p.env, req)
 	return reply, reply.Failure.Err()

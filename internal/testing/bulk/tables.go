@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
-	"github.com/twinfs/twinfs/internal/meta/ledger"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 )
 
 // laneBytes says how many bytes of a key name its lane, for the tables that grow
@@ -18,9 +18,9 @@ var laneBytes = [256]int{'d': 1, 'i': 1, 't': 1, 'F': 1, 'I': 5}
 
 // A share is what one worker makes of consecutive projects.
 type share struct {
-	builder *ledger.Builder
+	builder *metadb.Builder
 	base    kv.Reader
-	lanes   map[string]*ledger.Run
+	lanes   map[string]*metadb.Run
 	rest    kv.Changes // the keys that are in no lane, or that change the base's
 }
 
@@ -62,7 +62,7 @@ func applyRest(base *kv.Memory, shares []*share) (err error) {
 	return nil
 }
 
-// clone replaces a ledger with a copy of another. Tables never change, so where it
+// clone replaces a database with a copy of another. Tables never change, so where it
 // can it shares them by hard links.
 func clone(from, to string) error {
 	if err := os.RemoveAll(to); err != nil {

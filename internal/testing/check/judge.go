@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
@@ -190,7 +190,7 @@ func (j *judge) window(w faults.Window) {
 	for _, c := range j.History.Calls {
 		switch {
 		case c.Start-j.skew < w.Start || w.End < c.End+j.skew:
-		case c.Op == Empty && isOwnName(c.Path) && c.Start-j.skew < w.Start+int64(roster.Lease):
+		case c.Op == Empty && isOwnName(c.Path) && c.Start-j.skew < w.Start+int64(membership.Lease):
 			// A plain create in a held directory is safe only at its close, which is judged as a Save.
 			// A hold is used under a cache lease, and none outlasts the write lease that the fault met.
 		case c.confirmed() && w.ReadOnly:

@@ -368,19 +368,19 @@ func (n *Injector) Mend() {
 func (n *Injector) AwaitHealth() {
 	healthy := func(r *status.Report) bool { return r.Healthy() && r.SingleSiteFiles+r.UnreachableFiles == 0 }
 	n.awaitStatus("a healthy grid", healthy)
-	n.awaitDebts("every copy to be made", func(d *wire.Debts) bool {
-		return d.GetFiles() == d.GetUnsettledFiles() && d.GetStoresInSurvey() == 0
+	n.awaitBacklog("every copy to be made", func(d *wire.Backlog) bool {
+		return d.GetFiles() == d.GetInlineFiles() && d.GetStoresInSurvey() == 0
 	})
 	r := n.awaitStatus("a healthy grid", healthy)
 	n.primary, n.home, n.away, n.epoch = r.Primary, r.LeaseSite, n.other(r.LeaseSite), r.Epoch
 }
 
-func (n *Injector) awaitDebts(what string, paid func(*wire.Debts) bool) {
+func (n *Injector) awaitBacklog(what string, paid func(*wire.Backlog) bool) {
 	n.Await(what, func() error {
 		survey := &wire.Upkeep{Op: &wire.Upkeep_SurveyStores{SurveyStores: &wire.SurveyStores{}}}
 		reply, err := n.router.Do(n.ctx, &wire.Request{Op: &wire.Request_Upkeep{Upkeep: survey}})
-		if debts := reply.GetUpkeep().GetDebts(); !paid(debts) {
-			return fmt.Errorf("the debts are %v", debts)
+		if backlog := reply.GetUpkeep().GetBacklog(); !paid(backlog) {
+			return fmt.Errorf("the backlog is %v", backlog)
 		}
 		return err
 	})
@@ -388,7 +388,7 @@ func (n *Injector) awaitDebts(what string, paid func(*wire.Debts) bool) {
 
 // AwaitDestaged waits until no small save is left in the journal. Under load some always are.
 func (n *Injector) AwaitDestaged() {
-	n.awaitDebts("every small save to reach the stores", func(d *wire.Debts) bool { return d.GetFiles() == 0 })
+	n.awaitBacklog("every small save to reach the stores", func(d *wire.Backlog) bool { return d.GetFiles() == 0 })
 }
 
 // AwaitClients waits until every client has noticed that the grid is back.

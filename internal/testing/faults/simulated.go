@@ -208,7 +208,7 @@ func soleSitePromoted(n *Injector) {
 	n.goesOn(status.TwoSite)
 	site, _ := n.grid.SiteIndex(lost)
 	n.Await("release "+lost, func() error {
-		_, err := n.upkeep(n.ctx, &wire.Upkeep{Op: &wire.Upkeep_ReleaseStrays{ReleaseStrays: &wire.ReleaseStrays{Site: uint32(site)}}})
+		_, err := n.upkeep(n.ctx, &wire.Upkeep{Op: &wire.Upkeep_ReleaseOrphans{ReleaseOrphans: &wire.ReleaseOrphans{Site: uint32(site)}}})
 		return err
 	})
 }
@@ -348,9 +348,9 @@ func (c *chaosRun) operate() {
 	case 0:
 		try("switch over to "+site, func() { status.Switchover(ctx, c.grid, c.router, site) })
 	case 1:
-		try("go on with only "+site, func() { status.Confine(ctx, c.grid, c.router, site) })
+		try("go on with only "+site, func() { status.ForceSingleSite(ctx, c.grid, c.router, site) })
 	case 2:
-		try("go back to two sites", func() { status.Unconfine(ctx, c.grid, c.router) })
+		try("go back to two sites", func() { status.AllowBothSites(ctx, c.grid, c.router) })
 	default:
 		c.drained = append(c.drained, store)
 		try("drain "+store, func() { c.changeStore(ctx, store, wire.ChangeStore_DRAIN) })
@@ -394,7 +394,7 @@ func (c *chaosRun) end() {
 		if r := status.Collect(c.ctx, c.grid, c.router); r.Mode == status.TwoSite && r.OnlySite == "" {
 			return nil
 		}
-		_, err := status.Unconfine(c.ctx, c.grid, c.router)
+		_, err := status.AllowBothSites(c.ctx, c.grid, c.router)
 		return errors.Join(err, errors.New("it was not two-site"))
 	})
 	for _, store := range c.drained {

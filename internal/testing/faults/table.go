@@ -156,12 +156,12 @@ func siteLosesStores(n *Injector) {
 		return r.Mode == status.TwoSite && strings.HasPrefix(r.Summary, "Saves fail")
 	})
 	n.Step("mode single-site "+n.other(site), func() error {
-		_, err := status.Confine(n.ctx, n.grid, n.router, n.other(site))
+		_, err := status.ForceSingleSite(n.ctx, n.grid, n.router, n.other(site))
 		return err
 	})
 	n.during(Window{Down: site}, func() { n.goesOn(status.SingleSite) })
 	n.Step("mode two-site", func() error {
-		_, err := status.Unconfine(n.ctx, n.grid, n.router)
+		_, err := status.AllowBothSites(n.ctx, n.grid, n.router)
 		return err
 	})
 }

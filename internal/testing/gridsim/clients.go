@@ -25,7 +25,7 @@ import (
 func (c *cluster) addMount(name, site string) *machine {
 	m := c.addMachine(name, site, nil)
 	m.mounts = true
-	m.program = func(ctx context.Context, l *life) error {
+	m.program = func(ctx context.Context, l *incarnation) error {
 		defer context.AfterFunc(ctx, l.kernel.Abort)()
 		grid, err := config.Load(c.grid.Path())
 		if err != nil {
@@ -64,7 +64,7 @@ func (c *cluster) dialLibrary(name, site string) (*client.Client, error) {
 	var dialed *client.Client
 	result := make(chan error)
 	m := c.addMachine(name, site, nil)
-	m.program = func(ctx context.Context, _ *life) (err error) {
+	m.program = func(ctx context.Context, _ *incarnation) (err error) {
 		dialed, err = client.Dial(ctx, c.grid.Path(), client.Options{Credential: c.grid.Credential(config.Admin), Site: site, Log: m.log})
 		result <- err
 		<-ctx.Done()
@@ -138,11 +138,11 @@ func (s *syscalls) on(k *kernel.Kernel, call func(*kernel.Thread) error) error {
 }
 
 func (s *syscalls) do(call func(*kernel.Thread) error) error {
-	return s.on(s.machine.life.kernel, call)
+	return s.on(s.machine.incarnation.kernel, call)
 }
 
 func (s *syscalls) Open(name string, flag int) (adapter.Descriptor, error) {
-	d := &descriptor{calls: s, kernel: s.machine.life.kernel}
+	d := &descriptor{calls: s, kernel: s.machine.incarnation.kernel}
 	if err := d.do(func(t *kernel.Thread) (err error) {
 		d.file, err = t.Open(s.path(name), flag, 0o644)
 		return err

@@ -47,7 +47,7 @@ func newCluster(dir string, w world, t *trace) (*cluster, error) {
 	observer := transport.NewHost(c.network.NewMachine("observer", ""))
 	transport.ThisHost = func() *transport.Host {
 		if p := sched.Current(); p != nil {
-			return p.Value.(*life).host
+			return p.Value.(*incarnation).host
 		}
 		return observer
 	}
@@ -142,7 +142,7 @@ const startPatience = 10 * time.Second
 func (c *cluster) start(ctx context.Context, targets []string) (err error) {
 	var started []*machine
 	err = c.each(targets, func(m *machine) {
-		if m.life == nil || m.life.over {
+		if m.incarnation == nil || m.incarnation.over {
 			m.start()
 			started = append(started, m)
 		}
@@ -150,11 +150,11 @@ func (c *cluster) start(ctx context.Context, targets []string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	for _, m := range started {
-		for life := m.life; !life.over && ctx.Err() == nil && !m.answers(ctx); {
+		for incarnation := m.incarnation; !incarnation.over && ctx.Err() == nil && !m.answers(ctx); {
 			time.Sleep(20 * time.Millisecond)
 		}
 		if m.state() == "exited" {
-			err = errors.Join(err, fmt.Errorf("%s has exited: %w", m.Name, m.life.err))
+			err = errors.Join(err, fmt.Errorf("%s has exited: %w", m.Name, m.incarnation.err))
 		}
 	}
 	return err
@@ -166,10 +166,10 @@ const stopPatience = 30 * time.Second
 func (c *cluster) stop(targets []string) (err error) {
 	deadline := time.Now().Add(stopPatience)
 	return errors.Join(c.each(targets, (*machine).askToStop), c.each(targets, func(m *machine) {
-		for m.life != nil && !m.life.over && time.Now().Before(deadline) {
+		for m.incarnation != nil && !m.incarnation.over && time.Now().Before(deadline) {
 			time.Sleep(20 * time.Millisecond)
 		}
-		if m.life != nil && !m.life.over && m.faults.Fault() != faultfs.Hang {
+		if m.incarnation != nil && !m.incarnation.over && m.faults.Fault() != faultfs.Hang {
 			c.trace.failf("%s did not stop within %v", m.Name, stopPatience)
 		}
 		m.kill(false)

@@ -28,7 +28,7 @@ func (r *run) enrolLiar(ctx context.Context) (*transport.Dialer, error) {
 	return &transport.Dialer{Grid: r.grid, Cred: credential, Site: oneOf(r.grid.Sites[:]...)}, err
 }
 
-// A liar sends requests of every kind, filled at random. It reuses the tickets, grants and receipts
+// A liar sends requests of every kind, filled at random. It reuses the handle signatures, grants and receipts
 // that it has been given, in the wrong places too. Everyone else's work shows whether it did any harm.
 type liar struct {
 	given map[protoreflect.FullName][]protoreflect.Message

@@ -27,12 +27,12 @@ const dataDir = "/data"
 // A machine runs one program: a server, a mount, or a Go client.
 type machine struct {
 	*simnet.Machine
-	cluster *cluster
-	log     *slog.Logger
-	program func(ctx context.Context, l *life) error
-	life    *life // the present or last run of it; nil before the first
-	clock   time.Duration
-	mounts  bool
+	cluster     *cluster
+	log         *slog.Logger
+	program     func(ctx context.Context, l *incarnation) error
+	incarnation *incarnation // the present or last run of it; nil before the first
+	clock       time.Duration
+	mounts      bool
 
 	// Of a server:
 	node        config.Node
@@ -43,7 +43,7 @@ type machine struct {
 }
 
 // A life is one run of a machine's program.
-type life struct {
+type incarnation struct {
 	process *sched.Process
 	host    *transport.Host
 	kernel  *kernel.Kernel // nil unless it is a mount
@@ -53,7 +53,7 @@ type life struct {
 	err          error // why it exited, if nobody had asked it to
 }
 
-func (c *cluster) addMachine(name, site string, program func(context.Context, *life) error) *machine {
+func (c *cluster) addMachine(name, site string, program func(context.Context, *incarnation) error) *machine {
 	m := &machine{Machine: c.network.NewMachine(name, site), cluster: c, log: c.trace.logger(name), program: program}
 	c.machines = append(c.machines, m)
 	return m
@@ -66,7 +66,7 @@ var servers = map[string]func(context.Context, *config.Grid, string, vfs.FS, *sl
 func (c *cluster) addServer(node config.Node) {
 	m := c.addMachine(node.Name, node.Site, nil)
 	m.node, m.disk, m.saved = node, simdisk.New(), map[string]*simdisk.Disk{}
-	m.program = func(ctx context.Context, _ *life) error {
+	m.program = func(ctx context.Context, _ *incarnation) error {
 		grid, err := config.Load(c.grid.Path())
 		if err != nil {
 			return err
@@ -79,7 +79,7 @@ func (c *cluster) addServer(node config.Node) {
 func (m *machine) isServer() bool { return m.disk != nil }
 
 func (m *machine) state() string {
-	switch l := m.life; {
+	switch l := m.incarnation; {
 	case l != nil && l.err != nil:
 		return "exited"
 	case l == nil || l.over:
@@ -92,8 +92,8 @@ func (m *machine) state() string {
 
 func (m *machine) start() {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &life{host: transport.NewHost(m.Machine), cancel: cancel}
-	l.process, m.life = sched.NewProcess(l), l
+	l := &incarnation{host: transport.NewHost(m.Machine), cancel: cancel}
+	l.process, m.incarnation = sched.NewProcess(l), l
 	l.process.SetClock(m.clock)
 	m.PowerOn()
 	if m.mounts {
@@ -112,7 +112,7 @@ func (m *machine) start() {
 // answers reports whether the program is ready for work.
 func (m *machine) answers(ctx context.Context) bool {
 	if !m.isServer() {
-		return m.life.kernel.Attached()
+		return m.incarnation.kernel.Attached()
 	}
 	channel, err := m.cluster.admin.Dial(m.node)
 	if err != nil {
@@ -127,7 +127,7 @@ func (m *machine) answers(ctx context.Context) bool {
 // kill ends the program where it stands. A loss of power takes unsynced writes too, even those
 // of a program that has already died.
 func (m *machine) kill(power bool) {
-	if l := m.life; l != nil && !l.over {
+	if l := m.incarnation; l != nil && !l.over {
 		l.process.Stop()
 		if l.over = true; l.kernel != nil {
 			l.kernel.Abort()
@@ -144,14 +144,14 @@ func (m *machine) kill(power bool) {
 }
 
 func (m *machine) askToStop() {
-	if m.life != nil && !m.life.over {
+	if m.incarnation != nil && !m.incarnation.over {
 		m.setPaused(false)
-		m.life.cancel()
+		m.incarnation.cancel()
 	}
 }
 
 func (m *machine) setPaused(paused bool) {
-	l := m.life
+	l := m.incarnation
 	if l == nil || l.over {
 		return
 	}
@@ -164,8 +164,8 @@ func (m *machine) setPaused(paused bool) {
 
 // setClock steps the machine's time of day.
 func (m *machine) setClock(ahead time.Duration) {
-	if m.clock = ahead; m.life != nil {
-		m.life.process.SetClock(ahead)
+	if m.clock = ahead; m.incarnation != nil {
+		m.incarnation.process.SetClock(ahead)
 	}
 }
 

@@ -89,7 +89,7 @@ func (r *run) judgePauses(episodes []faults.Episode) {
 func (r *run) guardWithLock(ctx context.Context, mount *adapter.Client) {
 	const name = "guarded"
 	for wait.Sleep(ctx, rand.N(3*time.Second)) {
-		life := r.machine(mount.Name).life
+		incarnation := r.machine(mount.Name).incarnation
 		lock, err := mount.Files.Open(name, os.O_RDWR|os.O_CREATE)
 		if err != nil {
 			continue
@@ -104,7 +104,7 @@ func (r *run) guardWithLock(ctx context.Context, mount *adapter.Client) {
 			for try, saved := 0, false; try < 20 && !saved && wait.Sleep(ctx, rand.N(rest)); try++ {
 				rest = 8 * time.Second
 				overtaken := r.lockTurns != turn
-				if saved = overwrite(mount, name) == nil; saved && overtaken && life == r.machine(mount.Name).life {
+				if saved = overwrite(mount, name) == nil; saved && overtaken && incarnation == r.machine(mount.Name).incarnation {
 					r.trace.failf("%s saved %s under a lock that another mount had since taken", mount.Name, name)
 				}
 			}

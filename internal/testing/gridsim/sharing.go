@@ -48,7 +48,7 @@ func (r *run) share(ctx context.Context) {
 		r.sharings++
 		s := &sharing{run: r, name: path.Join(sideDir, fmt.Sprint("shared-", r.sharings)), model: visibility.NewFile(), began: time.Now()}
 		for _, m := range r.mounts {
-			s.threads = append(s.threads, m.life.kernel.NewThread(0, 0))
+			s.threads = append(s.threads, m.incarnation.kernel.NewThread(0, 0))
 		}
 		pace := oneOf(time.Millisecond, time.Millisecond, 200*time.Millisecond, 2*time.Second)
 		for call := 0; call < sharingCalls && wait.Sleep(ctx, rand.N(pace)) && s.step() == nil; call++ {

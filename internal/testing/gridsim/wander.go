@@ -70,7 +70,7 @@ func anyValue() []byte {
 // wanderOn runs one short-lived program after another on a mount. Some are killed in mid-call.
 func (r *run) wanderOn(ctx context.Context, m *machine) {
 	for wait.Sleep(ctx, rand.N(2*r.world.WanderGap)) {
-		k := m.life.kernel
+		k := m.incarnation.kernel
 		t := k.NewThread(anyID(), anyID())
 		t.Groups = []uint32{anyID()}
 		// A program that waits for a lock would otherwise wait for as long as its rival does.

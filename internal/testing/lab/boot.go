@@ -83,7 +83,7 @@ func (l *lab) serversReady(ctx context.Context) error {
 	if report.Mode != status.TwoSite || len(late) > 0 {
 		return fmt.Errorf("the grid is %s", strings.Join(slices.Insert(late, 0, string(report.Mode)), "; "))
 	}
-	// After a restart, the roster and the list of stores still tell of the last run.
+	// After a restart, the membership and the list of stores still tell of the last run.
 	for _, p := range l.servers {
 		if err := l.answers(ctx, p); err != nil {
 			return fmt.Errorf("%s: %w", p.name, err)

@@ -50,18 +50,18 @@ func (l *lab) obey(ctx context.Context, o order) error {
 	// No lock is held here, so that other faults can land during a start.
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	for p, life := range started {
-		for !life.ended() && ctx.Err() == nil && l.answers(ctx, p) != nil {
+	for p, incarnation := range started {
+		for !incarnation.ended() && ctx.Err() == nil && l.answers(ctx, p) != nil {
 			time.Sleep(pollInterval)
 		}
-		if life.ended() && life.crash != nil {
-			return life.crash
+		if incarnation.ended() && incarnation.crash != nil {
+			return incarnation.crash
 		}
 	}
 	return nil
 }
 
-func (l *lab) inflict(o order) (started map[*process]*life, err error) {
+func (l *lab) inflict(o order) (started map[*process]*incarnation, err error) {
 	l.faults.Lock()
 	defer l.faults.Unlock()
 	if l.stopped {
@@ -109,17 +109,17 @@ func (l *lab) inflict(o order) (started map[*process]*life, err error) {
 }
 
 // startAll starts those that are not alive.
-func startAll(processes []*process) (map[*process]*life, error) {
-	started := map[*process]*life{}
+func startAll(processes []*process) (map[*process]*incarnation, error) {
+	started := map[*process]*incarnation{}
 	for _, p := range processes {
 		if p.alive() != nil {
 			continue
 		}
-		life, err := p.start()
+		incarnation, err := p.start()
 		if err != nil {
 			return nil, err
 		}
-		started[p] = life
+		started[p] = incarnation
 	}
 	return started, nil
 }

@@ -273,7 +273,7 @@ func (l *lab) stop() {
 	signalAll(l.servers, syscall.SIGCONT)
 	err := errors.Join(terminate(l.clients()), Unmount(l.grid.Dir))
 	// No site is a majority, so with every path cut the last servers to stop
-	// cannot take the others' going for a failure and change the roster.
+	// cannot take the others' going for a failure and change the membership.
 	for _, p := range l.link.Paths() {
 		l.link.Cut(p.From, p.To)
 	}

@@ -39,12 +39,12 @@ type process struct {
 	logPath    string
 	crashed    func(error) // told of an exit that nobody asked for
 
-	mu   sync.Mutex
-	life *life // the latest, or nil
+	mu          sync.Mutex
+	incarnation *incarnation // the latest, or nil
 }
 
 // life is one run of a process.
-type life struct {
+type incarnation struct {
 	process *os.Process
 	over    chan struct{}
 	crash   error // set before over is closed
@@ -65,7 +65,7 @@ func (p *process) isServer() bool { return p.node.Name != "" }
 // LogPath returns where the grid in dir keeps a process's output.
 func LogPath(dir, name string) string { return filepath.Join(dir, logsDir, name+".log") }
 
-func (l *life) ended() bool {
+func (l *incarnation) ended() bool {
 	select {
 	case <-l.over:
 		return true
@@ -75,13 +75,13 @@ func (l *life) ended() bool {
 }
 
 // alive returns the present life, or nil.
-func (p *process) alive() *life {
+func (p *process) alive() *incarnation {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.life == nil || p.life.ended() {
+	if p.incarnation == nil || p.incarnation.ended() {
 		return nil
 	}
-	return p.life
+	return p.incarnation
 }
 
 func (p *process) state() ProcessState {
@@ -92,19 +92,19 @@ func (p *process) state() ProcessState {
 		s.Disk = p.disk.String()
 	}
 	switch {
-	case p.life == nil:
-	case !p.life.ended() && p.life.paused:
-		s.State, s.PID = "paused", p.life.process.Pid
-	case !p.life.ended():
-		s.State, s.PID = "running", p.life.process.Pid
-	case p.life.crash != nil:
+	case p.incarnation == nil:
+	case !p.incarnation.ended() && p.incarnation.paused:
+		s.State, s.PID = "paused", p.incarnation.process.Pid
+	case !p.incarnation.ended():
+		s.State, s.PID = "running", p.incarnation.process.Pid
+	case p.incarnation.crash != nil:
 		s.State = "exited"
 	}
 	return s
 }
 
 // start begins a new life. The caller holds lab.faults, and has seen none.
-func (p *process) start() (*life, error) {
+func (p *process) start() (*incarnation, error) {
 	if p.mountPoint != "" {
 		if err := clearMountPoint(p.mountPoint); err != nil {
 			return nil, err
@@ -120,7 +120,7 @@ func (p *process) start() (*life, error) {
 	// Its own group keeps a terminal's Ctrl-C from it, so the lab sets the order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 
-	current := &life{over: make(chan struct{})}
+	current := &incarnation{over: make(chan struct{})}
 	started := make(chan error)
 	go func() {
 		// Pdeathsig fires when the parent thread ends, so this one must stay.
@@ -138,11 +138,11 @@ func (p *process) start() (*life, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.life = current
+	p.incarnation = current
 	return current, nil
 }
 
-func (p *process) exited(l *life, how *os.ProcessState, logStart int64) {
+func (p *process) exited(l *incarnation, how *os.ProcessState, logStart int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !l.doomed {
@@ -197,8 +197,8 @@ func lastWords(path string, offset int64) string {
 }
 
 // signalAll signals those that are alive, and returns their lives.
-func signalAll(processes []*process, signal syscall.Signal) []*life {
-	var lives []*life
+func signalAll(processes []*process, signal syscall.Signal) []*incarnation {
+	var lives []*incarnation
 	for _, p := range processes {
 		l := p.alive()
 		if l == nil {
@@ -219,7 +219,7 @@ func signalAll(processes []*process, signal syscall.Signal) []*life {
 }
 
 // awaitEnd reports whether all the lives end in time.
-func awaitEnd(lives []*life, patience time.Duration) bool {
+func awaitEnd(lives []*incarnation, patience time.Duration) bool {
 	timeout := time.After(patience)
 	for _, l := range lives {
 		select {

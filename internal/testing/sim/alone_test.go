@@ -4,21 +4,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// Chaos spares a site that a proposed roster would leave alone, since the grid may then need an
+// Chaos spares a site that a proposed membership would leave alone, since the grid may then need an
 // operator. It must still give no wrong answer, and the operator's order must lose no commit.
 func TestASiteLosesItsDisksAsItIsAboutToBeLeftAlone(t *testing.T) {
-	for name, lose := range map[string]func(*World, ...roster.Seat){"empty": (*World).Wipe, "old": (*World).RollBack} {
+	for name, lose := range map[string]func(*World, ...membership.ID){"empty": (*World).Wipe, "old": (*World).RollBack} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) {
 				s.Backup(S1, S2)
 				s.saves(north, server, wire.BothSites)
-				s.Confine(southOnly)
+				s.ForceSingleSite(southOnly)
 				s.expect(s.Until(2*site, func() bool { return (&chaos{World: s.World}).mayBeLeftAlone(Southmere) }), "the proposal")
-				s.Until(s.between(0, 10*time.Millisecond), func() bool { return roster.InSync(s.Roster()) != roster.Servers })
+				s.Until(s.between(0, 10*time.Millisecond), func() bool { return membership.InSync(s.Membership()) != membership.Servers })
 				var committed int
 				for _, n := range s.nodes[:W] {
 					committed = max(committed, int(n.disk.committed))

@@ -96,12 +96,12 @@ func (r *referee) eachBlobInCatalog(visit func(*catalog.Blob)) {
 	}
 }
 
-// owing says how the stores differ from one sound copy of each blob at each site and
+// underReplicated says how the stores differ from one sound copy of each blob at each site and
 // nothing else. It is empty if they do not.
-func (r *referee) owing() (what string) {
-	debts, err := catalog.Debts(r.state)
-	if err != nil || !debts.EqualVT(&wire.Debts{}) {
-		return fmt.Sprint("the catalog lists ", debts, err)
+func (r *referee) underReplicated() (what string) {
+	backlog, err := catalog.Backlog(r.state)
+	if err != nil || !backlog.EqualVT(&wire.Backlog{}) {
+		return fmt.Sprint("the catalog lists ", backlog, err)
 	}
 	used := map[[2]uint64]bool{}
 	r.eachBlobInCatalog(func(b *catalog.Blob) {
@@ -143,12 +143,12 @@ func hasBlob(state kv.Reader, ino uint64) (found bool) {
 	return found && err == nil
 }
 
-// Quiesce stops the clients, and expects every debt to be paid and all that is dead
+// Quiesce stops the clients, and expects every missing copy to be made and all that is dead
 // to be deleted.
 func (w *World) Quiesce() {
 	w.quiet = true
 	for end := w.now + 100*upkeepEvery; w.Err() == nil; w.Run(upkeepEvery) {
-		what := w.referee.owing()
+		what := w.referee.underReplicated()
 		if what == "" {
 			break
 		}

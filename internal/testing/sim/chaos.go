@@ -7,17 +7,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // The sets of machines that faults are drawn from.
 var (
-	Northgate = roster.AtSite(0)
-	Southmere = roster.AtSite(1)
-	Witness   = roster.Seats(0).With(W)
+	Northgate = membership.AtSite(0)
+	Southmere = membership.AtSite(1)
+	Witness   = membership.Set(0).With(W)
 
-	all       = []roster.Seat{N1, N2, S1, S2, W}
+	all       = []membership.ID{N1, N2, S1, S2, W}
 	allStores = []int{0, 1, 2, 3, 4, 5}
 )
 
@@ -47,13 +47,13 @@ func runChaos(seed uint64, trace io.Writer, extra func(*chaos)) (digest uint64, 
 			c.storeFault()
 		}
 		if operator.IntN(12) == 0 {
-			w.Confine(wire.Sites(operator.IntN(3)))
+			w.ForceSingleSite(wire.Sites(operator.IntN(3)))
 		}
 		// Some faults strike in the middle of an election, and others after it.
 		pauses := []time.Duration{20 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second, 4 * time.Second}
 		if w.chance(0.2) {
-			version := w.Roster().GetVersion()
-			w.Until(3*time.Second, func() bool { return w.Roster().GetVersion() != version })
+			version := w.Membership().GetVersion()
+			w.Until(3*time.Second, func() bool { return w.Membership().GetVersion() != version })
 			pauses = pauses[:1]
 		}
 		w.Run(w.between(0, pauses[w.random.IntN(len(pauses))]))
@@ -65,7 +65,7 @@ func runChaos(seed uint64, trace io.Writer, extra func(*chaos)) (digest uint64, 
 	for _, n := range w.nodes {
 		n.disk.full, n.disk.suspect = false, false
 	}
-	if !w.Until(30*time.Second, c.unconfinedAndHealthy) {
+	if !w.Until(30*time.Second, c.twoSiteAndHealthy) {
 		w.referee.failf("the grid did not recover:%s", w.describe())
 	}
 	before := [2]uint64{w.Saves(0), w.Saves(1)}
@@ -85,7 +85,7 @@ type chaos struct {
 	*World
 	// impaired has the voters that have lost their disks and not caught up since.
 	// The grid survives that for any one voter, or for a site while it is two-site.
-	impaired roster.Seats
+	impaired membership.Set
 	asked    int // for both sites
 	askAgain time.Duration
 }
@@ -95,16 +95,16 @@ func (c *chaos) fault() {
 	if primary, ok := c.Primary(); ok && c.chance(0.3) {
 		one = primary
 	}
-	site := roster.AtSite(c.random.IntN(2))
+	site := membership.AtSite(c.random.IntN(2))
 	switch dice := c.random.IntN(100); {
 	case dice < 3:
 		c.Stop(c.some(one, site)...)
 	case dice < 12:
 		c.Kill(c.some(one, site)...)
 	case dice < 22:
-		seats := c.some(one, site)
-		c.Kill(seats...)
-		c.Start(seats...)
+		members := c.some(one, site)
+		c.Kill(members...)
+		c.Start(members...)
 	case dice < 34:
 		c.Start(c.some(one, site)...)
 	case dice < 41:
@@ -163,54 +163,54 @@ func (c *chaos) storeFault() {
 	}
 }
 
-func (c *chaos) some(one roster.Seat, site roster.Seats) []roster.Seat {
+func (c *chaos) some(one membership.ID, site membership.Set) []membership.ID {
 	switch dice := c.random.IntN(10); {
 	case dice < 6:
-		return []roster.Seat{one}
+		return []membership.ID{one}
 	case dice < 9:
 		return slices.Collect(site.All())
 	}
 	return all
 }
 
-func (c *chaos) place() roster.Seats {
-	one := roster.Seats(0).With(all[c.random.IntN(len(all))])
-	places := []roster.Seats{Northgate, Southmere, Witness, Northgate | Witness, Southmere | Witness, one}
+func (c *chaos) place() membership.Set {
+	one := membership.Set(0).With(all[c.random.IntN(len(all))])
+	places := []membership.Set{Northgate, Southmere, Witness, Northgate | Witness, Southmere | Witness, one}
 	return places[c.random.IntN(len(places))]
 }
 
-func (c *chaos) loseDisk(one roster.Seat, site roster.Seats) {
-	for seat := range c.impaired.All() {
-		if n := c.nodes[seat]; n.process != nil && !n.recovering() && (seat == W || n.standing().Current(n.clock())) {
-			c.impaired = c.impaired.Without(seat)
+func (c *chaos) loseDisk(one membership.ID, site membership.Set) {
+	for member := range c.impaired.All() {
+		if n := c.nodes[member]; n.process != nil && !n.recovering() && (member == W || n.standing().Current(n.clock())) {
+			c.impaired = c.impaired.Without(member)
 		}
 	}
-	seats := []roster.Seat{one}
+	members := []membership.ID{one}
 	switch {
 	case c.impaired.Without(one) != 0:
 		return
 	case c.Healthy() && c.chance(0.3) && !c.mayBeLeftAlone(site):
-		seats = slices.Collect(site.All())
+		members = slices.Collect(site.All())
 	}
-	for _, seat := range seats {
-		c.impaired = c.impaired.With(seat)
+	for _, member := range members {
+		c.impaired = c.impaired.With(member)
 	}
 	if c.chance(0.4) {
-		c.Wipe(seats...)
+		c.Wipe(members...)
 	} else {
-		c.RollBack(seats...)
+		c.RollBack(members...)
 	}
 	if c.chance(0.7) {
-		c.Start(seats...)
+		c.Start(members...)
 	}
 }
 
-// mayBeLeftAlone reports whether a roster that lists only this site has been proposed. It
+// mayBeLeftAlone reports whether a membership that lists only this site has been proposed. It
 // may have been committed, so the other site could not be trusted without an operator.
-func (c *chaos) mayBeLeftAlone(site roster.Seats) bool {
+func (c *chaos) mayBeLeftAlone(site membership.Set) bool {
 	return slices.ContainsFunc(c.nodes[:], func(n *node) bool {
-		return slices.ContainsFunc(n.disk.roster.GetTail(), func(e *wire.RosterEntry) bool {
-			return e.Roster != nil && roster.InSync(e.Roster)&^site == 0
+		return slices.ContainsFunc(n.disk.membership.GetTail(), func(e *wire.MembershipEntry) bool {
+			return e.Membership != nil && membership.InSync(e.Membership)&^site == 0
 		})
 	})
 }
@@ -224,15 +224,15 @@ func (c *chaos) mend() {
 	c.FillStores(false, allStores...)
 }
 
-// unconfinedAndHealthy has the operator take back any wish for one site, even one that
+// twoSiteAndHealthy has the operator take back any wish for one site, even one that
 // a primary has yet to commit.
-func (c *chaos) unconfinedAndHealthy() bool {
+func (c *chaos) twoSiteAndHealthy() bool {
 	if _, ok := c.Primary(); ok && c.now >= c.askAgain {
 		c.askAgain = c.now + 500*time.Millisecond
-		c.Confine(0)
+		c.ForceSingleSite(0)
 		c.asked++
 	}
-	return c.asked > 1 && c.Roster().GetOnlySite() == 0 && c.Healthy()
+	return c.asked > 1 && c.Membership().GetOnlySite() == 0 && c.Healthy()
 }
 
 // describe says what each server is waiting for.
@@ -240,7 +240,7 @@ func (w *World) describe() (text string) {
 	for _, n := range w.nodes[:W] {
 		if n.process != nil {
 			s := n.process.replica.Status(n.clock())
-			text += fmt.Sprintf("\n  %s: %v in epoch %d at %v; %s", s.Server, n.standing().Role, s.Epoch, s.Voters[n.seat], s.WaitingFor)
+			text += fmt.Sprintf("\n  %s: %v in epoch %d at %v; %s", s.Server, n.standing().Role, s.Epoch, s.Voters[n.member], s.WaitingFor)
 		}
 	}
 	return text

@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -20,11 +20,11 @@ import (
 // which it leaves for repair to look after, or removes one.
 type client struct {
 	world   *World
-	machine roster.Seat // it is cut off when this one is
+	machine membership.ID // it is cut off when this one is
 	name    []byte
 	appends bool
 
-	target  roster.Seat
+	target  membership.ID
 	sites   wire.Sites // where it puts its uploads
 	session uint64
 	secret  uint64
@@ -43,14 +43,14 @@ type client struct {
 const patience = 300 * time.Millisecond
 
 func newClient(w *World, i int) *client {
-	c := &client{world: w, machine: roster.Seat(i), name: fmt.Append(nil, "file", i), appends: i%2 == 0, sites: wire.BothSites}
+	c := &client{world: w, machine: membership.ID(i), name: fmt.Append(nil, "file", i), appends: i%2 == 0, sites: wire.BothSites}
 	c.write()
 	c.read()
 	return c
 }
 
 // ask sends a request. The answer may never come, or come twice.
-func (c *client) ask(to roster.Seat, req *wire.Request, answer func(*wire.Reply)) {
+func (c *client) ask(to membership.ID, req *wire.Request, answer func(*wire.Reply)) {
 	w := c.world
 	req.Caller = &wire.Caller{}
 	w.carry(c.machine, to, func() {
@@ -70,7 +70,7 @@ func (c *client) change(build func() *wire.Request, done func(*wire.Reply)) {
 	try = func() {
 		attempts++
 		attempt, req := attempts, build()
-		req.Session, req.Secret, req.Id, req.Floor, req.Retry = c.session, c.secret, id, id, attempt > 1
+		req.Session, req.Secret, req.Id, req.LowWater, req.Retry = c.session, c.secret, id, id, attempt > 1
 		again := func() {
 			if !over && attempts == attempt {
 				try()
@@ -216,7 +216,7 @@ func (c *client) read() {
 	w := c.world
 	w.after(w.between(0, 60*time.Millisecond), func() {
 		writer := w.clients[w.random.IntN(len(w.clients))]
-		saved, server := writer.saved, roster.Seat(w.random.IntN(int(W)))
+		saved, server := writer.saved, membership.ID(w.random.IntN(int(W)))
 		// A real client may hear of a commit from any server that knows of it, before the primary does.
 		if f, err := namespace.Inspect(w.referee.state, writer.ino()); err == nil {
 			saved = max(saved, f.Attr.Size)

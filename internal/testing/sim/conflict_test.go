@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -50,13 +50,13 @@ func (s story) oldMajorityGoesOn(at int) {
 	s.referee.amnesia = true
 	s.RollBack(W)
 	s.Start(all...)
-	s.expect(s.Until(site, func() bool { seat, ok := s.Primary(); return ok && seat.Site() == at }), "a second history")
+	s.expect(s.Until(site, func() bool { member, ok := s.Primary(); return ok && member.Site() == at }), "a second history")
 	s.Run(time.Second)
 }
 
 func (s story) journals() (records [W][]*wire.Record) {
-	for seat := range W {
-		records[seat] = s.nodes[seat].disk.records
+	for member := range W {
+		records[member] = s.nodes[member].disk.records
 	}
 	return records
 }
@@ -75,8 +75,8 @@ func startsWith(records, prefix []*wire.Record) bool {
 func (s story) keepsBothHistories() {
 	s.t.Helper()
 	var before [W][]*wire.Record
-	for seat, records := range s.journals() {
-		before[seat] = records[:s.nodes[seat].disk.committed]
+	for member, records := range s.journals() {
+		before[member] = records[:s.nodes[member].disk.committed]
 	}
 	s.Heal()
 	s.Run(time.Second)
@@ -87,17 +87,17 @@ func (s story) keepsBothHistories() {
 	s.Heal()
 	s.staysReadOnly()
 	s.flagsReads(N1, N2, S1, S2)
-	for seat, records := range s.journals() {
-		s.expect(s.nodes[seat].process.replica.InConflict(), names[seat]+" to tell of the conflict")
-		s.expect(startsWith(records, before[seat]), names[seat]+" to keep its journal")
+	for member, records := range s.journals() {
+		s.expect(s.nodes[member].process.replica.InConflict(), names[member]+" to tell of the conflict")
+		s.expect(startsWith(records, before[member]), names[member]+" to keep its journal")
 	}
 }
 
 // chooses expects all four servers to come to hold exactly the history that the given one has.
-func (s story) chooses(seat roster.Seat) {
+func (s story) chooses(member membership.ID) {
 	s.t.Helper()
-	chosen := s.journals()[seat]
-	s.expect(s.Force(seat) == nil, "the operator's choice to be taken")
+	chosen := s.journals()[member]
+	s.expect(s.Force(member) == nil, "the operator's choice to be taken")
 	s.expect(s.Until(4*site, func() bool {
 		return !slices.ContainsFunc(s.nodes[:W], func(n *node) bool { return !n.standing().Current(n.clock()) })
 	}), "all four to serve")
@@ -181,7 +181,7 @@ func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
 			s.oldMajorityGoesOn(north)
 		},
 	} {
-		for _, choice := range []roster.Seat{N1, S1} {
+		for _, choice := range []membership.ID{N1, S1} {
 			t.Run(name+"/"+names[choice], func(t *testing.T) {
 				tell(t, func(s story) {
 					part(s)
@@ -193,11 +193,11 @@ func TestTwoHistoriesAreKeptUntilAnOperatorChooses(t *testing.T) {
 	}
 }
 
-// The rosters agree here: only the journals show that the sole site has gone back in time.
+// The memberships agree here: only the journals show that the sole site has gone back in time.
 func TestCommitsThatOnlyAJoinerHasStopTheGrid(t *testing.T) {
 	tell(t, func(s story) {
-		s.Confine(southOnly)
-		s.expect(s.Until(2*site, func() bool { return roster.InSync(s.Roster()) == Southmere }), "Southmere alone")
+		s.ForceSingleSite(southOnly)
+		s.expect(s.Until(2*site, func() bool { return membership.InSync(s.Membership()) == Southmere }), "Southmere alone")
 		s.saves(south, site, southOnly)
 		s.Backup(S1, S2, W)
 		s.Run(time.Second) // Northgate follows, though it is left out
@@ -217,10 +217,10 @@ func TestAnyDisksFromBackups(t *testing.T) {
 		c.Until(10*time.Second, c.Healthy)
 		c.Backup(all...)
 		for range 6 + c.random.IntN(20) {
-			lower := roster.Seat(2 * c.random.IntN(2))
+			lower := membership.ID(2 * c.random.IntN(2))
 			switch dice := c.random.IntN(100); {
 			case dice < 25:
-				c.Cut(roster.AtSite(lower.Site()), roster.AtSite(1-lower.Site())|Witness)
+				c.Cut(membership.AtSite(lower.Site()), membership.AtSite(1-lower.Site())|Witness)
 			case dice < 50:
 				c.Heal()
 			case dice < 65:
@@ -231,7 +231,7 @@ func TestAnyDisksFromBackups(t *testing.T) {
 			default:
 				c.RollBack(lower, lower+1, W)
 				c.Heal()
-				c.Cut(roster.AtSite(1-lower.Site()), roster.AtSite(lower.Site())|Witness)
+				c.Cut(membership.AtSite(1-lower.Site()), membership.AtSite(lower.Site())|Witness)
 				c.Start(all...)
 			}
 			c.Run(c.oneOf(time.Second, 5*time.Second, 8*time.Second))
@@ -240,10 +240,10 @@ func TestAnyDisksFromBackups(t *testing.T) {
 		c.Run(10 * time.Second)
 		if _, ok := c.Primary(); !ok {
 			choice := all[c.random.IntN(int(W))]
-			for seat := range W {
+			for member := range W {
 				// With no conflict, a sole site has lost its own commits, and the newest journal is best.
-				if n := c.nodes[seat]; !n.process.replica.InConflict() && n.disk.last().Compare(c.nodes[choice].disk.last()) > 0 {
-					choice = seat
+				if n := c.nodes[member]; !n.process.replica.InConflict() && n.disk.last().Compare(c.nodes[choice].disk.last()) > 0 {
+					choice = member
 				}
 			}
 			if err := c.Force(choice); err != nil {
@@ -258,7 +258,7 @@ func TestAnyDisksFromBackups(t *testing.T) {
 		}
 		for _, n := range c.nodes[:W] {
 			if ours := c.nodes[N1].disk; !startsWith(n.disk.records, ours.records[:ours.committed]) {
-				return fmt.Errorf("%s and N1 serve different histories", names[n.seat])
+				return fmt.Errorf("%s and N1 serve different histories", names[n.member])
 			}
 		}
 		return nil

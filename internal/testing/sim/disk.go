@@ -8,9 +8,9 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A disk is a voter's roster and, for a metadata server, its replica.Journal.
+// A disk is a voter's membership and, for a metadata server, its replication.Journal.
 type disk struct {
-	roster *wire.RosterLog
+	membership *wire.MembershipLog
 
 	records []*wire.Record // records[i] has sequence i+1
 	states  []*kv.Memory   // states[i] is the namespace after i records

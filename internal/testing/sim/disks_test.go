@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,30 +15,30 @@ func (s story) refusesSpace() bool {
 }
 
 // settlesWith waits until just these servers are in sync, and sees that it lasts.
-func (s story) settlesWith(t *testing.T, seats ...roster.Seat) {
+func (s story) settlesWith(t *testing.T, members ...membership.ID) {
 	t.Helper()
-	settled := func() bool { return slices.Equal(slices.Collect(roster.InSync(s.Roster()).All()), seats) }
+	settled := func() bool { return slices.Equal(slices.Collect(membership.InSync(s.Membership()).All()), members) }
 	if !s.Until(2*site, settled) {
-		t.Fatalf("in sync are %b, want %v", s.Roster().InSync, seats)
+		t.Fatalf("in sync are %b, want %v", s.Membership().InSync, members)
 	}
 	s.Run(time.Second)
-	version := s.Roster().Version
-	if s.Run(10 * time.Second); s.Roster().Version != version {
-		t.Fatalf("the roster goes on changing: %v", s.Roster().Events)
+	version := s.Membership().Version
+	if s.Run(10 * time.Second); s.Membership().Version != version {
+		t.Fatalf("the membership goes on changing: %v", s.Membership().Events)
 	}
 }
 
 func TestAServerWithAFullDiskStepsAsideAndNobodyIsRefused(t *testing.T) {
-	for seat := range roster.Servers.All() {
-		t.Run(names[seat], func(t *testing.T) {
+	for member := range membership.Servers.All() {
+		t.Run(names[member], func(t *testing.T) {
 			tell(t, func(s story) {
-				s.FillDisks(true, seat)
+				s.FillDisks(true, member)
 				if s.Until(server, s.refusesSpace) {
 					t.Fatal("new files were refused")
 				}
-				s.settlesWith(t, slices.Collect(roster.Servers.Without(seat).All())...)
+				s.settlesWith(t, slices.Collect(membership.Servers.Without(member).All())...)
 				s.saves(south, server, wire.BothSites)
-				s.FillDisks(false, seat)
+				s.FillDisks(false, member)
 				s.recovers()
 			})
 		})
@@ -47,13 +47,13 @@ func TestAServerWithAFullDiskStepsAsideAndNobodyIsRefused(t *testing.T) {
 
 func TestFullDisksNeverCostASite(t *testing.T) {
 	tell(t, func(s story) {
-		for _, seat := range []roster.Seat{S1, N1, S2, N2} {
-			s.FillDisks(true, seat)
-			if s.Until(2*site, func() bool { return roster.InSync(s.Roster()).Sites() != wire.BothSites }) {
-				t.Fatalf("a site was dropped once %s was full", names[seat])
+		for _, member := range []membership.ID{S1, N1, S2, N2} {
+			s.FillDisks(true, member)
+			if s.Until(2*site, func() bool { return membership.InSync(s.Membership()).Sites() != wire.BothSites }) {
+				t.Fatalf("a site was dropped once %s was full", names[member])
 			}
-			if refused, want := s.refusesSpace(), seat == S2 || seat == N2; refused != want {
-				t.Fatalf("once %s was full, refusing is %v", names[seat], refused)
+			if refused, want := s.refusesSpace(), member == S2 || member == N2; refused != want {
+				t.Fatalf("once %s was full, refusing is %v", names[member], refused)
 			}
 		}
 		s.settlesWith(t, N1, N2, S1, S2)
@@ -94,10 +94,10 @@ func TestAFullPrimaryHandsOverToAServerWhoseDiskHungLately(t *testing.T) {
 		s.primaryIs(N2)
 		s.StallDisks(false, N1)
 		s.recovers()
-		epoch := s.Roster().Epoch
+		epoch := s.Membership().Epoch
 		s.FillDisks(true, N2)
 		s.Run(server)
 		s.primaryIs(N1)
-		s.expect(s.Roster().Epoch == epoch+1, "one election")
+		s.expect(s.Membership().Epoch == epoch+1, "one election")
 	})
 }

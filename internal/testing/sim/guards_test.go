@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -12,16 +12,16 @@ import (
 
 // Each story here needs one guard that random faults too seldom put to the test.
 
-func (s story) rosterChanges(within time.Duration) {
+func (s story) membershipChanges(within time.Duration) {
 	s.t.Helper()
-	version := s.Roster().Version
-	s.expect(s.Until(within, func() bool { return s.Roster().Version > version }), "a new roster")
+	version := s.Membership().Version
+	s.expect(s.Until(within, func() bool { return s.Membership().Version > version }), "a new membership")
 }
 
-func TestARosterSurvivesAPowerCutAsItIsCommitted(t *testing.T) {
+func TestAMembershipSurvivesAPowerCutAsItIsCommitted(t *testing.T) {
 	tell(t, func(s story) {
 		s.Switchover(south)
-		s.rosterChanges(time.Second)
+		s.membershipChanges(time.Second)
 		s.Kill(all...)
 		s.Start(N1, N2, S2, W) // all but the only one that knows of the commit
 		s.saves(north, site, wire.BothSites)
@@ -36,7 +36,7 @@ func TestTheAbsentSiteHasOneVoice(t *testing.T) {
 		// A rejoin that only N1 and Southmere knew of would be forgotten below.
 		s.Heal()
 		s.Cut(Witness.With(N2), Southmere.With(N1))
-		s.keepsRoster(site)
+		s.keepsMembership(site)
 		s.RollBack(N1)
 		s.Heal()
 		s.Cut(Southmere, Northgate|Witness)
@@ -48,8 +48,8 @@ func TestTheAbsentSiteHasOneVoice(t *testing.T) {
 func TestADroppedServersReadLeaseIsWaitedOut(t *testing.T) {
 	tell(t, func(s story) {
 		s.StallDisks(true, S2)
-		s.rosterChanges(2 * site)
-		s.Cut(roster.Seats(0).With(S2), roster.Servers|Witness)
+		s.membershipChanges(2 * site)
+		s.Cut(membership.Set(0).With(S2), membership.Servers|Witness)
 		s.saves(north, server, wire.BothSites)
 	})
 }
@@ -63,25 +63,25 @@ func TestAPrimaryWhoseDiskStallsHandsOver(t *testing.T) {
 }
 
 func TestADiskThatHangsAloneCostsAShortPause(t *testing.T) {
-	for _, seat := range []roster.Seat{N1, N2, S1, S2} {
-		t.Run(names[seat], func(t *testing.T) {
+	for _, member := range []membership.ID{N1, N2, S1, S2} {
+		t.Run(names[member], func(t *testing.T) {
 			tell(t, func(s story) {
-				s.StallDisks(true, seat)
+				s.StallDisks(true, member)
 				s.saves(south, server, wire.BothSites)
-				s.StallDisks(false, seat)
+				s.StallDisks(false, member)
 				s.recovers()
 			})
 		})
 	}
 }
 
-func TestAServerThatHangsInWritingTheRosterCostsNoSecondWait(t *testing.T) {
-	for _, seat := range []roster.Seat{N1, N2, S1, S2} {
-		t.Run(names[seat], func(t *testing.T) {
+func TestAServerThatHangsInWritingTheMembershipCostsNoSecondWait(t *testing.T) {
+	for _, member := range []membership.ID{N1, N2, S1, S2} {
+		t.Run(names[member], func(t *testing.T) {
 			tell(t, func(s story) {
-				s.HangDisks(true, seat)
+				s.HangDisks(true, member)
 				s.saves(south, server-500*time.Millisecond, wire.BothSites)
-				s.HangDisks(false, seat)
+				s.HangDisks(false, member)
 				s.recovers()
 			})
 		})
@@ -90,22 +90,22 @@ func TestAServerThatHangsInWritingTheRosterCostsNoSecondWait(t *testing.T) {
 
 func TestDisksThatAreBusyTogetherCauseNoFailover(t *testing.T) {
 	tell(t, func(s story) {
-		version := s.Roster().Version
-		for _, first := range []roster.Seat{N1, N2, S1, S2} {
+		version := s.Membership().Version
+		for _, first := range []membership.ID{N1, N2, S1, S2} {
 			// One is caught first, as the others finish a sync, and is let go last.
 			// By then every writer is waiting, so only the primary can try the others.
 			s.StallDisks(true, first)
 			s.Run(700 * time.Millisecond)
 			s.StallDisks(true, N1, N2, S1, S2)
 			s.Run(3 * time.Second)
-			for seat := range roster.Servers.Without(first).All() {
-				s.StallDisks(false, seat)
+			for member := range membership.Servers.Without(first).All() {
+				s.StallDisks(false, member)
 			}
 			s.Run(2 * time.Second)
 			s.StallDisks(false, first)
 			s.Run(6 * time.Second)
 		}
-		s.expect(s.Roster().Version == version, "the same roster")
+		s.expect(s.Membership().Version == version, "the same membership")
 	})
 }
 
@@ -115,12 +115,12 @@ func TestASitesLastServerIsGivenLongerForItsDisk(t *testing.T) {
 		s.saves(north, server, wire.BothSites)
 		s.Run(6 * time.Second)
 		s.StallDisks(true, S1)
-		s.keepsRoster(6 * time.Second)
+		s.keepsMembership(6 * time.Second)
 		s.saves(north, site, northOnly)
 	})
 }
 
-func TestNothingIsCutForAForcedPrimaryBeforeTheRosterNamesIt(t *testing.T) {
+func TestNothingIsCutForAForcedPrimaryBeforeTheMembershipNamesIt(t *testing.T) {
 	tell(t, func(s story) {
 		s.Cut(Northgate, Southmere|Witness)
 		primary := s.nodes[N1].process
@@ -143,7 +143,7 @@ func TestAFollowerRefusesADeposedPrimary(t *testing.T) {
 	tell(t, func(s story) {
 		// The old primary's last record is held up until the new one has committed.
 		old := s.nodes[N1].process
-		s.Cut(roster.Seats(0).With(N1), roster.Servers|Witness)
+		s.Cut(membership.Set(0).With(N1), membership.Servers|Witness)
 		s.saves(south, server, wire.BothSites)
 		epochs := s.nodes[S1].disk.epochs
 		epoch, seq := epochs[0].Epoch, epochs[1].Seq
@@ -160,14 +160,14 @@ func TestAFollowerRefusesADeposedPrimary(t *testing.T) {
 // the witness has logged that drop Southmere may not take over, and so it must come back.
 func TestTheWitnessChangesSidesInMidCut(t *testing.T) {
 	tell(t, func(s story) {
-		for delay := roster.Lease - 2*roster.Beat; delay < roster.Lease+roster.Beat; delay += roster.Tick {
+		for delay := membership.Lease - 2*membership.Beat; delay < membership.Lease+membership.Beat; delay += membership.Tick {
 			s.Cut(Southmere, Northgate|Witness)
 			s.Run(delay)
 			s.Heal()
 			s.Cut(Northgate, Southmere|Witness)
-			s.Run(roster.Beat)
-			if roster.InSync(s.nodes[W].process.voter.Latest()).Sites() == wire.BothSites {
-				s.saves(south, site-roster.Beat, southOnly)
+			s.Run(membership.Beat)
+			if membership.InSync(s.nodes[W].process.voter.Latest()).Sites() == wire.BothSites {
+				s.saves(south, site-membership.Beat, southOnly)
 			} else {
 				s.Run(site)
 				s.flagsReads(N1, N2, S1, S2)

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/replica"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -15,16 +15,16 @@ import (
 // A node is a voter's machine.
 type node struct {
 	world   *World
-	seat    roster.Seat
+	member  membership.ID
 	rate    float64 // of its clock
 	disk    *disk
 	backup  *disk
 	stalled bool     // its journal's syncs do not finish
-	hung    bool     // and a write of the roster stops its process
+	hung    bool     // and a write of the membership stops its process
 	process *process // nil while it is down
 
-	rosterWrite time.Duration                // how long a write of the roster holds its process
-	lastArrival [roster.Voters]time.Duration // of what it has sent to each, while those are slow
+	membershipWrite time.Duration                    // how long a write of the membership holds its process
+	lastArrival     [membership.Voters]time.Duration // of what it has sent to each, while those are slow
 
 	lastCurrentRead time.Duration // when a client last had an unflagged answer from it
 }
@@ -33,12 +33,12 @@ type node struct {
 type process struct {
 	*node
 	began   time.Duration
-	replica *replica.Replica // or, at the witness:
-	voter   *roster.Voter
+	replica *replication.Replica // or, at the witness:
+	voter   *membership.Voter
 
 	paused  bool
-	blocked bool // in a write of the roster: what it has sent since has yet to leave
-	writes  int  // of the roster, that it has yet to sit through
+	blocked bool // in a write of the membership: what it has sent since has yet to leave
+	writes  int  // of the membership, that it has yet to sit through
 	backlog []func()
 	syncing bool
 	waiters []waiter
@@ -52,15 +52,15 @@ func (n *node) clock() time.Duration {
 	return time.Second + time.Duration(float64(n.world.now-n.process.began)*n.rate)
 }
 
-func (n *node) standing() replica.Standing {
+func (n *node) standing() replication.Standing {
 	if n.process == nil || n.process.replica == nil {
-		return replica.Standing{}
+		return replication.Standing{}
 	}
 	return n.process.replica.Standing(n.clock())
 }
 
 func (n *node) recovering() bool {
-	if n.seat == W {
+	if n.member == W {
 		return n.process.voter.Recovering()
 	}
 	return n.process.replica.Recovering()
@@ -71,15 +71,15 @@ func (n *node) start() {
 	p := &process{node: n, began: w.now}
 	n.process = p
 	var err error
-	if boot, log := w.random.Uint64()|1, w.logger(n.seat); n.seat == W {
-		p.voter, err = roster.New(roster.Config{Seat: W, Boot: boot, Saved: n.disk.roster, Log: log}, p, n.clock())
+	if boot, log := w.random.Uint64()|1, w.logger(n.member); n.member == W {
+		p.voter, err = membership.New(membership.Config{ID: W, Boot: boot, Saved: n.disk.membership, Log: log}, p, n.clock())
 	} else {
-		p.replica, err = replica.New(replica.Config{Seat: n.seat, Boot: boot, Saved: n.disk.roster, Names: names, Log: log}, n.disk, p, n.clock())
+		p.replica, err = replication.New(replication.Config{ID: n.member, Boot: boot, Saved: n.disk.membership, Names: names, Log: log}, n.disk, p, n.clock())
 	}
 	if err != nil {
-		w.referee.fatalf("%s cannot start: %v", names[n.seat], err)
+		w.referee.fatalf("%s cannot start: %v", names[n.member], err)
 	}
-	p.after(w.between(0, roster.Tick), p.tick)
+	p.after(w.between(0, membership.Tick), p.tick)
 }
 
 // crash stops the process, and loses some of what it had not synced.
@@ -88,7 +88,7 @@ func (n *node) crash() {
 	n.process = nil
 	keep := d.synced + w.random.Uint64N(d.end()-d.synced+1)
 	n.disk = d.image(keep, max(d.first-1, d.committed-min(d.committed, w.random.Uint64N(4))))
-	w.referee.noteSynced(n.seat, n.disk)
+	w.referee.noteSynced(n.member, n.disk)
 }
 
 // run does something in the process, when and if it is running.
@@ -111,7 +111,7 @@ func (p *process) tick() {
 	} else {
 		p.replica.Tick(p.clock())
 	}
-	p.after(roster.Tick, p.tick)
+	p.after(membership.Tick, p.tick)
 }
 
 // settle follows up on whatever the core has just done.
@@ -123,15 +123,15 @@ func (p *process) settle() {
 		}
 		return
 	}
-	if err := p.replica.Err(); errors.Is(err, replica.ErrDiverged) && w.referee.forced {
-		w.notef("%s sets its journal aside", names[p.seat])
-		saved := p.disk.roster
+	if err := p.replica.Err(); errors.Is(err, replication.ErrDiverged) && w.referee.forced {
+		w.notef("%s sets its journal aside", names[p.member])
+		saved := p.disk.membership
 		p.disk = w.newDisk()
-		p.disk.roster = saved
+		p.disk.membership = saved
 		p.start()
 		return
 	} else if err != nil {
-		w.referee.fatalf("%s stopped: %v", names[p.seat], err)
+		w.referee.fatalf("%s stopped: %v", names[p.member], err)
 	}
 	w.referee.inspect(p.node)
 	p.followOffice()
@@ -153,18 +153,18 @@ func (p *process) sync() {
 		p.syncing = false
 		if p.disk.has(epoch, seq) {
 			p.disk.synced = max(p.disk.synced, seq)
-			w.referee.noteSynced(p.seat, p.disk)
+			w.referee.noteSynced(p.member, p.disk)
 			p.replica.Synced(p.clock())
 		}
 	})
 }
 
-func (p *process) Send(to roster.Seat, m *wire.PeerMessage) {
+func (p *process) Send(to membership.ID, m *wire.PeerMessage) {
 	if p.blocked {
 		p.run(func() { p.Send(to, m) })
 		return
 	}
-	p.world.carry(p.seat, to, func() {
+	p.world.carry(p.member, to, func() {
 		if peer := p.world.nodes[to].process; peer != nil {
 			peer.run(func() { peer.step(m) })
 		}
@@ -179,16 +179,16 @@ func (p *process) step(m *wire.PeerMessage) {
 	}
 }
 
-func (p *process) SaveRoster(log *wire.RosterLog) error {
+func (p *process) SaveMembership(log *wire.MembershipLog) error {
 	if p.hung {
 		p.paused, p.blocked = true, true
-	} else if p.rosterWrite > 0 {
+	} else if p.membershipWrite > 0 {
 		p.paused, p.blocked = true, true
 		p.writes++
-		p.world.after(time.Duration(p.writes)*p.rosterWrite, p.finishWrite)
+		p.world.after(time.Duration(p.writes)*p.membershipWrite, p.finishWrite)
 	}
-	p.disk.roster = log
-	p.world.referee.noteRoster(p.seat, log.Base.Roster)
+	p.disk.membership = log
+	p.world.referee.noteMembership(p.member, log.Base.Membership)
 	return nil
 }
 
@@ -203,31 +203,31 @@ func (p *process) finishWrite() {
 	}
 }
 
-func (p *process) Fetch(follower roster.Seat, from uint64, _ int) {
+func (p *process) Fetch(follower membership.ID, from uint64, _ int) {
 	records := p.disk.read(from)
 	p.after(p.world.between(0, 5*time.Millisecond), func() { p.replica.Fetched(p.clock(), follower, from, records) })
 }
 
-func (p *process) Restore(from roster.Seat) {
+func (p *process) Restore(from membership.ID) {
 	w, source := p.world, p.world.nodes[from]
 	p.disk.truncate(p.disk.committed)
 	state := source.disk.image(source.disk.committed, source.disk.committed)
 	p.after(w.between(10*time.Millisecond, time.Second), func() {
-		if source.process != nil && !w.cut[from][p.seat] && !w.cut[p.seat][from] && state.end() >= p.disk.end() {
-			state.roster, state.whole, state.first, state.retained = p.disk.roster, p.disk.whole, state.end()+1, p.disk.retained
+		if source.process != nil && !w.cut[from][p.member] && !w.cut[p.member][from] && state.end() >= p.disk.end() {
+			state.membership, state.whole, state.first, state.retained = p.disk.membership, p.disk.whole, state.end()+1, p.disk.retained
 			state.full, state.suspect = p.disk.full, p.disk.suspect
 			*p.disk = *state
-			w.referee.noteSynced(p.seat, p.disk)
+			w.referee.noteSynced(p.member, p.disk)
 		}
 		p.replica.Restored(p.clock())
 	})
 }
 
-func (p *process) OpenEpoch(r *wire.Roster) ([]byte, error) {
+func (p *process) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	tx := kv.NewDraft(p.disk.view())
 	namespace.Format(tx, int64(p.world.now), namespace.OpenRoot)
 	last, _ := p.disk.Last()
-	namespace.Forsake(tx, replica.ForcedSince(r, last), 1-int(r.ForcedSite))
+	namespace.Forsake(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
 	// The stores' first lives begin with the grid, so that their numbers are known.
 	for i := 0; i < storeCount && p.disk.end() == 0; i++ {
 		s := p.world.stores[i]

@@ -6,7 +6,7 @@ import (
 	"hash/fnv"
 	"math/bits"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
@@ -25,11 +25,11 @@ type referee struct {
 	// two histories. That voids every promise here, and the story must do its own judging.
 	amnesia bool
 
-	roster  *wire.Roster
-	rosters []*wire.Roster // by version
-	commits []uint64       // the epoch of each committed record
+	membership  *wire.Membership
+	memberships []*wire.Membership // by version
+	commits     []uint64           // the epoch of each committed record
 	// syncedOn has the servers that have ever had a record on disk.
-	syncedOn map[[2]uint64]roster.Seats
+	syncedOn map[[2]uint64]membership.Set
 
 	state     kv.Reader                 // after the newest commit
 	deletions map[[2]uint64]bool        // by store and serial
@@ -65,38 +65,38 @@ func (r *referee) told(file []byte, reply *wire.Reply) {
 	fmt.Fprintln(r.digest, int64(r.world.now), file, reply.Attr.GetSize(), reply.Stale, reply.Failure.GetKind())
 }
 
-// noteRoster checks that voters agree on every roster that they know is committed.
-func (r *referee) noteRoster(seat roster.Seat, committed *wire.Roster) {
-	for uint64(len(r.rosters)) <= committed.Version {
-		r.rosters = append(r.rosters, nil)
+// noteMembership checks that voters agree on every membership that they know is committed.
+func (r *referee) noteMembership(member membership.ID, committed *wire.Membership) {
+	for uint64(len(r.memberships)) <= committed.Version {
+		r.memberships = append(r.memberships, nil)
 	}
-	if known := r.rosters[committed.Version]; known != nil && !known.EqualVT(committed) && !r.forced {
-		r.failf("%s has committed another roster as version %d", names[seat], committed.Version)
+	if known := r.memberships[committed.Version]; known != nil && !known.EqualVT(committed) && !r.forced {
+		r.failf("%s has committed another membership as version %d", names[member], committed.Version)
 	}
-	r.rosters[committed.Version] = committed
-	if committed.Version >= r.roster.GetVersion() {
-		r.roster = committed
+	r.memberships[committed.Version] = committed
+	if committed.Version >= r.membership.GetVersion() {
+		r.membership = committed
 	}
 }
 
-func (r *referee) noteSynced(seat roster.Seat, d *disk) {
+func (r *referee) noteSynced(member membership.ID, d *disk) {
 	if r.syncedOn == nil {
-		r.syncedOn = map[[2]uint64]roster.Seats{}
+		r.syncedOn = map[[2]uint64]membership.Set{}
 	}
 	for seq := d.synced; seq > 0; seq-- {
 		record := [2]uint64{d.records[seq-1].Epoch, seq}
-		if r.syncedOn[record].Has(seat) {
+		if r.syncedOn[record].Has(member) {
 			break
 		}
-		r.syncedOn[record] = r.syncedOn[record].With(seat)
+		r.syncedOn[record] = r.syncedOn[record].With(member)
 	}
 }
 
 // confirmed checks a change at the moment that its client is told it is safe.
 func (r *referee) confirmed(epoch, seq uint64, reply *wire.Reply) {
-	on, sites := r.syncedOn[[2]uint64{epoch, seq}], roster.InSync(r.roster).Sites()
+	on, sites := r.syncedOn[[2]uint64{epoch, seq}], membership.InSync(r.membership).Sites()
 	if seq != 0 && (on.Count() < 2 || on.Sites()&sites != sites) {
-		r.failf("record %d was confirmed when only the seats %04b had synced it, with sites %02b in sync", seq, on, sites)
+		r.failf("record %d was confirmed when only the members %04b had synced it, with sites %02b in sync", seq, on, sites)
 	}
 	if reply.Layout != nil {
 		r.eachBlobOf(reply.Attr.GetIno(), r.auditBlob)
@@ -130,10 +130,10 @@ func (r *referee) noteGenerations() {
 
 // marked checks that a generation which a current answer puts at both sites has had
 // its record at both.
-func (r *referee) marked(server roster.Seat, reply *wire.Reply) {
+func (r *referee) marked(server membership.ID, reply *wire.Reply) {
 	record, known := r.savedIn[[2]uint64{reply.Attr.GetIno(), reply.Attr.GetSize()}]
 	if on := r.syncedOn[record]; known && !r.forced && wire.Sites(reply.Layout.GetSites()) == wire.BothSites && on.Sites() != wire.BothSites {
-		r.failf("%s says that the save in record %d is at both sites, when only the seats %04b have synced it", names[server], record[1], on)
+		r.failf("%s says that the save in record %d is at both sites, when only the members %04b have synced it", names[server], record[1], on)
 	}
 }
 
@@ -175,15 +175,15 @@ func (r *referee) inspect(n *node) {
 		r.noteGenerations()
 	}
 	if d.committed > 0 && !d.has(r.commits[d.committed-1], d.committed) && !r.forced {
-		r.failf("%s has committed another record at %d", names[n.seat], d.committed)
+		r.failf("%s has committed another record at %d", names[n.member], d.committed)
 	}
 
 	// Clients take this for a commit, so the checks here must come to apply to it.
 	if epoch, seq := n.process.replica.AtBothSites(); seq > d.committed || seq > 0 && d.records[seq-1].Epoch != epoch {
-		r.failf("%s says that record %d of epoch %d is at both sites", names[n.seat], seq, epoch)
+		r.failf("%s says that record %d of epoch %d is at both sites", names[n.member], seq, epoch)
 	}
 	if n.process.replica.InConflict() {
-		r.failf("%s has found a conflict where there is one history", names[n.seat])
+		r.failf("%s has found a conflict where there is one history", names[n.member])
 	}
 
 	standing := n.standing()
@@ -191,9 +191,9 @@ func (r *referee) inspect(n *node) {
 		return
 	}
 	if last := uint64(len(r.commits)); !d.has(r.commits[last-1], last) && !r.forced {
-		r.failf("%s answers as current without committed record %d", names[n.seat], last)
+		r.failf("%s answers as current without committed record %d", names[n.member], last)
 	}
-	if standing.Epoch < r.roster.Epoch {
-		r.failf("%s has a lease in epoch %d, after epoch %d began", names[n.seat], standing.Epoch, r.roster.Epoch)
+	if standing.Epoch < r.membership.Epoch {
+		r.failf("%s has a lease in epoch %d, after epoch %d began", names[n.member], standing.Epoch, r.membership.Epoch)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -29,13 +29,13 @@ func (a answers) Ask(_ context.Context, server string, _ *wire.Request) (*wire.R
 func (s story) report() *status.Report {
 	grid, said := &config.Grid{Sites: [2]string{"north", "south"}}, answers{}
 	for _, n := range s.nodes {
-		if n.seat == W {
+		if n.member == W {
 			grid.Nodes = append(grid.Nodes, config.Node{Name: names[W], Role: config.RoleWitness, Site: "witness"})
 			continue
 		}
-		grid.Nodes = append(grid.Nodes, config.Node{Name: names[n.seat], Role: config.RoleMeta, Site: grid.Sites[n.seat.Site()]})
+		grid.Nodes = append(grid.Nodes, config.Node{Name: names[n.member], Role: config.RoleMeta, Site: grid.Sites[n.member.Site()]})
 		if n.process != nil {
-			said[names[n.seat]] = n.process.replica.Status(n.clock())
+			said[names[n.member]] = n.process.replica.Status(n.clock())
 		}
 	}
 	return status.Collect(s.t.Context(), grid, said)
@@ -50,7 +50,7 @@ func (s story) writesWithin(limit time.Duration) bool {
 // resume exactly when the status had said that they would.
 func TestTheStatusKnowsWhichVotersAreEnough(t *testing.T) {
 	gridtest.Long(t)
-	const all = roster.Servers | 1<<W
+	const all = membership.Servers | 1<<W
 	for name, before := range map[string]func(story){
 		"two sites":          func(story) {},
 		"one server dropped": func(s story) { s.Kill(N2) },
@@ -62,7 +62,7 @@ func TestTheStatusKnowsWhichVotersAreEnough(t *testing.T) {
 			judged := 0
 			for stopped := range all + 1 {
 				for started := range stopped + 1 {
-					if started&^stopped == 0 && stopped.Count() >= 2 && stopped&roster.Servers != roster.Servers {
+					if started&^stopped == 0 && stopped.Count() >= 2 && stopped&membership.Servers != membership.Servers {
 						judged += judgeStatus(story{New(1, io.Discard), t}, before, stopped, started)
 					}
 				}
@@ -75,11 +75,11 @@ func TestTheStatusKnowsWhichVotersAreEnough(t *testing.T) {
 }
 
 // judgeStatus returns how many predictions it has checked: none, if the case does not arise.
-func judgeStatus(s story, before func(story), stopped, started roster.Seats) int {
+func judgeStatus(s story, before func(story), stopped, started membership.Set) int {
 	s.recovers()
 	before(s)
 	for _, n := range s.nodes {
-		if n.process == nil && !stopped.Has(n.seat) {
+		if n.process == nil && !stopped.Has(n.member) {
 			return 0
 		}
 	}
@@ -91,15 +91,15 @@ func judgeStatus(s story, before func(story), stopped, started roster.Seats) int
 	}
 	told := s.report()
 	predicted := slices.ContainsFunc(told.ResumesWith, func(remedy []string) bool {
-		return !slices.ContainsFunc(remedy, func(name string) bool { return !started.Has(roster.Seat(slices.Index(names[:], name))) })
+		return !slices.ContainsFunc(remedy, func(name string) bool { return !started.Has(membership.ID(slices.Index(names[:], name))) })
 	})
 	s.Start(slices.Collect(started.All())...)
 	resumed := s.writesWithin(2 * site)
 	if s.expect(true, "the promises"); resumed != predicted {
-		s.t.Errorf("with seats %05b stopped and %05b started again, writes resumed: %v. It had said: %q", stopped, started, resumed, told.ToDo)
+		s.t.Errorf("with members %05b stopped and %05b started again, writes resumed: %v. It had said: %q", stopped, started, resumed, told.ToDo)
 	}
 	if after := s.report(); !resumed && strings.Contains(strings.Join(after.ToDo, " "), "resume by themselves") {
-		s.t.Errorf("with seats %05b stopped and %05b started again, writes stay refused. It says: %q", stopped, started, after.ToDo)
+		s.t.Errorf("with members %05b stopped and %05b started again, writes stay refused. It says: %q", stopped, started, after.ToDo)
 	}
 	return 1
 }

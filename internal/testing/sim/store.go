@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -20,7 +20,7 @@ const (
 type store struct {
 	world   *World
 	id      uint32
-	machine roster.Seat // it is cut off when this one is
+	machine membership.ID // it is cut off when this one is
 	shelf
 	backup shelf
 
@@ -51,7 +51,7 @@ func (s shelf) image() shelf {
 }
 
 func newStore(w *World, i int) *store {
-	s := &store{world: w, id: uint32(i + 1), machine: roster.Seat(i/storesPerSite*2 + i%storesPerSite%2), boot: 1, life: 1}
+	s := &store{world: w, id: uint32(i + 1), machine: membership.ID(i/storesPerSite*2 + i%storesPerSite%2), boot: 1, life: 1}
 	w.after(w.between(0, heartbeat), s.beat)
 	return s
 }
@@ -71,7 +71,7 @@ func (s *store) registration() *wire.RegisterStore {
 func (s *store) restart() { s.boot, s.life = s.world.random.Uint64()|1, 0 }
 
 // reachable reports whether a machine could talk to the store just now.
-func (s *store) reachable(from roster.Seat) bool {
+func (s *store) reachable(from membership.ID) bool {
 	return s.boot != 0 && !s.world.cut[from][s.machine] && !s.world.cut[s.machine][from]
 }
 
@@ -80,7 +80,7 @@ func (s *store) put(name catalog.BlobName, size uint64, checksum uint32) *wire.R
 	if s.life == 0 || s.full {
 		return nil
 	}
-	s.last = max(s.last, s.life<<wire.LifeShift) + 1
+	s.last = max(s.last, s.life<<wire.IncarnationShift) + 1
 	s.copies = append(s.copies, storedCopy{BlobName: name, serial: s.last, size: size, checksum: checksum})
 	receipt := &wire.Receipt{Ino: name.Ino, Blob: name.ID.Wire(), Size: size, Checksum: checksum, Copy: &wire.Copy{Store: s.id, Serial: s.last}}
 	s.world.seal.SealReceipt(receipt)
@@ -138,10 +138,10 @@ func (s *store) beat() {
 		}
 		boot, life, room := s.boot, s.life, s.room()
 		tell := func(do func(*upkeep)) {
-			w.carry(s.machine, p.seat, func() { p.run(func() { p.inOffice(do) }) })
+			w.carry(s.machine, p.member, func() { p.run(func() { p.inOffice(do) }) })
 		}
 		answer := func(do func()) {
-			w.carry(p.seat, s.machine, func() {
+			w.carry(p.member, s.machine, func() {
 				if s.boot == boot && s.life == life {
 					do()
 				}
@@ -165,7 +165,7 @@ func (s *store) beat() {
 
 // upload puts a blob on enough of the stores in a machine's reach to make a save
 // safe at the given sites, or on as many as it can.
-func (w *World) upload(from roster.Seat, sites wire.Sites, name catalog.BlobName, size uint64, checksum uint32) (receipts []*wire.Receipt) {
+func (w *World) upload(from membership.ID, sites wire.Sites, name catalog.BlobName, size uint64, checksum uint32) (receipts []*wire.Receipt) {
 	var have [2]int
 	first := w.random.IntN(storeCount)
 	for i := range storeCount {

@@ -65,7 +65,7 @@ func TestAFullSiteNeverMakesASaveSingleSite(t *testing.T) {
 		s.Run(time.Second)
 		replacer := s.clients[1]
 		before := replacer.saved
-		s.keepsRoster(5 * time.Second)
+		s.keepsMembership(5 * time.Second)
 		s.expect(replacer.saved == before, "no save through the stores")
 		s.FillStores(false, 3, 4, 5)
 		s.expect(s.Until(site, func() bool { return replacer.saved > before }), "saves to resume")
@@ -81,9 +81,9 @@ func TestAnOperatorLeavesOutASiteThatHasNoStores(t *testing.T) {
 			return s.Until(2*site, func() bool { return replacer.saved > before+1 })
 		}
 		s.KillStores(0, 1, 2)
-		s.keepsRoster(20 * time.Second)
+		s.keepsMembership(20 * time.Second)
 		s.expect(!replaces(), "no save through the stores")
-		s.Confine(southOnly)
+		s.ForceSingleSite(southOnly)
 		s.expect(replaces(), "saves at Southmere alone")
 
 		s.StartStores(0, 1, 2)
@@ -99,7 +99,7 @@ func TestAnOperatorLeavesOutASiteThatHasNoStores(t *testing.T) {
 		s.Run(2 * site)
 		s.saves(north, server, southOnly)
 
-		s.Confine(0)
+		s.ForceSingleSite(0)
 		s.recovers()
 		s.Quiesce()
 	})
@@ -108,7 +108,7 @@ func TestAnOperatorLeavesOutASiteThatHasNoStores(t *testing.T) {
 func TestNotEvenAnOperatorGoesSingleSiteWithoutTheWitness(t *testing.T) {
 	tell(t, func(s story) {
 		s.Kill(W)
-		s.Confine(northOnly) // before it is missed
+		s.ForceSingleSite(northOnly) // before it is missed
 		s.Run(site)
 		s.saves(south, server, wire.BothSites)
 	})

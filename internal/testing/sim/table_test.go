@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -66,7 +66,7 @@ func (s story) saves(site int, within time.Duration, sites wire.Sites) {
 		return c.machine.Site() == site && c.saved > 0 && !old
 	}
 	s.expect(s.Until(end-s.Now(), func() bool { return s.Saves(site) > before && slices.ContainsFunc(s.clients[:], fresh) }), "a save")
-	s.expect(roster.InSync(s.Roster()).Sites() == sites, "another mode")
+	s.expect(membership.InSync(s.Membership()).Sites() == sites, "another mode")
 }
 
 func (s story) staysReadOnly() {
@@ -75,24 +75,24 @@ func (s story) staysReadOnly() {
 	s.expect(!s.Until(20*time.Second, func() bool { _, ok := s.Primary(); return ok }), "no primary")
 }
 
-func (s story) primaryIs(want roster.Seat) {
+func (s story) primaryIs(want membership.ID) {
 	s.t.Helper()
-	seat, ok := s.Primary()
-	s.expect(ok && seat == want, names[want]+" to be primary")
+	member, ok := s.Primary()
+	s.expect(ok && member == want, names[want]+" to be primary")
 }
 
-func (s story) flagsReads(seats ...roster.Seat) {
+func (s story) flagsReads(members ...membership.ID) {
 	s.t.Helper()
-	for _, seat := range seats {
-		s.expect(s.Role(seat) == wire.Standing_STALE, names[seat]+" to flag its reads")
+	for _, member := range members {
+		s.expect(s.Role(member) == wire.Standing_STALE, names[member]+" to flag its reads")
 	}
 }
 
-func (s story) keepsRoster(during time.Duration) {
+func (s story) keepsMembership(during time.Duration) {
 	s.t.Helper()
-	before := s.Roster()
+	before := s.Membership()
 	s.Run(during)
-	s.expect(s.Roster().Version == before.Version, "no change of roster")
+	s.expect(s.Membership().Version == before.Version, "no change of membership")
 }
 
 const (
@@ -107,14 +107,14 @@ func TestNorthgateLeadsFirst(t *testing.T) {
 
 func TestAnyMetadataServerDiesOrHangs(t *testing.T) {
 	tell(t, func(s story) {
-		for seat := range roster.Servers.All() {
-			s.Kill(seat)
-			s.saves(1-seat.Site(), server, wire.BothSites)
-			s.Start(seat)
+		for member := range membership.Servers.All() {
+			s.Kill(member)
+			s.saves(1-member.Site(), server, wire.BothSites)
+			s.Start(member)
 			s.recovers()
-			s.Pause(seat)
-			s.saves(1-seat.Site(), server, wire.BothSites)
-			s.Resume(seat)
+			s.Pause(member)
+			s.saves(1-member.Site(), server, wire.BothSites)
+			s.Resume(member)
 			s.recovers()
 		}
 	})
@@ -131,7 +131,7 @@ func TestTheStandbyAtTheSameSiteComesFirst(t *testing.T) {
 func TestTheWitnessDiesAndThenAServer(t *testing.T) {
 	tell(t, func(s story) {
 		s.Kill(W)
-		s.keepsRoster(5 * time.Second)
+		s.keepsMembership(5 * time.Second)
 		s.Kill(N1)
 		s.saves(south, server, wire.BothSites)
 	})
@@ -157,7 +157,7 @@ func TestTheLinkIsCut(t *testing.T) {
 		} {
 			cut()
 			s.saves(north, site, northOnly)
-			s.keepsRoster(5 * time.Second)
+			s.keepsMembership(5 * time.Second)
 			s.flagsReads(S1, S2)
 			s.Heal()
 			s.recovers()
@@ -182,9 +182,9 @@ func TestTheLeaseHoldersSiteCanSpeakButNotHear(t *testing.T) {
 
 func TestOnlyAPathToTheWitnessIsCut(t *testing.T) {
 	tell(t, func(s story) {
-		for _, seats := range []roster.Seats{Northgate, Southmere} {
-			s.Cut(seats, Witness)
-			s.keepsRoster(10 * time.Second)
+		for _, members := range []membership.Set{Northgate, Southmere} {
+			s.Cut(members, Witness)
+			s.keepsMembership(10 * time.Second)
 			s.saves(south, time.Second, wire.BothSites)
 			s.Heal()
 		}
@@ -219,10 +219,10 @@ func TestTheSoleSitesNodesRestartOneByOne(t *testing.T) {
 	tell(t, func(s story) {
 		s.Kill(N1, N2)
 		s.saves(south, site, southOnly)
-		for _, seat := range []roster.Seat{S1, S2, W} {
-			s.Kill(seat)
+		for _, member := range []membership.ID{S1, S2, W} {
+			s.Kill(member)
 			s.Run(3 * time.Second)
-			s.Start(seat)
+			s.Start(member)
 			s.saves(south, site, southOnly)
 		}
 	})
@@ -258,14 +258,14 @@ func TestEveryMachineLosesPower(t *testing.T) {
 func TestLossCausesNoFailover(t *testing.T) {
 	tell(t, func(s story) {
 		s.Weather = Weather{Loss: 0.05, SlowSync: 0.01}
-		s.keepsRoster(time.Minute)
+		s.keepsMembership(time.Minute)
 	})
 }
 
 func TestSwitchover(t *testing.T) {
 	tell(t, func(s story) {
 		s.Switchover(south)
-		s.expect(s.Until(200*time.Millisecond, func() bool { seat, ok := s.Primary(); return ok && seat == S1 }), "S1 to take over")
+		s.expect(s.Until(200*time.Millisecond, func() bool { member, ok := s.Primary(); return ok && member == S1 }), "S1 to take over")
 		s.saves(north, time.Second, wire.BothSites)
 	})
 }
@@ -293,7 +293,7 @@ func TestAnOldDiskThatIsStillListedAsInSync(t *testing.T) {
 		s.RollBack(N1)
 		s.Start(all...)
 		s.saves(south, site, wire.BothSites)
-		s.expect(roster.Seat(s.Roster().Primary) != N1, "a server with a newer journal to lead")
+		s.expect(membership.ID(s.Membership().Primary) != N1, "a server with a newer journal to lead")
 		s.recovers()
 	})
 }
@@ -319,7 +319,7 @@ func TestReadLeasesEndWithTheWriteLease(t *testing.T) {
 	tell(t, func(s story) {
 		s.Cut(Northgate, Southmere|Witness) // N1 can still reach N2, and renew it
 		s.expect(s.Until(site, func() bool { return s.Role(N1) != wire.Standing_PRIMARY }), "N1 to lose the lease")
-		s.Run(roster.Lease / 16)
+		s.Run(membership.Lease / 16)
 		s.flagsReads(N2)
 	})
 }
@@ -327,9 +327,9 @@ func TestReadLeasesEndWithTheWriteLease(t *testing.T) {
 func TestARestartedVoterWaitsOutItsPromise(t *testing.T) {
 	tell(t, func(s story) {
 		s.Pause(N1)
-		for _, seat := range []roster.Seat{N2, S1, S2, W} {
-			s.Kill(seat)
-			s.Start(seat)
+		for _, member := range []membership.ID{N2, S1, S2, W} {
+			s.Kill(member)
+			s.Start(member)
 		}
 		s.saves(south, site, wire.BothSites) // the referee sees if N1's lease overlaps
 		s.Resume(N1)
@@ -356,7 +356,7 @@ func TestASiteBackFromABackupLosesSightOfTheNewerOne(t *testing.T) {
 		s.Kill(all...)
 		s.RollBack(N1, N2)
 		s.Start(all...)
-		s.Run(roster.Lease / 2) // the voters recover, but have not elected anyone
+		s.Run(membership.Lease / 2) // the voters recover, but have not elected anyone
 		s.Cut(Southmere, Northgate|Witness)
 		s.staysReadOnly()
 		s.Heal()
@@ -366,14 +366,14 @@ func TestASiteBackFromABackupLosesSightOfTheNewerOne(t *testing.T) {
 
 func TestASiteCanTakeOverFromTheMomentThatItCountsAsUp(t *testing.T) {
 	tell(t, func(s story) {
-		for delay := time.Duration(0); delay < roster.Beat; delay += roster.Beat / 5 {
+		for delay := time.Duration(0); delay < membership.Beat; delay += membership.Beat / 5 {
 			s.Kill(S1, S2)
 			s.saves(north, site, northOnly)
 			s.Run(2*time.Second + delay)
 			s.Start(S2)
 			s.Run(delay)
 			s.Start(S1)
-			s.expect(s.Until(site, func() bool { return roster.InSync(s.Roster()).Has(S2) }), "S2 to rejoin")
+			s.expect(s.Until(site, func() bool { return membership.InSync(s.Membership()).Has(S2) }), "S2 to rejoin")
 			s.Kill(N1, N2)
 			s.saves(south, site, southOnly)
 			s.Start(N1, N2)
@@ -411,11 +411,11 @@ func TestAServerGivesNoFlaggedAnswersAsItStartsToCatchUp(t *testing.T) {
 
 func TestAServerThatIsStoppedIsDroppedAtOnce(t *testing.T) {
 	tell(t, func(s story) {
-		for seat := range roster.Servers.All() {
-			s.Stop(seat)
-			s.expect(roster.InSync(s.Roster()) == roster.Servers.Without(seat), "it to have been dropped")
-			s.saves(1-seat.Site(), time.Second, wire.BothSites)
-			s.Start(seat)
+		for member := range membership.Servers.All() {
+			s.Stop(member)
+			s.expect(membership.InSync(s.Membership()) == membership.Servers.Without(member), "it to have been dropped")
+			s.saves(1-member.Site(), time.Second, wire.BothSites)
+			s.Start(member)
 			s.recovers()
 		}
 	})

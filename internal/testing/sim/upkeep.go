@@ -17,10 +17,10 @@ import (
 // often stale or done twice. The catalog must keep that safe by itself.
 
 const (
-	upkeepEvery = 400 * time.Millisecond
-	downAfter   = time.Second
-	goneAfter   = 2500 * time.Millisecond
-	debtsAtOnce = 64
+	upkeepEvery   = 400 * time.Millisecond
+	downAfter     = time.Second
+	goneAfter     = 2500 * time.Millisecond
+	entriesAtOnce = 64
 )
 
 var everything = catalog.Span{Through: math.MaxUint64}
@@ -64,7 +64,7 @@ func (u *upkeep) state() kv.Reader { return u.disk.states[u.disk.committed] }
 // check takes a result from the catalog, which may refuse only what is out of date.
 func (u *upkeep) check(err error) {
 	if err != nil && !errors.Is(err, wire.Changed) {
-		u.world.referee.failf("the catalog failed at %s: %v", names[u.seat], err)
+		u.world.referee.failf("the catalog failed at %s: %v", names[u.member], err)
 	}
 }
 
@@ -82,11 +82,11 @@ func (u *upkeep) changeStore(id uint32, change func(kv.Txn, uint32) (*catalog.St
 // command has a store do something, and the primary act on the answer.
 func (u *upkeep) command(id uint32, do func(*store) (answer func())) {
 	w, s := u.world, u.world.stores[id-1]
-	w.carry(u.seat, s.machine, func() {
+	w.carry(u.member, s.machine, func() {
 		if s.boot != 0 && u.epoch >= s.epoch {
 			s.epoch = u.epoch
 			answer := do(s)
-			w.carry(s.machine, u.seat, func() { u.run(answer) })
+			w.carry(s.machine, u.member, func() { u.run(answer) })
 		}
 	})
 }
@@ -135,17 +135,17 @@ func (u *upkeep) round() {
 	u.ripe, err = catalog.LastPlace(u.state())
 	u.check(err)
 
-	var debts []catalog.Debt
-	for _, need := range []catalog.Need{catalog.Endangered, catalog.Unsettled, catalog.OneSite, catalog.Untidy} {
+	var backlog []catalog.QueueEntry
+	for _, need := range []catalog.Need{catalog.Endangered, catalog.Undestaged, catalog.OneSite, catalog.Untidy} {
 		if need == catalog.OneSite && standing.Sites != wire.BothSites {
 			continue
 		}
-		u.check(catalog.EachDebt(u.state(), need, everything, func(d catalog.Debt) bool {
-			debts = append(debts, d)
-			return len(debts) < debtsAtOnce
+		u.check(catalog.EachQueued(u.state(), need, everything, func(d catalog.QueueEntry) bool {
+			backlog = append(backlog, d)
+			return len(backlog) < entriesAtOnce
 		}))
 	}
-	u.pay(debts, false)
+	u.orderCopies(backlog, false)
 	u.reclaim()
 }
 
@@ -245,14 +245,14 @@ func (u *upkeep) deleteDead(id uint32, sites wire.Sites) {
 
 // urge makes a file whole for the present mode, for a save that waits.
 func (u *upkeep) urge(ino uint64) {
-	debts, err := catalog.Shortfalls(u.state(), ino, u.standing().Sites, debtsAtOnce)
+	backlog, err := catalog.Shortfalls(u.state(), ino, u.standing().Sites, entriesAtOnce)
 	u.check(err)
-	u.pay(debts, true)
+	u.orderCopies(backlog, true)
 }
 
-// pay orders the copies that blobs lack.
-func (u *upkeep) pay(debts []catalog.Debt, urgent bool) {
-	if len(debts) == 0 {
+// orderCopies orders the copies that blobs lack.
+func (u *upkeep) orderCopies(backlog []catalog.QueueEntry, urgent bool) {
+	if len(backlog) == 0 {
 		return
 	}
 	table, err := catalog.Table(u.state())
@@ -260,7 +260,7 @@ func (u *upkeep) pay(debts []catalog.Debt, urgent bool) {
 	var orders [storeCount][]*catalog.Blob
 	var surplus []catalog.BlobName
 	sites, first := u.standing().Sites, u.world.random.IntN(storeCount)
-	for _, d := range debts {
+	for _, d := range backlog {
 		u.prove(d.Blob)
 		want := wants(d.Blob, table, sites, urgent)
 		if want == [2]int{} {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 )
@@ -71,8 +71,8 @@ func TestForcedPromotionsAmongFaults(t *testing.T) {
 	eachSeed(t, func(c *chaos) error {
 		c.Run(3 * time.Second)
 		for range 6 + c.random.IntN(20) {
-			lower, one := roster.Seat(2*c.random.IntN(2)), all[c.random.IntN(len(all))]
-			running := func(seat roster.Seat) bool { return c.nodes[seat].process != nil }
+			lower, one := membership.ID(2*c.random.IntN(2)), all[c.random.IntN(len(all))]
+			running := func(member membership.ID) bool { return c.nodes[member].process != nil }
 			switch dice := c.random.IntN(100); {
 			case dice < 20:
 				c.Kill(lower, lower+1)
@@ -108,7 +108,7 @@ func TestLastingCutsBetweenSingleMachines(t *testing.T) {
 		c.Until(10*time.Second, c.Healthy)
 		c.Run(time.Second)
 		for range 1 + c.random.IntN(4) {
-			a, b := roster.Seats(0).With(all[c.random.IntN(len(all))]), roster.Seats(0).With(all[c.random.IntN(len(all))])
+			a, b := membership.Set(0).With(all[c.random.IntN(len(all))]), membership.Set(0).With(all[c.random.IntN(len(all))])
 			if c.chance(0.3) {
 				c.Mute(a, b)
 			} else {
@@ -119,7 +119,7 @@ func TestLastingCutsBetweenSingleMachines(t *testing.T) {
 		if c.Until(40*time.Second, func() bool { _, ok := c.Primary(); return ok }) {
 			return nil
 		}
-		linked := func(a, b roster.Seat) bool { return !c.cut[a][b] && !c.cut[b][a] }
+		linked := func(a, b membership.ID) bool { return !c.cut[a][b] && !c.cut[b][a] }
 		for x := range W {
 			for y := x + 1; y < W; y++ {
 				for z := y + 1; z <= W; z++ {
@@ -133,24 +133,24 @@ func TestLastingCutsBetweenSingleMachines(t *testing.T) {
 	})
 }
 
-// loseHalfADisk restarts a voter without its roster, or with nothing else.
-func (c *chaos) loseHalfADisk(seat roster.Seat) {
-	c.impaired = c.impaired.With(seat)
-	c.Kill(seat)
-	if n := c.nodes[seat]; c.chance(0.5) {
-		n.disk.roster = nil
+// loseHalfADisk restarts a voter without its membership, or with nothing else.
+func (c *chaos) loseHalfADisk(member membership.ID) {
+	c.impaired = c.impaired.With(member)
+	c.Kill(member)
+	if n := c.nodes[member]; c.chance(0.5) {
+		n.disk.membership = nil
 	} else {
-		saved := n.disk.roster
+		saved := n.disk.membership
 		n.disk = c.newDisk()
-		n.disk.roster = saved
+		n.disk.membership = saved
 	}
-	c.Start(seat)
+	c.Start(member)
 }
 
 // administer makes an operator's change to a store, if there is a primary.
 func (c *chaos) administer(change func(kv.Txn, uint32) (*catalog.Store, error), store int) {
-	if seat, ok := c.Primary(); ok {
-		p := c.nodes[seat].process
+	if member, ok := c.Primary(); ok {
+		p := c.nodes[member].process
 		p.run(func() { p.inOffice(func(u *upkeep) { u.changeStore(uint32(1+store), change) }) })
 	}
 }

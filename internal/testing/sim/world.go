@@ -1,4 +1,4 @@
-// Package sim runs the real roster, replication protocol, file system rules and
+// Package sim runs the real membership, replication protocol, file system rules and
 // catalog under a simulated clock, network and disk, and checks the promises as it goes.
 //
 // Everything happens on one goroutine, in an order fixed by the seed, so a seed
@@ -16,21 +16,21 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/cluster/roster"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// The seats, by their short names.
+// The members, by their short names.
 const (
-	N1 roster.Seat = iota
+	N1 membership.ID = iota
 	N2
 	S1
 	S2
 	W
 )
 
-var names = [roster.Voters]string{"N1", "N2", "S1", "S2", "W"}
+var names = [membership.Voters]string{"N1", "N2", "S1", "S2", "W"}
 
 // Weather is how badly the network and the disks behave short of a fault.
 type Weather struct {
@@ -50,8 +50,8 @@ type World struct {
 	trace  io.Writer
 	seal   *auth.Seal
 
-	nodes   [roster.Voters]*node
-	cut     [roster.Voters][roster.Voters]bool // from, to
+	nodes   [membership.Voters]*node
+	cut     [membership.Voters][membership.Voters]bool // from, to
 	stores  [storeCount]*store
 	clients []*client
 	quiet   bool // the clients start nothing new
@@ -63,8 +63,8 @@ type World struct {
 func New(seed uint64, trace io.Writer) *World {
 	w := &World{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, seal: auth.NewSeal(make([]byte, 32))}
 	w.referee, w.states = newReferee(w), map[*wire.Record]*kv.Memory{}
-	for seat := range roster.Seat(roster.Voters) {
-		w.nodes[seat] = &node{world: w, seat: seat, disk: w.newDisk(), rate: 0.975 + 0.05*w.random.Float64()}
+	for member := range membership.ID(membership.Voters) {
+		w.nodes[member] = &node{world: w, member: member, disk: w.newDisk(), rate: 0.975 + 0.05*w.random.Float64()}
 	}
 	for i := range w.stores {
 		w.stores[i] = newStore(w, i)
@@ -115,7 +115,7 @@ func (w *World) between(lo, hi time.Duration) time.Duration {
 func (w *World) chance(p float64) bool { return w.random.Float64() < p }
 
 // carry delivers something from one machine to another, or does not.
-func (w *World) carry(from, to roster.Seat, deliver func()) {
+func (w *World) carry(from, to membership.ID, deliver func()) {
 	if w.cut[from][to] || w.chance(w.Weather.Loss) {
 		return
 	}
@@ -127,7 +127,7 @@ func (w *World) carry(from, to roster.Seat, deliver func()) {
 		if w.chance(w.Weather.Straggle) {
 			delay += w.between(0, 4*time.Second)
 		}
-		if n := w.nodes[from]; n.rosterWrite > 0 {
+		if n := w.nodes[from]; n.membershipWrite > 0 {
 			// What waited for a write leaves all at once. A connection would keep it in order.
 			delay = max(delay, n.lastArrival[to]+1-w.now)
 			n.lastArrival[to] = w.now + delay
@@ -143,7 +143,7 @@ func (w *World) notef(format string, args ...any) {
 }
 
 // logger returns a log whose lines go into the trace, with the simulated time.
-func (w *World) logger(seat roster.Seat) *slog.Logger {
+func (w *World) logger(member membership.ID) *slog.Logger {
 	if w.trace == nil {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -153,7 +153,7 @@ func (w *World) logger(seat roster.Seat) *slog.Logger {
 			case slog.TimeKey:
 				return slog.String("t", fmt.Sprintf("%.3f", w.now.Seconds()))
 			case slog.LevelKey:
-				return slog.String("node", names[seat])
+				return slog.String("node", names[member])
 			}
 			return a
 		},
@@ -161,30 +161,30 @@ func (w *World) logger(seat roster.Seat) *slog.Logger {
 }
 
 // Primary returns the server that holds the write lease and takes changes.
-func (w *World) Primary() (roster.Seat, bool) {
+func (w *World) Primary() (membership.ID, bool) {
 	for _, n := range w.nodes {
 		if n.standing().Writable {
-			return n.seat, true
+			return n.member, true
 		}
 	}
 	return 0, false
 }
 
 // Role returns what a server can do for clients just now.
-func (w *World) Role(seat roster.Seat) wire.Standing_Role { return w.nodes[seat].standing().Role }
+func (w *World) Role(member membership.ID) wire.Standing_Role { return w.nodes[member].standing().Role }
 
-// Roster returns the newest roster that has been committed.
-func (w *World) Roster() *wire.Roster { return w.referee.roster }
+// Membership returns the newest membership that has been committed.
+func (w *World) Membership() *wire.Membership { return w.referee.membership }
 
 // Healthy reports whether every voter is caught up and every server current.
 func (w *World) Healthy() bool {
 	for _, n := range w.nodes {
-		if n.process == nil || n.recovering() || n.seat != W && !n.standing().Current(n.clock()) {
+		if n.process == nil || n.recovering() || n.member != W && !n.standing().Current(n.clock()) {
 			return false
 		}
 	}
 	_, writable := w.Primary()
-	return writable && roster.InSync(w.Roster()) == roster.Servers
+	return writable && membership.InSync(w.Membership()) == membership.Servers
 }
 
 type event struct {

@@ -83,7 +83,7 @@ type Device struct {
 	turns    [maxTurns]turn
 	received atomic.Uint64
 	watched  atomic.Bool
-	rouse    wait.Bell
+	rouse    wait.Notifier
 	vacant   chan *turn // spare goroutines wait here
 	spares   atomic.Int32
 	workers  sync.WaitGroup
@@ -104,7 +104,7 @@ func open(fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.Logger)
 	}
 	d := &Device{
 		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o), log: log,
-		rouse: wait.NewBell(), vacant: make(chan *turn), ended: make(chan struct{}),
+		rouse: wait.NewNotifier(), vacant: make(chan *turn), ended: make(chan struct{}),
 	}
 	if watcher, ok := fs.(ReleaseWatcher); ok {
 		d.releasing = watcher.Releasing
@@ -196,7 +196,7 @@ func (w *worker) work(t *turn) {
 		unique := header(request).Unique
 		t.current.Store(unique)
 		if w.received.Add(1); !w.watched.Load() {
-			w.rouse.Ring()
+			w.rouse.Notify()
 		}
 		if header(request).Opcode == opWrite && len(request) > quickTransfer+headroom || payloadWanted(request) > quickTransfer {
 			w.StepAside(unique)

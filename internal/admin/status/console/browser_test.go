@@ -41,7 +41,7 @@ func setState(r *status.Report, state string, prefixes ...string) {
 	}
 }
 
-var scenes = []struct {
+var scenarios = []struct {
 	name   string
 	stores int
 	change func(*status.Report)
@@ -69,24 +69,24 @@ var scenes = []struct {
 		[]string{"497 of 498 stores up", `<tbody id="nodes"><tr><td>southmere-store417</td>`, "Show more of the 1,001"}},
 }
 
-// With TWINFS_SCREENSHOTS set to a folder, it also leaves a picture of each scene there.
+// With TWINFS_SCREENSHOTS set to a folder, it also leaves a picture of each scenario there.
 func TestABrowserShowsEachMode(t *testing.T) {
 	if os.Getenv("TWINFS_TEST_LONG") != "1" {
 		t.Skip("it needs chromium, and runs only with TWINFS_TEST_LONG=1")
 	}
-	for _, scene := range scenes {
-		t.Run(scene.name, func(t *testing.T) {
-			report := twoSite(scene.stores)
-			scene.change(report)
+	for _, scenario := range scenarios {
+		t.Run(scenario.name, func(t *testing.T) {
+			report := twoSite(scenario.stores)
+			scenario.change(report)
 			url := "http://" + start(t, Login{}, report)
 			page := browse(t, url, "--dump-dom")
-			for _, want := range append(scene.want, "Updated ") {
+			for _, want := range append(scenario.want, "Updated ") {
 				if !strings.Contains(page, want) {
 					t.Errorf("the page lacks %q:\n%.3000s", want, page)
 				}
 			}
 			if dir := os.Getenv("TWINFS_SCREENSHOTS"); dir != "" {
-				browse(t, url, "--screenshot="+filepath.Join(dir, scene.name+".png"))
+				browse(t, url, "--screenshot="+filepath.Join(dir, scenario.name+".png"))
 			}
 		})
 	}

@@ -138,7 +138,7 @@ func gridFigures(sheet monitor.Sheet, r *status.Report) {
 	for _, mode := range []status.Mode{status.TwoSite, status.SingleSite, status.ReadOnly} {
 		sheet.Flag("twinfs_mode", "1 for the grid's mode.", r.Mode == mode, "mode", string(mode))
 	}
-	sheet.Gauge("twinfs_epoch", "The roster's epoch.", float64(r.Epoch))
+	sheet.Gauge("twinfs_epoch", "The membership's epoch.", float64(r.Epoch))
 	sheet.Gauge("twinfs_single_site_files", "Files that are not whole at both sites.", float64(r.SingleSiteFiles))
 	sheet.Gauge("twinfs_unreachable_files", "Files with a part that no running store holds.", float64(r.UnreachableFiles))
 	for _, n := range r.Nodes {

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// MaxLife is the longest that a pass lasts.
-	MaxLife = 12 * time.Hour
+	// MaxLifetime is the longest that a pass lasts.
+	MaxLifetime = 12 * time.Hour
 	// maxAtOnce bounds the work that strangers with the guest's credential can cause.
 	maxAtOnce = 64
 )
@@ -86,10 +86,10 @@ func (d *Desk) redeem(ctx context.Context, peer auth.Identity, proof *wire.Proof
 	if err := d.admit(id); err != nil {
 		return nil, err
 	}
-	if latest := d.clocks.Wall().Add(MaxLife); id.Expires.After(latest) {
+	if latest := d.clocks.Wall().Add(MaxLifetime); id.Expires.After(latest) {
 		id.Expires = latest
 	}
-	steady, life := d.clocks.Steady(), min(id.Term.Life, MaxLife)
+	steady, life := d.clocks.Steady(), min(id.Term.Life, MaxLifetime)
 	id.Term = auth.Term{Life: life, Clock: steady.Clock, Ends: steady.Now + int64(life)}
 	return d.cred.SignPass(id, proof.PublicKey)
 }

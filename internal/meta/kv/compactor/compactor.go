@@ -19,7 +19,7 @@ import (
 // Pebble calls in with its locks held, so mu is never held while calling Schedule.
 type Scheduler struct {
 	db      pebble.DBForCompaction
-	wake    wait.Bell
+	wake    wait.Notifier
 	stopped chan struct{}
 	granter sync.WaitGroup
 
@@ -31,7 +31,7 @@ type Scheduler struct {
 
 // New returns a scheduler for one database's options.
 func New() *Scheduler {
-	return &Scheduler{wake: wait.NewBell(), stopped: make(chan struct{})}
+	return &Scheduler{wake: wait.NewNotifier(), stopped: make(chan struct{})}
 }
 
 // Start is called once the database is open.
@@ -102,11 +102,11 @@ func (c *Scheduler) Unregister() {
 
 func (c *Scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) { return c.reserve(), c }
 
-func (c *Scheduler) UpdateGetAllowedWithoutPermission() { c.wake.Ring() }
+func (c *Scheduler) UpdateGetAllowedWithoutPermission() { c.wake.Notify() }
 
 func (c *Scheduler) Done() {
 	c.release()
-	c.wake.Ring()
+	c.wake.Notify()
 }
 
 func (*Scheduler) Started()                                          {}

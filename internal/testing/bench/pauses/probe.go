@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// fileSize is too much to ride in the journal, so every call needs the stores.
+	// fileSize is too much to go inline in the journal, so every call needs the stores.
 	fileSize = 160 << 10
 	rest     = 25 * time.Millisecond
 )

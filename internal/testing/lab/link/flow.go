@@ -42,7 +42,7 @@ type flow struct {
 	path     *path
 	src, dst *net.TCPConn
 	room     *semaphore.Weighted
-	arrived  wait.Bell // signals that inFlight has grown
+	arrived  wait.Notifier // signals that inFlight has grown
 
 	mu       sync.Mutex
 	inFlight []parcel
@@ -51,7 +51,7 @@ type flow struct {
 func newFlow(p *path, src, dst *net.TCPConn) *flow {
 	src.SetReadBuffer(senderBuffer)
 	transport.SuitDistance(dst)
-	return &flow{path: p, src: src, dst: dst, room: semaphore.NewWeighted(window), arrived: wait.NewBell()}
+	return &flow{path: p, src: src, dst: dst, room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
 }
 
 // send reads from the source as fast as the path and the congestion window
@@ -95,7 +95,7 @@ func (f *flow) push(p parcel) {
 	f.mu.Lock()
 	f.inFlight = append(f.inFlight, p)
 	f.mu.Unlock()
-	f.arrived.Ring()
+	f.arrived.Notify()
 }
 
 // next waits for a parcel to be in flight, and returns when the first is due.

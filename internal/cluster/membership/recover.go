@@ -1,0 +1,119 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// recover ends the recovery once the voter has learned, from peers who know
+// that it has restarted, everything that it may have promised before.
+func (v *Voter) recover(now time.Duration) {
+	var told, blank Set
+	forced := v.forcing
+	for member := range everyone.Without(v.ID).All() {
+		g := v.peers[member].gossip
+		if !v.Heard(now, member) || g.Boots[v.ID] != v.Boot {
+			continue
+		}
+		if g.LastEntry.Compare(v.log.last()) > 0 {
+			return // its log is on the way
+		}
+		told = told.With(member)
+		if g.Blank {
+			blank = blank.With(member)
+		}
+		forced = forced || g.Forcing
+	}
+	if !v.enough(told, blank) && !(forced && told.Count() >= majority-1) {
+		return
+	}
+	// It may have voted in this term, and cannot know for whom.
+	v.log.vote = raftID(v.ID)
+	v.raft, v.trust = nil, caughtUp
+	if v.Latest().Epoch == 0 {
+		v.promise.until = 0 // there has never been a primary to promise anything to
+	}
+	v.save()
+	v.tellAll()
+	v.Log.Info("caught up with the membership", "epoch", v.Committed().Epoch, "version", v.Committed().Version)
+}
+
+// enough reports whether every commit that this voter took part in must be known
+// to one of those who have told it their state.
+func (v *Voter) enough(told, blank Set) bool {
+	// A commit is on two other voters, so on one of any three. If all four have
+	// answered, there is nobody left to ask.
+	if (told&^blank).Count() >= majority || told.With(v.ID) == everyone {
+		return true
+	}
+	if v.Blank() {
+		blank = blank.With(v.ID)
+	}
+	return v.soleSiteSuffices(told.With(v.ID), blank)
+}
+
+// soleSiteSuffices reports whether a site that is on record as the only one in sync can
+// recover with the witness alone. It must be able to, or a restart during the other site's
+// outage would need an operator. While that record holds, every commit is on two of the three.
+func (v *Voter) soleSiteSuffices(present, blank Set) bool {
+	trio := home(v.Committed())
+	if !trio.Has(v.ID) || present&trio != trio {
+		return false
+	}
+	// A rejoin that is in the log may have been committed, and then the other site may
+	// have gone on without any of the three.
+	for _, e := range v.log.tail {
+		if e.Membership != nil && home(e.Membership) != trio {
+			return false
+		}
+	}
+	// The record itself may be out of date, and only the witness could say so. Both of the
+	// site's disks may come from one backup, made before the other site rejoined. Or an
+	// operator may have given the site up, which its servers need not have heard, even if
+	// they have been running all along. An empty witness would believe whatever they say.
+	if blank.Has(Witness) {
+		return false
+	}
+	// Two empty disks may have been the two that had a commit.
+	return (blank & trio).Count() <= 1
+}
+
+// Voting returns those of some running voters that vote, or will once they have heard from
+// one another, if all have a membership that lists inSync and no change of it is under way.
+func Voting(inSync, running, recovering, blank Set) Set {
+	for member := range (running & recovering).All() {
+		v := Voter{Config: Config{ID: member}}
+		if blank.Has(member) {
+			v.trust = recoveringBlank
+		}
+		v.log.base = &wire.MembershipEntry{Membership: &wire.Membership{InSync: uint32(inSync)}}
+		if v.enough(running.Without(member), blank&running.Without(member)) {
+			// It is no longer blank, which may be enough for others.
+			return Voting(inSync, running, recovering.Without(member), blank.Without(member))
+		}
+	}
+	return running &^ recovering
+}
+
+// IsMajority reports whether the members are enough to change the membership.
+func (s Set) IsMajority() bool { return s.Count() >= majority }
+
+// forcedTerms is how far a forced promotion moves the term on, so that its
+// entries prevail over any that only the lost voters know of.
+const forcedTerms = 1 << 20
+
+// Force sets aside, for this voter and those who hear it, the guards against old
+// disks, so that an operator can promote a site that may be stale. A majority
+// must still agree, and any lease must still run out.
+func (v *Voter) Force(on bool) {
+	if on && !v.forcing {
+		v.log.raiseTerm(v.log.term + forcedTerms)
+		v.raft = nil
+		if !v.Recovering() {
+			v.save()
+		}
+	}
+	v.forcing = on
+	v.tellAll()
+}

@@ -1,0 +1,288 @@
+package replication
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// stagger is how long a server gives each better candidate to win.
+	stagger = 500 * time.Millisecond
+	// forceFor is how long an operator's order to promote stands.
+	forceFor = 10 * time.Second
+	// forcedEpochs is the least by which a forced promotion moves the epoch on, to
+	// stay clear of epochs that only the lost site knows of.
+	forcedEpochs = 1000
+)
+
+// candidacy is a server's bid to become primary.
+type candidacy struct {
+	// willing means that it would stand if there were a vacancy. It is gossiped, and others give
+	// way to it, so it bears on who wins and how soon, but never on safety.
+	willing     bool
+	vacantSince time.Duration // since when a majority has been free to elect; zero if it is not
+	restUntil   time.Duration // after failing as primary, it lets the others go first until then
+	forceUntil  time.Duration // when an operator's order to promote it lapses; zero without one
+	forcedBlind bool          // when it was forced, some voter's disk was empty
+	hungOn      uint64        // the record that its disk had not synced when it resigned
+	retired     bool          // it is shutting down
+
+	// The epoch that this process has proposed for itself. A membership from before
+	// its start may name the same member, and must not be taken for its own.
+	bid *wire.Membership
+}
+
+func (r *Replica) journalState() *wire.JournalState {
+	return &wire.JournalState{Last: r.last(), Whole: r.journal.Whole(), Vouched: r.vouched, Willing: r.candidacy.willing, Hung: r.stillHung()}
+}
+
+// considerBidding has a server that is not primary bid for a vacancy, or become primary
+// if its bid has been committed.
+func (r *Replica) considerBidding(now time.Duration) {
+	c := &r.candidacy
+	if c.forceUntil != 0 && (now >= c.forceUntil || r.voter.Promised(now) && r.following.leaseEnd > now) {
+		r.endForce()
+	}
+	if r.voter.Recovering() {
+		return
+	}
+	if r.Membership().Epoch == 0 {
+		r.setWhole() // a new grid: there is nothing to have missed
+	}
+	if c.bid != nil && c.bid.EqualVT(r.Membership()) && c.bid.EqualVT(r.voter.Latest()) && !r.following.restoring {
+		r.becomePrimary(now)
+		return
+	}
+
+	forced := c.forceUntil != 0
+	c.willing = !c.retired && !r.following.restoring && (forced || r.unfit(now) == "")
+	if !c.willing || !r.voter.Vacant(now) {
+		c.vacantSince = 0
+		r.voter.Withdraw()
+		return
+	}
+	if c.vacantSince == 0 {
+		c.vacantSince = now
+	}
+	if r.voter.Proposing() || now < c.vacantSince+r.turn(now) {
+		return
+	}
+	latest := r.voter.Latest()
+	if !c.bid.EqualVT(latest) {
+		c.bid = r.bid(now, latest, forced)
+	}
+	r.voter.Propose(now, c.bid)
+}
+
+func (r *Replica) bid(now time.Duration, latest *wire.Membership, forced bool) *wire.Membership {
+	name, old := r.Names[r.ID], r.Names[latest.Primary%membership.Voters]
+	var reason string
+	switch {
+	case forced && r.InConflict():
+		reason = fmt.Sprintf("an operator chose the history that %s has, and set the other site's aside", name)
+	case forced:
+		reason = fmt.Sprintf("an operator forced %s to become primary, giving up the other site's unshared changes", name)
+	case latest.Epoch == 0:
+		reason = fmt.Sprintf("%s became the first primary", name)
+	case r.voter.Successors() != 0:
+		reason = fmt.Sprintf("%s handed over to %s", old, name)
+	case r.voter.Heard(now, membership.ID(latest.Primary%membership.Voters)):
+		reason = fmt.Sprintf("%s became primary, as %s had lost the lease or restarted", name, old)
+	default:
+		reason = fmt.Sprintf("%s became primary, as %s had fallen silent", name, old)
+	}
+	return r.amend(latest, reason, func(next *wire.Membership) {
+		next.Primary = uint32(r.ID)
+		if forced {
+			r.impose(next)
+		} else {
+			membership.BeginEpoch(next, latest.Epoch+1, r.Boot)
+		}
+	})
+}
+
+// impose makes next a membership in which this server's journal is the only one that counts.
+func (r *Replica) impose(next *wire.Membership) {
+	conflict, site := r.voter.Conflict(), r.ID.Site()
+	epoch := (max(next.Epoch, conflict.GetThroughEpoch())/forcedEpochs + 2) * forcedEpochs
+	membership.BeginEpoch(next, epoch, r.Boot)
+	next.InSync = uint32(membership.Set(0).With(r.ID))
+	next.Parted, next.OnlySite = min(cmp.Or(next.Parted, math.MaxUint64), r.journal.Committed()+1), 0
+	next.ForcedEpoch, next.ForcedSite = epoch, uint32(site)
+	// As a rule the voters know all the memberships of the site that is given up, and this one
+	// follows from them. If that site is later found to contradict it, the site has gone on
+	// taking changes, which the operator has not given up. There are two exceptions.
+	switch {
+	case conflict != nil:
+		next.Choice = &wire.Choice{Epoch: epoch, AmbiguousFrom: conflict.FromEpoch, LostSite: uint32(1 - site)}
+		next.Parted = 1 // the membership that this one amends may be the other history's
+	case r.candidacy.forcedBlind:
+		next.Choice = &wire.Choice{Epoch: epoch}
+	}
+}
+
+// unfit says why this server may not become primary, or is empty if it may.
+func (r *Replica) unfit(now time.Duration) string {
+	inSync := membership.InSync(r.voter.Latest())
+	switch {
+	case r.InConflict():
+		return "two histories have met, and an operator must choose one"
+	case !inSync.Has(r.ID):
+		return "it is not in sync"
+	case !r.journal.Whole():
+		return "its disk was empty and has not caught up"
+	case inSync.Count() == 1:
+		return "" // it was forced, and nobody has joined it yet
+	case r.last().Compare(r.voter.HighWater()) < 0:
+		return "its disk is older than a commit that the voters know of"
+	case r.vouched:
+		return ""
+	}
+	newer, compared := r.compareJournals(inSync, func(member membership.ID) *wire.JournalState {
+		// A server that has fallen silent vouches for nobody, but what it has said of
+		// a newer journal stands: both of this site's disks may be old.
+		theirs := r.voter.Gossip(member).GetJournal()
+		if r.voter.Heard(now, member) || theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 {
+			return theirs
+		}
+		return nil
+	})
+	switch {
+	case newer != "":
+		return newer + " has a newer journal"
+	case !compared:
+		return "it has restarted, and no other in-sync server is there to compare journals with"
+	}
+	return ""
+}
+
+// compareJournals names an in-sync server with a newer journal, if one is known.
+// Failing that it reports whether enough have been seen: one that is whole, or
+// else all of them, so that nobody is left to ask.
+func (r *Replica) compareJournals(inSync membership.Set, known func(membership.ID) *wire.JournalState) (newer string, enough bool) {
+	all := true
+	for member := range inSync.Without(r.ID).All() {
+		theirs := known(member)
+		if theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 {
+			return r.Names[member], false
+		}
+		enough, all = enough || theirs.GetWhole(), all && theirs != nil
+	}
+	return "", enough || all
+}
+
+// turn returns how long to leave a vacancy to better candidates: those that the
+// last primary named, then those at its site, then the lower members.
+func (r *Replica) turn(now time.Duration) time.Duration {
+	latest, named := r.voter.Latest(), r.voter.Successors()
+	rank := func(member membership.ID) int {
+		switch {
+		case named.Has(member):
+			return int(member)
+		case member.Site() == membership.ID(latest.Primary).Site():
+			return membership.Voters + int(member)
+		}
+		return 2*membership.Voters + int(member)
+	}
+	var wait time.Duration
+	for member := range membership.InSync(latest).Without(r.ID).All() {
+		// In a new grid the first member may simply not have said yet that it is willing.
+		theirs := r.voter.Gossip(member).GetJournal()
+		willing := theirs.GetWilling() && !theirs.GetHung() || latest.Epoch == 0
+		if r.voter.Heard(now, member) && willing && rank(member) < rank(r.ID) {
+			wait += stagger
+		}
+	}
+	// One that was named must not rest, or the primary that is trying to leave would win again.
+	if now < r.candidacy.restUntil && (!named.Has(r.ID) || r.stillHung()) {
+		wait += 3 * stagger
+	}
+	return wait
+}
+
+// Force makes this server stand although it may lack commits. It lapses if the
+// server has not been elected within forceFor.
+func (r *Replica) Force(now time.Duration) error {
+	if !r.journal.Whole() {
+		return wire.Errorf(wire.Invalid, "%s has no whole namespace to serve", r.Names[r.ID])
+	}
+	blind := r.voter.Blank()
+	for member := range membership.ID(membership.Voters) {
+		var g *wire.Gossip
+		if r.voter.Heard(now, member) {
+			g = r.voter.Gossip(member)
+		}
+		if r.primary != nil || g.GetAsks() != 0 {
+			return wire.Errorf(wire.Invalid, "there is a primary, so nothing needs to be forced")
+		}
+		// In a conflict neither journal is newer: each has what the other lacks.
+		if member.Site() != r.ID.Site() && !r.InConflict() && g.GetJournal().GetLast().Compare(r.last()) > 0 {
+			return wire.Errorf(wire.Invalid, "%s is running and has a newer journal; promote its site, or stop it first", r.Names[member])
+		}
+		blind = blind || g.GetBlank()
+	}
+	r.candidacy.forceUntil, r.candidacy.forcedBlind = now+forceFor, blind
+	r.voter.Force(true)
+	r.Tick(now)
+	return nil
+}
+
+// ForcedSince returns how many forced promotions a journal that ends in the given epoch
+// has missed, the one that made the membership included. It may count too many.
+func ForcedSince(r *wire.Membership, epoch uint64) uint64 {
+	if epoch >= r.ForcedEpoch {
+		return 0
+	}
+	missed := max((r.ForcedEpoch/forcedEpochs-epoch/forcedEpochs)/2, 1)
+	// Histories that parted by themselves count as one more. Which site's stores the other
+	// one used is not known, just as after several promotions.
+	if r.Choice.GetAmbiguousFrom() != 0 && epoch < r.Choice.Epoch {
+		missed++
+	}
+	return missed
+}
+
+func (r *Replica) endForce() {
+	r.candidacy.forceUntil = 0
+	r.voter.Force(false)
+}
+
+// Retire prepares for a shutdown: the server hands over if it is primary, does not
+// stand again, and gives up its read lease so that it can be dropped at once.
+func (r *Replica) Retire(now time.Duration) {
+	r.candidacy.retired, r.candidacy.willing = true, false
+	if p := r.primary; p != nil {
+		successors := membership.InSync(r.Membership()).Without(r.ID)
+		if near := successors & membership.AtSite(r.ID.Site()); near != 0 {
+			successors = near
+		}
+		p.resign(now, successors)
+	}
+}
+
+// Switchover hands the lease to an in-sync server at a site.
+func (r *Replica) Switchover(now time.Duration, site int) error {
+	p := r.primary
+	if p == nil || p.phase != serving {
+		return wire.WrongServer
+	}
+	if site == r.ID.Site() {
+		return nil
+	}
+	var successors membership.Set
+	for member := range (membership.InSync(r.Membership()) & membership.AtSite(site)).All() {
+		if r.voter.Heard(now, member) && r.voter.Gossip(member).GetJournal().GetWilling() {
+			successors = successors.With(member)
+		}
+	}
+	if successors == 0 {
+		return wire.Errorf(wire.Invalid, "no metadata server at that site is in sync")
+	}
+	p.resign(now, successors)
+	return nil
+}

@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+)
+
+// A disk that hangs must cost a short pause, and disks that are all busy must cost
+// no failover. At first the two look alike: one server has not synced a record, and
+// the writers are waiting for it. So the primary then numbers empty records. If the
+// others keep syncing those promptly, the fault is that one server's.
+const (
+	// stall is how long a server that still answers may take to sync a record
+	// which another has synced.
+	stall = 8 * time.Second
+	// hang takes its place for a server that is slow alone, and that its site can spare.
+	hang = membership.Lease
+	// prompt is how soon a server that is not slow syncs a record.
+	prompt = 500 * time.Millisecond
+	// calm is how long after several servers were slow together none counts as alone.
+	calm = 5 * time.Second
+	// letGo is how long a successor waits before it drops a primary whose disk hung.
+	letGo = 300 * time.Millisecond
+)
+
+// diskWatch is what a primary knows of slow disks.
+type diskWatch struct {
+	laggard   membership.Set // the one server that is slow alone, if any
+	busyUntil time.Duration  // until then none counts as slow alone; see calm
+}
+
+func (p *primary) syncedAt(member membership.ID) uint64 {
+	if member == p.ID {
+		return p.journal.Synced()
+	}
+	return p.peers[member].synced
+}
+
+// watchDisks finds the laggard, and keeps the other disks at work to be sure of it.
+func (p *primary) watchDisks(now time.Duration) {
+	p.laggard = 0
+	if p.phase != serving {
+		return
+	}
+	p.tryStalledDisks(now)
+	var slow membership.Set
+	var member membership.ID
+	for s := range p.waitFor.All() {
+		if p.waited(now, p.syncedAt(s)) > prompt {
+			slow, member = slow.With(s), s
+		}
+	}
+	if slow.Count() > 1 {
+		p.busyUntil = now + calm
+	}
+	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(member^1) {
+		return
+	}
+	if f := p.peers[member]; member != p.ID && f.lastAck.GetLast().GetSeq() <= f.synced {
+		return // the record has not reached it, so this is no news of its disk
+	}
+	p.laggard = slow
+	if !p.drafting && p.waited(now, p.lastSeq()-1) >= membership.Beat && p.waited(now, p.syncedAt(member)) < stall {
+		p.number(now, nil)
+		p.stream(now)
+	}
+}
+
+// tryStalledDisks gives an idle grid a record to sync when some server suspects its own
+// disk. If that does hang, it is then found out as above, and not at a writer's expense.
+func (p *primary) tryStalledDisks(now time.Duration) {
+	stalled := p.journal.DiskStalled()
+	for member := range p.waitFor.Without(p.ID).All() {
+		stalled = stalled || p.peers[member].lastAck.GetDiskStalled()
+	}
+	if stalled && len(p.window) == 0 && !p.drafting && now >= p.nextBeat {
+		p.number(now, nil)
+		p.stream(now)
+	}
+}
+
+// hangs reports whether a server's disk alone has held up commits for too long.
+func (p *primary) hangs(now time.Duration, member membership.ID) bool {
+	return p.laggard.Has(member) && p.waited(now, p.syncedAt(member)) > hang
+}
+
+// ownDiskStalls reports whether others would do better. The neighbour's disk may hang with
+// this one, as when they share an array, so it need not be among them if the other site is whole.
+func (p *primary) ownDiskStalls(now time.Duration) bool {
+	own, others := p.journal.Synced(), p.waitFor.Without(p.ID)
+	if p.waitFor == membership.Servers {
+		others = others.Without(p.ID ^ 1)
+	}
+	for member := range others.All() {
+		if p.peers[member].synced <= own {
+			return false
+		}
+	}
+	return p.waited(now, own) > stall || p.hangs(now, p.ID)
+}
+
+// stillHung reports whether the record that made this server resign is not synced yet.
+// It says so as it resigns, since writing the next membership will silence it.
+func (r *Replica) stillHung() bool {
+	return r.journal.Synced() < min(r.candidacy.hungOn, r.lastSeq())
+}
+
+// resignedHung reports whether a follower has said that its disk hangs. The successor
+// then need not wait to find out for itself.
+func (p *primary) resignedHung(now time.Duration, f *follower) bool {
+	return now-f.since > letGo && p.voter.Gossip(f.member).GetJournal().GetHung()
+}
+
+// A server whose disk is nearly full steps aside if the grid can spare it, and nobody
+// notices. If it cannot be spared it stays, and changes that take space are refused. A full
+// disk thus never costs a site, and files can always be deleted.
+
+func (p *primary) isFull(member membership.ID) bool {
+	if member == p.ID {
+		return p.journal.NearlyFull()
+	}
+	return p.peers[member].lastAck.GetNearlyFull()
+}
+
+// sound reports whether a server is in sync, and gives no reason but space to think
+// that it will not stay so.
+func (p *primary) sound(now time.Duration, member membership.ID) bool {
+	if !p.staysAt(member) || p.excluded(member) {
+		return false
+	}
+	f := p.peers[member]
+	return member == p.ID || f.lastAck != nil && f.transition != leaving && p.ailment(now, f) == ""
+}
+
+// sparedAsFull reports whether a server is full, and both sites would be in sync without
+// it. The primary also needs its standby to be willing to take over.
+func (p *primary) sparedAsFull(now time.Duration, member membership.ID) bool {
+	neighbour := member ^ 1
+	if !p.isFull(member) || p.isFull(neighbour) || !p.sound(now, neighbour) {
+		return false
+	}
+	if member == p.ID && !p.voter.Gossip(neighbour).GetJournal().GetWilling() {
+		return false
+	}
+	for far := range membership.AtSite(1 - member.Site()).All() {
+		if p.sound(now, far) {
+			return true
+		}
+	}
+	return false
+}
+
+// full reports whether a server that must stay is running out of disk. One that has been
+// dropped is awaited a little longer, but only for its read lease.
+func (p *primary) full(now time.Duration) bool {
+	for member := range membership.InSync(p.Membership()).All() {
+		if p.isFull(member) && !p.sparedAsFull(now, member) {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldIfFull hands over to the standby, which will then drop this server.
+func (p *primary) yieldIfFull(now time.Duration) {
+	if p.phase == serving && p.sparedAsFull(now, p.ID) {
+		p.Log.Warn("handing over, as this server's disk is full")
+		p.resign(now, membership.Set(0).With(p.ID^1))
+	}
+}

@@ -1,0 +1,39 @@
+package replication
+
+import "github.com/twinfs/twinfs/internal/net/wire"
+
+// A journal's history is the position of each epoch's first record. One process
+// numbers all of an epoch's records, so two journals that have a record of the
+// same epoch and sequence are the same up to it.
+
+// epochAt returns the epoch of the record at seq, or zero before the first.
+func epochAt(history []*wire.Position, seq uint64) uint64 {
+	for i := len(history) - 1; i >= 0; i-- {
+		if history[i].GetSeq() <= seq {
+			return history[i].GetEpoch()
+		}
+	}
+	return 0
+}
+
+// CommonPrefix returns the last sequence at which two journals agree.
+func CommonPrefix(a []*wire.Position, lastA uint64, b []*wire.Position, lastB uint64) uint64 {
+	n := 0
+	for n < len(a) && n < len(b) && a[n].Compare(b[n]) == 0 {
+		n++
+	}
+	if n < len(a) {
+		lastA = a[n].GetSeq() - 1
+	}
+	if n < len(b) {
+		lastB = b[n].GetSeq() - 1
+	}
+	return min(lastA, lastB)
+}
+
+// Ambiguous reports whether a journal at a site may have had, under the given number, an
+// epoch of its own that is not the grid's. That is so only at a site that lost a conflict.
+func Ambiguous(r *wire.Membership, site int, epoch uint64) bool {
+	c := r.GetChoice()
+	return c.GetAmbiguousFrom() != 0 && site == int(c.LostSite) && c.AmbiguousFrom <= epoch && epoch < c.Epoch
+}

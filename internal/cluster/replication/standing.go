@@ -1,0 +1,155 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Standing is what a server may do for clients.
+type Standing struct {
+	Role    wire.Standing_Role
+	Epoch   uint64
+	Primary membership.ID
+	// Sites are those that a save must reach. A joining site counts at once, and a
+	// leaving one until it has been dropped.
+	Sites wire.Sites
+	// Listed are those that are sure to have every commit: neither of those counts.
+	// If that is one site, Parted is the first record that the other may lack.
+	Listed   wire.Sites
+	Parted   uint64
+	Writable bool
+	LeftOut  bool
+	// Lagging means that it is stale, and its neighbour would give newer answers.
+	Lagging bool
+	// Full means that a server which cannot be spared has room only for deletions.
+	Full bool
+	// Until is when a primary's or follower's lease ends. An answer is current if
+	// the lease still holds, in the same epoch, after the answer has been read.
+	Until time.Duration
+}
+
+// Current reports whether the server's answers are up to date.
+func (s Standing) Current(now time.Duration) bool {
+	return s.Role >= wire.Standing_FOLLOWER && now < s.Until
+}
+
+// Standing returns what the server may do now.
+func (r *Replica) Standing(now time.Duration) Standing {
+	committed := r.Membership()
+	s := Standing{
+		Epoch: committed.Epoch, Primary: membership.ID(committed.Primary % membership.Voters),
+		Sites: membership.InSync(committed).Sites(), LeftOut: !membership.InSync(committed).Has(r.ID),
+	}
+	s.Listed, s.Parted = s.Sites, committed.Parted
+	if latest := r.voter.Latest(); s.Listed == wire.BothSites {
+		s.Listed, s.Parted = membership.InSync(latest).Sites(), latest.Parted
+	}
+	if r.Err() != nil || !r.journal.Whole() || r.lastSeq() == 0 {
+		return s
+	}
+	s.Role = wire.Standing_STALE
+	switch p, f := r.primary, &r.following; {
+	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
+		s.Role, s.Until = wire.Standing_PRIMARY, r.voter.LeaseEnd()
+		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now), p.full(now)
+	case p == nil && now < f.leaseEnd:
+		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
+		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
+	case p == nil && now < f.reunionEnd:
+		s.Role = wire.Standing_NONE
+	default:
+		s.Lagging = r.lagsNeighbour(now)
+	}
+	return s
+}
+
+// restartTime is how long after a server fell silent it may only be restarting.
+const restartTime = 4 * time.Second
+
+// lagsNeighbour reports whether the site's other server has a newer journal, and is worth
+// waiting for. With no primary in reach, this one cannot catch up.
+func (r *Replica) lagsNeighbour(now time.Duration) bool {
+	neighbour := r.ID ^ 1
+	theirs := r.voter.Gossip(neighbour).GetJournal()
+	return theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 && now-r.voter.LastHeard(neighbour) < restartTime
+}
+
+// Office returns the epoch in which the server is primary, from when it has
+// committed the epoch's first record until it resigns. Otherwise it is zero.
+func (r *Replica) Office() uint64 {
+	if p := r.primary; p != nil && p.phase == serving && r.Err() == nil {
+		return p.epoch
+	}
+	return 0
+}
+
+// Status describes the membership and the voters as this server sees them.
+func (r *Replica) Status(now time.Duration) *wire.Status {
+	committed, standing := r.Membership(), r.Standing(now)
+	status := &wire.Status{
+		Server: r.Names[r.ID], Epoch: committed.Epoch, Primary: r.Names[standing.Primary],
+		Serving: standing.Role == wire.Standing_PRIMARY, Writable: standing.Writable,
+		Sites: uint32(membership.InSync(committed).Sites()), Events: committed.Events,
+		Committed: r.voter.HighWater(), WaitingFor: r.waitingFor(now, standing),
+		ReadLease: standing.Role == wire.Standing_FOLLOWER, OnlySite: committed.OnlySite, Full: standing.Full,
+		Conflict: r.InConflict(),
+	}
+	for member := range membership.ID(membership.Voters) {
+		g := r.voter.Gossip(member)
+		if member == r.ID {
+			g = &wire.Gossip{Recovering: r.voter.Recovering(), Blank: r.voter.Blank(), Journal: r.journalState()}
+		}
+		voter := &wire.VoterStatus{
+			Name: r.Names[member], Heard: r.voter.Heard(now, member), Recovering: g.GetRecovering(), Blank: g.GetBlank(),
+			InSync: membership.InSync(committed).Has(member), Whole: g.GetJournal().GetWhole(), Last: g.GetJournal().GetLast(),
+			Vouched: g.GetJournal().GetVouched(),
+		}
+		// The membership lists a restarted server until it is dropped, whatever its disk now holds.
+		if p := r.primary; p != nil && p.others().Has(member) && voter.InSync {
+			f := p.peers[member]
+			voter.Recovering = voter.Recovering || f.transition == leaving || f.synced < r.journal.Committed()
+		}
+		voter.LagNanos = int64(r.Lag(now, member))
+		status.Voters = append(status.Voters, voter)
+	}
+	return status
+}
+
+// Lag returns the age of the oldest record that an awaited follower has not synced.
+// It is zero for any other member, and at any server but the primary.
+func (r *Replica) Lag(now time.Duration, member membership.ID) time.Duration {
+	if p := r.primary; p != nil && p.others().Has(member) && p.waitFor.Has(member) {
+		return p.waited(now, p.peers[member].synced)
+	}
+	return 0
+}
+
+// waitingFor says in plain words why the server takes no changes.
+func (r *Replica) waitingFor(now time.Duration, s Standing) string {
+	var silent []string
+	for member := range membership.ID(membership.Voters) {
+		if !r.voter.Heard(now, member) {
+			silent = append(silent, r.Names[member])
+		}
+	}
+	unheard := strings.Join(silent, ", ")
+	switch {
+	case s.Writable || s.Role == wire.Standing_FOLLOWER:
+		return ""
+	case r.voter.Recovering():
+		return fmt.Sprintf("it has restarted, and must hear from more voters before it can trust its disk (silent: %s)", unheard)
+	case s.Role == wire.Standing_PRIMARY:
+		return fmt.Sprintf("too few machines are in sync to make a change safe (silent: %s)", unheard)
+	case r.primary != nil:
+		return "it is taking over, or handing over"
+	case r.unfit(now) != "":
+		return "it cannot become primary: " + r.unfit(now)
+	case len(silent) > 2:
+		return fmt.Sprintf("it cannot reach a majority of the voters (silent: %s)", unheard)
+	}
+	return "no majority is free to elect it yet"
+}

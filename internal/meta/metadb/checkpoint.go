@@ -1,0 +1,296 @@
+package metadb
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/twinfs/twinfs/internal/base/durable"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// maxCheckpoints bounds what a flapping link can cost in disk and in the work of a read.
+	maxCheckpoints = 16
+	// checkpointCacheBytes is small, as a checkpoint is read only in an outage.
+	checkpointCacheBytes = 8 << 20
+)
+
+// checkpoints are earlier states of the keys, each a Pebble of its own that shares its
+// tables with the database's through hard links. No change depends on one, so trouble in
+// reading one never stops the database: that checkpoint is dropped.
+type checkpoints struct {
+	changing sync.Mutex   // held while one is made or removed
+	mu       sync.RWMutex // held for reading while any is read
+	list     []checkpoint // oldest first
+	oldest   atomic.Uint64
+}
+
+// set needs changing, unless the database is being opened.
+func (c *checkpoints) set(list []checkpoint) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.list = list
+	var oldest uint64
+	if len(list) > 0 {
+		oldest, _ = strconv.ParseUint(list[0].name, 16, 64) // a stray name counts as none
+	}
+	c.oldest.Store(oldest)
+}
+
+type checkpoint struct {
+	name string // its last record, in a form that sorts
+	db   *pebble.DB
+}
+
+// OldestCheckpoint returns the last record of the oldest, or zero. It never waits.
+func (l *DB) OldestCheckpoint() uint64 { return l.checkpoints.oldest.Load() }
+
+// Checkpoint durably keeps the keys as the Latest view shows them, until DropCheckpoints.
+// The history must not be changed meanwhile.
+func (l *DB) Checkpoint() error {
+	if err := l.enter(); err != nil {
+		return err
+	}
+	defer l.users.Done()
+	c := &l.checkpoints
+	c.changing.Lock()
+	defer c.changing.Unlock()
+
+	l.mu.Lock()
+	end := position{era: l.base.era, seq: l.tail.last()}
+	unapplied := l.tail.records(l.base.seq+1, end.seq, math.MaxInt)
+	l.mu.Unlock()
+	name := checkpointName(end.seq)
+	if slices.ContainsFunc(c.list, func(old checkpoint) bool { return old.name == name }) {
+		return nil
+	}
+	// It is built where a crash leaves nothing behind.
+	staged := l.fs.PathJoin(l.path(stagingDir), name)
+	err := l.buildCheckpoint(staged, end, unapplied)
+	if err = cmp.Or(l.reason(), err); err != nil {
+		return errors.Join(err, l.fs.RemoveAll(staged))
+	}
+	if err := l.fs.Rename(staged, l.checkpointPath(name)); err != nil {
+		return errors.Join(err, l.fs.RemoveAll(staged))
+	}
+	if err := errors.Join(durable.SyncDirVia(l.fs.OpenDir, l.path(checkpointDir)), l.openCheckpoint(name)); err != nil {
+		return err
+	}
+	if len(c.list) > maxCheckpoints {
+		// The oldest is the one that has every file. The next is the likeliest to have been overtaken.
+		l.removeCheckpoint(c.list[1].name)
+	}
+	return nil
+}
+
+// buildCheckpoint adds to Pebble's own checkpoint the records that it may lack. The last
+// of those are not known to be committed, but their writers may have been told so.
+func (l *DB) buildCheckpoint(dir string, end position, unapplied []*wire.Record) (err error) {
+	if err := l.flush(); err != nil {
+		return err
+	}
+	if err := l.db.Checkpoint(dir); err != nil {
+		return err
+	}
+	failed := make(chan error, 1)
+	options := l.checkpointOptions()
+	options.ReadOnly, options.FS = false, l.tuning.FS
+	options.EventListener.BackgroundError = func(err error) {
+		select {
+		case failed <- err:
+		default:
+		}
+	}
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, db.Close()) }()
+	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || p.era != end.era || p.seq > end.seq {
+		return cmp.Or(err, errors.New("the history moved on while it was being kept"))
+	}
+	batch := db.NewBatch()
+	for _, r := range unapplied {
+		// The database has checked them, and a batch fails only when it is committed.
+		_ = kv.Changes(r.Changes).Each(func(key, value []byte) {
+			if value == nil {
+				_ = batch.Delete(key, nil)
+			} else {
+				_ = batch.Set(key, value, nil)
+			}
+		})
+	}
+	_ = batch.Set(positionKey, end.encode(), nil)
+	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+		return err
+	}
+	flushed, err := db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case err := <-failed: // Pebble would try again for ever
+		return err
+	}
+}
+
+func (l *DB) checkpointOptions() *pebble.Options {
+	o := l.pebbleOptions()
+	o.ReadOnly, o.DisableAutomaticCompactions, o.DisableTableStats = true, true, true
+	o.CacheSize, o.MemTableSize, o.MaxOpenFiles = checkpointCacheBytes, checkpointCacheBytes/2, 128
+	o.L0StopWritesThreshold, o.FS = math.MaxInt32, l.fs
+	// Damage also fails the read that meets it, which is enough.
+	o.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	return o
+}
+
+func checkpointName(seq uint64) string { return fmt.Sprintf("%016x", seq) }
+
+func (l *DB) checkpointPath(name string) string {
+	return l.fs.PathJoin(l.path(checkpointDir), name)
+}
+
+// loadCheckpoints opens those that the last process left.
+func (l *DB) loadCheckpoints() error {
+	names, err := l.fs.List(l.path(checkpointDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(l.fs.MkdirAll(l.path(checkpointDir), 0o700), durable.SyncDirVia(l.fs.OpenDir, l.dir))
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if err := l.openCheckpoint(name); err != nil {
+			l.options.Log.Error("a checkpoint cannot be opened, and is dropped", "name", name, "error", err)
+			l.removeCheckpoint(name)
+		}
+	}
+	return err
+}
+
+func (l *DB) openCheckpoint(name string) error {
+	db, err := pebble.Open(l.checkpointPath(name), l.checkpointOptions())
+	if err != nil {
+		return err
+	}
+	// Pebble takes damage at the end of a manifest for a torn write, and opens an earlier state.
+	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || checkpointName(p.seq) != name {
+		return errors.Join(cmp.Or(err, fmt.Errorf("it ends at record %d", p.seq)), db.Close())
+	}
+	l.checkpoints.set(append(l.checkpoints.list, checkpoint{name, db}))
+	return nil
+}
+
+// DropCheckpoints removes them all.
+func (l *DB) DropCheckpoints() {
+	if l.enter() != nil {
+		return
+	}
+	defer l.users.Done()
+	c := &l.checkpoints
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	for len(c.list) > 0 {
+		l.removeCheckpoint(c.list[0].name)
+	}
+}
+
+// removeCheckpoint needs checkpoints.changing. What a failure or a crash leaves of one
+// cannot be opened, and so goes at the next start.
+func (l *DB) removeCheckpoint(name string) {
+	c := &l.checkpoints
+	var err error
+	if i := slices.IndexFunc(c.list, func(old checkpoint) bool { return old.name == name }); i >= 0 {
+		db := c.list[i].db
+		c.set(slices.Concat(c.list[:i], c.list[i+1:]))
+		err = db.Close()
+	}
+	if err := errors.Join(err, l.fs.RemoveAll(l.checkpointPath(name))); err != nil {
+		l.options.Log.Warn("a checkpoint cannot be removed", "name", name, "error", err)
+	}
+}
+
+func (l *DB) closeCheckpoints() {
+	for _, c := range l.checkpoints.list {
+		_ = c.db.Close() // it was only read
+	}
+}
+
+// ReadCheckpoints calls read with the checkpoints, newest first. If it returns an error,
+// nothing read may be believed, and the checkpoint that was at fault has been dropped.
+func (l *DB) ReadCheckpoints(read func([]kv.Reader)) error {
+	if err := l.enter(); err != nil {
+		return err
+	}
+	defer l.users.Done()
+	c := &l.checkpoints
+	var readers []kv.Reader
+	c.mu.RLock()
+	for _, each := range slices.Backward(c.list) {
+		readers = append(readers, &checkpointReader{checkpoint: each})
+	}
+	read(readers)
+	c.mu.RUnlock()
+
+	for _, r := range readers {
+		if r := r.(*checkpointReader); r.err != nil {
+			c.changing.Lock()
+			defer c.changing.Unlock()
+			l.removeCheckpoint(r.name)
+			return fmt.Errorf("reading checkpoint %s, which has been dropped: %w", r.name, r.err)
+		}
+	}
+	return nil
+}
+
+// A checkpointReader is a kv.Reader that remembers its first error.
+type checkpointReader struct {
+	checkpoint
+	err error
+}
+
+func (r *checkpointReader) Get(key []byte) ([]byte, bool) {
+	value, closer, err := r.db.Get(key)
+	if err != nil {
+		if !errors.Is(err, pebble.ErrNotFound) {
+			r.err = cmp.Or(r.err, err)
+		}
+		return nil, false
+	}
+	defer closer.Close()
+	return notNil(bytes.Clone(value)), true
+}
+
+func (r *checkpointReader) Peek(key []byte) ([]byte, bool) { return r.Get(key) }
+
+func (r *checkpointReader) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(lo, stateStart) < 0 {
+		lo = stateStart
+	}
+	if bytes.Compare(lo, hi) >= 0 {
+		return
+	}
+	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		r.err = cmp.Or(r.err, err)
+		return
+	}
+	for more := it.First(); more; more = it.Next() {
+		value, err := it.ValueAndErr()
+		if r.err = cmp.Or(r.err, err); err != nil || !visit(it.Key(), notNil(value)) {
+			break
+		}
+	}
+	r.err = cmp.Or(r.err, it.Close())
+}

@@ -1,0 +1,107 @@
+package metadb
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+)
+
+// kept returns what each checkpoint holds, newest first.
+func kept(t *testing.T, l *DB) (states []map[string]string) {
+	t.Helper()
+	must(t, l.ReadCheckpoints(func(readers []kv.Reader) {
+		for _, r := range readers {
+			states = append(states, dump(r))
+		}
+	}))
+	return states
+}
+
+func TestACheckpointOutlastsRecordsImportsAndPowerLosses(t *testing.T) {
+	disk := newCrashable()
+	l := openDatabase(t, disk, small)
+	fill(t, l, "a", 50)
+	propose(l, "a000001", "-", "tail", "perhaps confirmed", "empty", "")
+	want := contents(t, l, Latest)
+	must(t, l.Checkpoint())
+	check := func(l *DB) {
+		t.Helper()
+		states := kept(t, l)
+		if len(states) != 1 {
+			t.Fatalf("there are %d checkpoints", len(states))
+		}
+		wantSame(t, states[0], want)
+	}
+	check(openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small))
+
+	propose(l, "a000002", "newer")
+	fill(t, l, "b", 500)
+	check(l)
+
+	other := openDatabase(t, vfs.NewMem(), small)
+	fill(t, other, "c", 20)
+	must(t, l.Import(t.Context(), stream(export(t, other, 0))))
+	must(t, l.db.Compact(t.Context(), stateStart, stateEnd, false))
+	check(l)
+	check(openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small))
+
+	l.DropCheckpoints()
+	if left, _ := disk.List(l.path(checkpointDir)); len(left)+len(kept(t, l)) > 0 {
+		t.Errorf("dropping left %v", left)
+	}
+}
+
+func TestTooManyCheckpointsLeaveTheOldestAndTheNewest(t *testing.T) {
+	l := openDatabase(t, vfs.NewMem(), small)
+	const made = maxCheckpoints + 3
+	for i := range made {
+		propose(l, "n", fmt.Sprint(i))
+		must(t, l.Checkpoint())
+		must(t, l.Checkpoint()) // the same state is kept once
+	}
+	states := kept(t, l)
+	if len(states) != maxCheckpoints || states[0]["n"] != fmt.Sprint(made-1) || states[maxCheckpoints-1]["n"] != "0" {
+		t.Errorf("kept %v", states)
+	}
+}
+
+func TestADamagedCheckpointIsDroppedAndTheDatabaseGoesOn(t *testing.T) {
+	for _, kind := range []string{".sst", "MANIFEST"} {
+		disk := vfs.NewMem()
+		l := openDatabase(t, disk, small)
+		fill(t, l, "a", 50)
+		must(t, l.Checkpoint())
+		dir := l.checkpointPath(l.checkpoints.list[0].name)
+		must(t, l.Close())
+		names, _ := disk.List(dir)
+		for _, name := range names {
+			if !strings.Contains(name, kind) {
+				continue
+			}
+			info, err := disk.Stat(disk.PathJoin(dir, name))
+			must(t, err)
+			f, err := disk.Create(disk.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = f.Write([]byte(strings.Repeat("?", int(info.Size()))))
+			must(t, err)
+			must(t, f.Close())
+		}
+
+		l = openDatabase(t, disk, small)
+		believed := 0
+		if l.ReadCheckpoints(func(readers []kv.Reader) {
+			for _, r := range readers {
+				dump(r)
+			}
+			believed = len(readers)
+		}) == nil && believed > 0 || l.OldestCheckpoint() > 0 {
+			t.Errorf("a checkpoint with a damaged %s is still used", kind)
+		}
+		fill(t, l, "b", 5)
+		must(t, l.reason())
+	}
+}

@@ -1,0 +1,45 @@
+package metadb
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Seed replaces the state of a database that is not in use, and marks it whole. Next
+// yields every key in rising order, a batch at a time, and says which batch is the
+// last. A failure leaves the database as it was.
+func Seed(ctx context.Context, fs vfs.FS, dir string, head *wire.StateHead, next func() (keys kv.Changes, last bool, err error)) error {
+	l, err := Open(fs, dir, Options{CacheBytes: 64 << 20})
+	if err != nil {
+		return err
+	}
+	var sum uint32
+	err = l.Import(ctx, func() (*wire.StateChunk, error) {
+		keys, last, err := next()
+		chunk := &wire.StateChunk{Head: head, Changes: keys, Last: last}
+		head, sum = nil, extendChecksum(sum, chunk)
+		chunk.Checksum = sum
+		return chunk, err
+	})
+	if err == nil {
+		err = l.SetWhole()
+	}
+	return errors.Join(err, l.Close())
+}
+
+// A SnapshotChecker checks a snapshot that goes somewhere other than to Import. The
+// zero value is ready for the first chunk.
+type SnapshotChecker struct{ sum uint32 }
+
+// Check fails unless the chunk is sound and follows those that came before.
+func (c *SnapshotChecker) Check(chunk *wire.StateChunk) error {
+	if c.sum = extendChecksum(c.sum, chunk); c.sum != chunk.Checksum {
+		return wire.Errorf(wire.Damaged, "the snapshot fails its checksum")
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package metadb
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+)
+
+// A base is a snapshot of Pebble, shared by all the views that begin between one
+// applied batch and the next.
+type base struct {
+	snapshot *pebble.Snapshot
+	position
+	holders atomic.Int64
+}
+
+// newBase must be called while nothing else writes the state's keys.
+func (l *DB) newBase(p position) *base {
+	l.users.Add(1)
+	b := &base{snapshot: l.db.NewSnapshot(), position: p}
+	b.holders.Store(1)
+	return b
+}
+
+func (l *DB) release(b *base) {
+	if b.holders.Add(-1) == 0 {
+		_ = b.snapshot.Close() // it cannot fail
+		l.users.Done()
+	}
+}
+
+// A Horizon says which records a view includes.
+type Horizon int
+
+const (
+	// Committed includes the records that are known to be committed.
+	Committed Horizon = iota
+	// Latest includes every record.
+	Latest
+)
+
+// A View is a kv.Reader of the keys as of one record. It is for one goroutine at
+// a time, and must be closed.
+type View struct {
+	database  *DB
+	base      *base // nil once closed, or if the database had stopped
+	overlay   overlay
+	epochs    epochs
+	seq       uint64
+	committed uint64
+	needs     uint64
+	cursors   *cursors // nil unless ExpectWalk was called
+	keysRead  uint64
+	err       error
+}
+
+// View returns the keys as they are now.
+func (l *DB) View(h Horizon) *View {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if h == Latest {
+		return l.viewAt(l.tail.last())
+	}
+	return l.viewAt(l.committed)
+}
+
+// viewAt needs mu, and a seq that is not before the base.
+func (l *DB) viewAt(seq uint64) *View {
+	v := &View{database: l, epochs: l.epochs, seq: seq, committed: min(seq, l.committed), err: l.err}
+	if l.err == nil {
+		v.base, v.overlay = l.base, l.overlay
+		v.base.holders.Add(1)
+	}
+	return v
+}
+
+// Seq returns the newest record that the view includes.
+func (v *View) Seq() uint64 { return v.seq }
+
+// Needs returns the newest uncommitted record that Get or Scan has depended on,
+// or zero.
+func (v *View) Needs() uint64 { return v.needs }
+
+func (v *View) dependOn(found *version) {
+	if found.seq > v.committed {
+		v.needs = max(v.needs, found.seq)
+	}
+}
+
+// Get implements kv.Reader.
+func (v *View) Get(key []byte) ([]byte, bool) { return v.get(key, v.seq) }
+
+// Peek implements kv.Reader.
+func (v *View) Peek(key []byte) ([]byte, bool) { return v.get(key, v.committed) }
+
+func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
+	v.keysRead++
+	if found := v.overlay.find(key, seq); found != nil {
+		v.dependOn(found)
+		return found.value, found.value != nil
+	}
+	if v.base == nil || !kv.ValidKey(key) {
+		return nil, false
+	}
+	if v.cursors != nil {
+		return v.seek(key)
+	}
+	rows := v.database.rows
+	if value, known := rows.find(key, v.base.position); known {
+		return value, value != nil
+	}
+	value, closer, err := v.base.snapshot.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		rows.offer(key, nil, v.base.position)
+		return nil, false
+	} else if err != nil {
+		v.fail(err)
+		return nil, false
+	}
+	value = append([]byte{}, value...)
+	rows.offer(key, value, v.base.position)
+	v.fail(closer.Close())
+	return value, true
+}
+
+// Scan implements kv.Reader.
+func (v *View) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(lo, stateStart) < 0 {
+		lo = stateStart
+	}
+	if v.base == nil || bytes.Compare(lo, hi) >= 0 {
+		return
+	}
+	stored, err := v.base.snapshot.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		v.fail(err)
+		return
+	}
+	defer func() { v.fail(stored.Close()) }()
+	recent := v.overlay.scan(lo, hi, v.seq)
+	key, found := recent.next()
+	for more := stored.First(); more || found != nil && stored.Error() == nil; {
+		v.keysRead++
+		if more && (found == nil || bytes.Compare(stored.Key(), key) < 0) {
+			value, err := stored.ValueAndErr()
+			if v.fail(err); err != nil || !visit(stored.Key(), notNil(value)) {
+				return
+			}
+			more = stored.Next()
+			continue
+		}
+		v.dependOn(found)
+		if found.value != nil && !visit(key, found.value) {
+			return
+		}
+		if more && bytes.Equal(stored.Key(), key) {
+			more = stored.Next()
+		}
+		key, found = recent.next()
+	}
+}
+
+// notNil keeps an empty value from being taken for a delete.
+func notNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+func (v *View) fail(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+// Err returns the first error in reading.
+func (v *View) Err() error { return v.err }
+
+// Close ends the view. If it returns an error, nothing read may be believed.
+func (v *View) Close() error {
+	if v.base != nil {
+		v.closeCursors()
+		v.database.counters.viewKeys.Add(v.keysRead)
+		v.database.release(v.base)
+		v.base, v.overlay = nil, nil
+	}
+	return v.err
+}
+
+// Wait returns once all that the view has depended on is committed, or with
+// ErrCut. It may be called after Close.
+func (v *View) Wait(ctx context.Context) error {
+	if v.needs == 0 {
+		return nil
+	}
+	return v.database.WaitCommitted(ctx, v.epochs.of(v.needs), v.needs)
+}
+
+// WaitCommitted returns once a record that has been appended is committed, or
+// with ErrCut if it is no longer in the history.
+func (l *DB) WaitCommitted(ctx context.Context, epoch, seq uint64) error {
+	for {
+		settled, err := l.watch(epoch, seq)
+		if settled == nil {
+			return err
+		}
+		if err := l.await(ctx, settled); err != nil {
+			return err
+		}
+	}
+}
+
+// watch returns a record's fate, or else a channel that closes when it has one.
+func (l *DB) watch(epoch, seq uint64) (<-chan struct{}, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case seq == 0:
+		return nil, nil
+	case seq > l.tail.last() || l.epochs.of(seq) != epoch:
+		return nil, ErrCut
+	case seq <= l.committed:
+		return nil, nil
+	}
+	e := l.tail.at(seq)
+	if e.settled == nil {
+		e.settled = make(chan struct{})
+	}
+	return e.settled, nil
+}
+
+// await waits for an event, unless ctx ends or the database stops first.
+func (l *DB) await(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-l.stopped:
+		return l.reason()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,70 @@
+package namespace
+
+import (
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	pathCacheDepth = 2048 // a deeper directory counts as lost
+	cachedPath     = 4096 // a longer path loses its beginning
+	lostPath       = "?"
+)
+
+// A pathCache says where directories are, or were when they were deleted, and whether
+// the caller could walk there. It serves one request, and bounds the work of a page.
+type pathCache struct {
+	c     *call
+	below uint64
+	known map[uint64]location
+	work  int
+}
+
+type location struct {
+	dir       *inode // nil if it is gone
+	path      string
+	inside    bool // it is the pathCache's directory, or below it
+	reachable bool // the caller may search every directory above it
+}
+
+func (c *call) newPathCache(below uint64) *pathCache {
+	return &pathCache{c: c, below: below, known: map[uint64]location{}}
+}
+
+// spent counts one more item for a page, and reports whether the page is full.
+func (a *pathCache) spent() bool {
+	a.work++
+	return a.work > MaxPage
+}
+
+func (a *pathCache) find(ino uint64) location { return a.climb(ino, pathCacheDepth) }
+
+func (a *pathCache) climb(ino uint64, depth int) location {
+	at, ok := a.known[ino]
+	if ok {
+		return at
+	}
+	a.work++
+	switch dir, err := loadInode(a.c.r, ino); {
+	case err != nil || depth == 0: // nothing is left to show who could have come here
+		at = location{path: lostPath, inside: a.below == wire.RootIno, reachable: a.c.who.Root()}
+	case ino == wire.RootIno:
+		at = location{dir: dir, path: "/", inside: ino == a.below, reachable: true}
+	default:
+		above := a.climb(dir.parent, depth-1)
+		at = location{
+			dir: dir, path: above.join(dir.name), inside: above.inside || ino == a.below,
+			reachable: above.reachable && (above.dir == nil || a.c.permits(above.dir, mayExec)),
+		}
+	}
+	a.known[ino] = at
+	return at
+}
+
+func (at location) join(name []byte) string {
+	if len(at.path)+len(name) >= cachedPath {
+		return lostPath + "/" + string(name)
+	}
+	return strings.TrimSuffix(at.path, "/") + "/" + string(name)
+}

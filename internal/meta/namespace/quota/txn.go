@@ -1,0 +1,115 @@
+package quota
+
+import (
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Txn is a transaction that also collects its effect on the accounts. Only the
+// net effect is judged and written, so a rename touches no account at all.
+type Txn struct {
+	*kv.Draft
+	// Lenient lets the transaction pass any limit.
+	Lenient bool
+
+	entries []entry
+	usual   [3]entry // room for one inode's subjects
+}
+
+type entry struct {
+	Subject
+	change Usage
+	adjust func(*Account)
+
+	key   []byte // nil if there is nothing to write
+	after Account
+}
+
+// Transact lets do write to tx, unless it fails or passes a limit.
+func Transact(tx kv.Txn, do func(*Txn) error) error {
+	b := &Txn{Draft: kv.NewDraft(tx)}
+	b.entries = b.usual[:0]
+	if err := do(b); err != nil {
+		return err
+	}
+	for i := range b.entries {
+		if err := b.entries[i].balance(tx, b.Lenient); err != nil {
+			return err
+		}
+	}
+	b.MergeInto(tx)
+	for i := range b.entries {
+		b.entries[i].post(tx)
+	}
+	return nil
+}
+
+func (b *Txn) entry(s Subject) *entry {
+	for i := range b.entries {
+		if b.entries[i].Subject == s {
+			return &b.entries[i]
+		}
+	}
+	b.entries = append(b.entries, entry{Subject: s})
+	return &b.entries[len(b.entries)-1]
+}
+
+// Move records that an inode which counted for one charge now counts for another.
+func (b *Txn) Move(from, to Charge) {
+	if from != to {
+		b.add(from, -1)
+		b.add(to, +1)
+	}
+}
+
+func (b *Txn) add(c Charge, sign int64) {
+	if c.Usage == (Usage{}) {
+		return
+	}
+	for s := range c.subjects {
+		b.entry(s).change.add(c.Usage, sign)
+	}
+}
+
+// Adjust changes a subject's settings when the transaction ends.
+func (b *Txn) Adjust(s Subject, adjust func(*Account)) {
+	e := b.entry(s)
+	if earlier := e.adjust; earlier != nil {
+		e.adjust = func(a *Account) { earlier(a); adjust(a) }
+	} else {
+		e.adjust = adjust
+	}
+}
+
+func (e *entry) balance(r kv.Reader, lenient bool) (err error) {
+	if e.change == (Usage{}) && e.adjust == nil {
+		return nil
+	}
+	e.key = e.Subject.key(accountTable)
+	if e.after, err = load(r.Get, e.key); err != nil {
+		return err
+	}
+	if !lenient {
+		err = e.after.admit(e.Subject, e.change)
+	}
+	e.after.add(e.change, +1)
+	if e.adjust != nil {
+		e.adjust(&e.after)
+	}
+	// A project counts its own directory, so with no files it is no more.
+	if e.Kind == wire.Quota_PROJECT && e.after.Usage == (Usage{}) {
+		e.after = Account{}
+	}
+	return err
+}
+
+func (e *entry) post(tx kv.Txn) {
+	switch {
+	case e.key == nil:
+		return
+	case e.after == Account{}:
+		tx.Delete(e.key)
+	default:
+		tx.Put(e.key, e.after.encode())
+	}
+}

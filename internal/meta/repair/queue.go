@@ -1,0 +1,168 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	batchBlobs = 256     // in one command, and so in one transaction
+	batchBytes = 4 << 20 // after which a batch is closed
+
+	// Destaging goes on beside saves, which wait behind its transactions and its syncs.
+	destageBlobs = 64
+	destageBytes = 1 << 20
+	// destageGap lets a batch gather, since each costs two syncs and a commit.
+	destageGap = 8 * time.Millisecond
+)
+
+// A queueCursor is one queue of missing copies and the walk through it.
+type queueCursor struct {
+	need catalog.Need
+	walk
+}
+
+func newQueueCursor(need catalog.Need) *queueCursor {
+	return &queueCursor{need, walk{longestPause: 10 * time.Second}}
+}
+
+// filledBy reports whether a batch is as large as this queue's may be.
+func (q *queueCursor) filledBy(blobs int, bytes uint64) bool {
+	if q.need == catalog.Undestaged {
+		return blobs >= destageBlobs || bytes >= destageBytes
+	}
+	return blobs >= batchBlobs || bytes >= batchBytes
+}
+
+func bytesOf(backlog []catalog.QueueEntry) (bytes uint64) {
+	for _, d := range backlog {
+		bytes += d.Size
+	}
+	return bytes
+}
+
+func (r *Repairer) workOffBacklog(ctx context.Context) {
+	r.dispatch(ctx, 100*time.Millisecond, new(throttle), newQueueCursor(catalog.Endangered), newQueueCursor(catalog.OneSite), newQueueCursor(catalog.Untidy))
+}
+
+// destage has workers of its own, since inline bytes weigh on the metadata
+// servers and must not queue behind large copies. It is not paced: admission control that
+// let the bytes into the journal has already fitted them to the link.
+func (r *Repairer) destage(ctx context.Context) {
+	r.dispatch(ctx, 50*time.Millisecond, nil, newQueueCursor(catalog.Undestaged))
+}
+
+// dispatch keeps a few batches in flight for each running store, always taking
+// the next from the first queue that has any. The throttle may be nil.
+func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle, queues ...*queueCursor) {
+	const mostInFlight = 256
+	done := make(chan int, mostInFlight)
+	began := time.Now()
+	for inFlight, blobs := 0, 0; ctx.Err() == nil; {
+		if b != nil {
+			changes, took := r.primary.Changes()
+			b.adjust(time.Since(began), r.primary.Sites(), blobs, changes, took)
+		}
+		running := r.clusterState.Load().running
+		if len(done) > 0 || inFlight >= min(8+2*(running[0]+running[1]), mostInFlight) || b.holds(blobs) {
+			inFlight, blobs = inFlight-1, blobs-<-done
+			continue
+		}
+		q, batch, err := r.nextBatch(ctx, queues)
+		if r.note(ctx, "reading the list of missing copies", err); q == nil || err != nil {
+			wait.Sleep(ctx, idle)
+		} else if len(batch) > 0 {
+			inFlight, blobs = inFlight+1, blobs+len(batch)
+			r.tasks.Go(func() {
+				r.replicateBatch(ctx, q, batch)
+				done <- len(batch)
+			})
+			if q.need == catalog.Undestaged && !q.filledBy(len(batch), bytesOf(batch)) {
+				wait.Sleep(ctx, destageGap+idle/time.Duration(1+len(batch)))
+			}
+		}
+	}
+}
+
+// nextBatch claims some missing copies. The queue is nil if there is nothing to look at.
+func (r *Repairer) nextBatch(ctx context.Context, queues []*queueCursor) (from *queueCursor, batch []catalog.QueueEntry, err error) {
+	sc := r.clusterState.Load()
+	last, err := view(ctx, r, catalog.LastPlace)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, q := range queues {
+		if sc.sites == 0 || q.need == catalog.OneSite && sc.sites != wire.BothSites {
+			continue
+		}
+		if span, ok := q.next(last, sc.news); ok {
+			batch, err = r.takeEntries(ctx, sc, q, span)
+			return q, batch, err
+		}
+	}
+	return nil, nil, nil
+}
+
+func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCursor, span catalog.Span) (batch []catalog.QueueEntry, err error) {
+	start, through := time.Now(), span.Through
+	var seen int
+	var bytes uint64
+	err = r.primary.View(ctx, func(rd kv.Reader) error {
+		return catalog.EachQueued(rd, q.need, span, func(d catalog.QueueEntry) bool {
+			// A blob that is only untidy can wait to learn whether it still has a copy.
+			if r.canReplicate(sc, d) && !(q.need == catalog.Untidy && d.Comparing) {
+				batch, bytes = append(batch, d), bytes+d.Size
+			} else {
+				q.skip(d.Place)
+			}
+			if seen++; seen == 4*batchBlobs || q.filledBy(len(batch), bytes) {
+				through = d.Place
+				return false
+			}
+			return true
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	q.visited(through, time.Since(start))
+	return slices.DeleteFunc(batch, func(d catalog.QueueEntry) bool {
+		if !r.urged.has(d.BlobName) && r.busy.take(d.BlobName) {
+			return false
+		}
+		q.skip(d.Place)
+		return true
+	}), nil
+}
+
+// canReplicate reports whether anything can be done about a debt just now.
+func (r *Repairer) canReplicate(sc *clusterState, d catalog.QueueEntry) bool {
+	if d.Inline != 0 {
+		return d.Inline&^sc.sites == 0
+	}
+	// A blob is hopeless because of the copies that were tried. One that has been taken back since was not.
+	hopeless := r.hopeless.has(d.BlobName)
+	return slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.readable(c.Store) && (c.Unproven || !hopeless) })
+}
+
+func (r *Repairer) replicateBatch(ctx context.Context, q *queueCursor, batch []catalog.QueueEntry) {
+	r.note(ctx, "making missing copies", r.contain(func() error { return r.replicate(ctx, batch, false) }))
+
+	first, last := batch[0].Place, batch[len(batch)-1].Place
+	err := r.primary.View(ctx, func(rd kv.Reader) error {
+		return catalog.EachQueued(rd, q.need, catalog.Span{After: first - 1, Through: last}, func(d catalog.QueueEntry) bool {
+			q.skip(d.Place)
+			return true
+		})
+	})
+	if err != nil {
+		q.skip(first)
+		q.skip(last)
+	}
+}

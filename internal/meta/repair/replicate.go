@@ -1,0 +1,250 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// An order is one command that makes copies.
+type order struct {
+	inline  bool // the bytes go with the command
+	store   *wire.StoreInfo
+	backlog []catalog.QueueEntry
+
+	receipts []*wire.Receipt
+	err      error
+}
+
+// replicate makes the copies that some claimed blobs lack, records them, and gives up
+// the claims. The error is the first of any.
+func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, urgent bool) error {
+	claimed := &r.busy
+	if urgent {
+		claimed = &r.urged
+	}
+	defer func() {
+		for _, d := range backlog {
+			claimed.drop(d.BlobName)
+		}
+	}()
+	// A copy that was taken back may be all that a blob lacks. It has another turn if not.
+	short, err := r.proveTakenBack(ctx, backlog, urgent)
+	if err != nil {
+		return err
+	}
+	p := &planner{Repairer: r, clusterState: r.clusterState.Load(), mode: r.primary.Sites(), urgent: urgent}
+	var surplus []catalog.BlobName
+	for _, d := range short {
+		// An inline blob may have enough copies to destage on, though it would like better ones.
+		if !p.plan(ctx, d) || d.Inline != 0 && len(d.Copies) > 1 {
+			surplus = append(surplus, d.BlobName)
+		}
+	}
+	var group sync.WaitGroup
+	for _, o := range p.orders {
+		group.Go(func() { o.err = r.contain(func() error { return r.carryOut(ctx, p.clusterState, o, urgent) }) })
+	}
+	group.Wait()
+
+	failure := p.err
+	var receipts []*wire.Receipt
+	var bytes uint64
+	for _, o := range p.orders {
+		receipts, failure = append(receipts, o.receipts...), cmp.Or(failure, o.err)
+	}
+	for _, receipt := range receipts {
+		bytes += receipt.Size
+	}
+	if len(receipts)+len(surplus) == 0 {
+		return failure
+	}
+	// Transactions run one at a time, and saves wait behind this one.
+	_ = r.primary.View(ctx, func(rd kv.Reader) error {
+		catalog.PrefetchCopies(rd, receipts)
+		return nil
+	})
+	mended, err := update(ctx, r, func(tx kv.Txn, env catalog.Env) (int, error) {
+		if err := catalog.Tidy(tx, env, surplus); err != nil {
+			return 0, err
+		}
+		return catalog.AddCopies(tx, env, receipts)
+	})
+	if err == nil {
+		r.progress.add(bytes, mended)
+	}
+	return cmp.Or(err, failure)
+}
+
+// A planner sorts a batch's new copies into as few orders as it can.
+type planner struct {
+	*Repairer
+	clusterState *clusterState
+	mode         wire.Sites
+	urgent       bool
+
+	picked [2][]*wire.StoreInfo
+	spent  [2]bool // the site has no further store to offer
+	orders []*order
+	err    error
+}
+
+// plan orders the copies that a blob lacks, and reports whether it lacks any.
+func (p *planner) plan(ctx context.Context, d catalog.QueueEntry) (lacks bool) {
+	var targets []*wire.StoreInfo
+	for _, site := range [...]int{p.near, 1 - p.near} {
+		for range p.wants(d.Blob, site) {
+			lacks = true
+			if store := p.target(ctx, d.Blob, site, targets); store != nil {
+				targets = append(targets, store)
+			}
+		}
+	}
+	for _, store := range targets {
+		p.add(store, d)
+	}
+	return lacks
+}
+
+// wants returns how many more copies a blob should have at a site. In the
+// background, a copy on a silent store or at a site that is away is expected
+// back. A save that waits cannot count on it.
+func (p *planner) wants(b *catalog.Blob, site int) int {
+	if !p.mode.Has(site) {
+		return 0
+	}
+	now := p.urgent || b.Inline != 0
+	have, elsewhere := 0, p.mode == wire.BothSites
+	for _, c := range b.Copies {
+		switch {
+		case c.Site != site:
+			elsewhere = elsewhere || !now && !c.Damaged
+		case c.Good() && (!now || p.clusterState.up(c.Store)):
+			have++
+		}
+	}
+	if elsewhere {
+		return max(1-have, 0)
+	}
+	return max(2-have, 0)
+}
+
+// target returns a store for one more copy of b, or nil. It prefers those that
+// the batch already uses.
+func (p *planner) target(ctx context.Context, b *catalog.Blob, site int, taken []*wire.StoreInfo) *wire.StoreInfo {
+	for i := 0; ; i++ {
+		if i == len(p.picked[site]) && !p.pickAnother(ctx, site) {
+			return nil
+		}
+		store := p.picked[site][i]
+		known := p.clusterState.stores[store.Id]
+		holds := slices.ContainsFunc(b.Copies, func(c catalog.Copy) bool { return c.Store == store.Id && !c.Damaged })
+		if !holds && !slices.Contains(taken, store) && (known == nil || !known.Draining && known.State == catalog.Up) {
+			return store
+		}
+	}
+}
+
+func (p *planner) pickAnother(ctx context.Context, site int) bool {
+	if p.spent[site] {
+		return false
+	}
+	// The other site's come first, so that copies go between stores that are connected.
+	var not []uint32
+	for _, store := range slices.Concat(p.picked[1-site], p.picked[site]) {
+		not = append(not, store.Id)
+	}
+	store, err := p.client.Pick(ctx, site, not...)
+	if err != nil {
+		p.spent[site], p.err = true, cmp.Or(p.err, err)
+		return false
+	}
+	p.picked[site] = append(p.picked[site], store)
+	return true
+}
+
+func (p *planner) add(store *wire.StoreInfo, d catalog.QueueEntry) {
+	inline := d.Inline != 0
+	i := slices.IndexFunc(p.orders, func(o *order) bool { return o.store.Id == store.Id && o.inline == inline })
+	if i < 0 {
+		i, p.orders = len(p.orders), append(p.orders, &order{inline: inline, store: store})
+	}
+	p.orders[i].backlog = append(p.orders[i].backlog, d)
+}
+
+// source describes a blob to a store that is to read it. Damaged copies are
+// offered too, last: two that are damaged in different blocks make a sound one.
+func (sc *clusterState) source(b *catalog.Blob) *wire.Blob {
+	blob := b.Wire()
+	blob.Copies = slices.DeleteFunc(blob.Copies, func(c *wire.Copy) bool { return !sc.readable(c.Store) })
+	return blob
+}
+
+// carryOut adds to the order the receipts of the copies that were made, and returns the first failure.
+func (r *Repairer) carryOut(ctx context.Context, sc *clusterState, o *order, urgent bool) (failure error) {
+	items := make([]*wire.InodeBlob, len(o.backlog))
+	for i, d := range o.backlog {
+		items[i] = &wire.InodeBlob{Ino: d.Ino, Blob: sc.source(d.Blob)}
+		items[i].Blob.Inline = d.Bytes
+	}
+	cmd := &wire.StoreCommand{Replicate: items, Urgent: urgent}
+	if o.inline {
+		cmd = &wire.StoreCommand{Put: items, Urgent: urgent}
+	}
+	send := r.command
+	if o.inline {
+		send = r.commandInTime
+	}
+	reply, err := send(ctx, o.store, len(items), cmd)
+	if err != nil {
+		return err
+	}
+	for i, placed := range reply.Results {
+		if placed.GetReceipt() != nil {
+			o.receipts = append(o.receipts, placed.Receipt)
+			continue
+		}
+		err := placed.GetFailure().Err()
+		if failure = cmp.Or(failure, err); err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
+			r.doubt(o.backlog[i].Blob)
+		}
+	}
+	return failure
+}
+
+// How long an order to destage may take, at first and at most.
+const (
+	firstPatience   = 10 * time.Second
+	longestPatience = 10 * time.Minute
+)
+
+// commandInTime is command with a time limit. Otherwise a store that answers pings
+// and has lost one order would keep its blobs claimed for as long as this primary
+// lasts. The limit doubles whenever it is met, as the link may just be slow.
+func (r *Repairer) commandInTime(ctx context.Context, store *wire.StoreInfo, items int, cmd *wire.StoreCommand) (*wire.StoreCommandReply, error) {
+	patience := r.patience.Load()
+	brief, cancel := context.WithTimeout(ctx, time.Duration(patience))
+	defer cancel()
+	reply, err := r.command(brief, store, items, cmd)
+	if err != nil && brief.Err() != nil && ctx.Err() == nil {
+		r.patience.CompareAndSwap(patience, min(2*patience, int64(longestPatience)))
+		r.log.Warn("a store is taking too long to destage small files; trying again", "store", store.Name, "files", items, "after", time.Duration(patience))
+	}
+	return reply, err
+}
+
+// doubt is for a blob that could not be read from any copy.
+func (r *Repairer) doubt(b *catalog.Blob) {
+	r.hopeless.add(b.BlobName, time.Minute)
+	for _, c := range b.Copies {
+		if !c.Damaged {
+			r.suspect(suspect{b.BlobName, c.Store, c.Serial})
+		}
+	}
+}

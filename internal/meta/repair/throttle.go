@@ -1,0 +1,63 @@
+package repair
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	throttleEvery = 100 * time.Millisecond
+	// Changes are slow if they take this much longer than they have been seen to, or
+	// a third longer if that is more.
+	slowBy = 8 * time.Millisecond
+	// throttleMemory is how long the best time is remembered, at least.
+	throttleMemory = time.Minute
+)
+
+// A throttle limits the blobs that are being copied at once while clients' changes are
+// slow. Pacing keeps repair from filling the link, but small blobs fill processors and
+// disks first. It always allows one batch, and so hardly holds back large blobs.
+type throttle struct {
+	allowed       int // blobs
+	busiest       int // the most blobs being copied, since the last adjustment
+	sites         wire.Sites
+	at, forgetAt  time.Duration
+	changes       uint64
+	took          time.Duration
+	best, earlier time.Duration // means, in this memory and the last; zero for none
+}
+
+// holds reports whether another batch must wait.
+func (b *throttle) holds(copying int) bool { return b != nil && copying >= max(b.allowed, batchBlobs) }
+
+// adjust is given the primary's running totals.
+func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, changes uint64, took time.Duration) {
+	// Time passes while batches are awaited, so a period usually ends just after one has.
+	if b.busiest = max(b.busiest, copying); now-b.at < throttleEvery {
+		return
+	}
+	room := 2*b.busiest + batchBlobs // an allowance that is not used proves nothing
+	b.busiest = 0
+	count, total := changes-b.changes, took-b.took
+	b.at, b.changes, b.took = now, changes, took
+	if sites != b.sites { // changes now wait for other servers
+		b.sites, b.best, b.earlier, b.allowed = sites, 0, 0, batchBlobs
+		return
+	}
+	if now >= b.forgetAt {
+		b.best, b.earlier, b.forgetAt = 0, b.best, now+throttleMemory
+	}
+	if count == 0 {
+		b.allowed = max(b.allowed, min(2*b.allowed, room))
+		return
+	}
+	mean := total / time.Duration(count)
+	b.best = min(cmp.Or(b.best, mean), mean)
+	if best := min(b.best, cmp.Or(b.earlier, b.best)); mean > best+max(slowBy, best/3) {
+		b.allowed = max(min(b.allowed, room)*3/4, batchBlobs)
+	} else {
+		b.allowed = max(b.allowed, min(b.allowed+max(b.allowed/16, batchBlobs/4), room))
+	}
+}

@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"testing/synctest"
+)
+
+func TestServersPassAFullQueueOfClients(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newHandshakeLimiter()
+		var leave func()
+		for range cap(gate.clients) {
+			leave, _ = gate.enter("")
+		}
+		if _, err := gate.enter(serverHint); err != nil {
+			t.Errorf("a server waited for clients: %v", err)
+		}
+		if _, err := gate.enter(""); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("one client too many got %v", err)
+		}
+		leave()
+		if _, err := gate.enter(""); err != nil {
+			t.Errorf("a turn that ended was not passed on: %v", err)
+		}
+	})
+}

@@ -356,6 +356,7 @@ func (r *Router) hangUp(l *line, cause error) {
 	}
 	l.out, l.standing, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
 	l.answered.Store(false)
+	r.committed = nil // servers that return on old disks use the same record numbers again
 	r.followPrimary()
 	if cause != nil {
 		l.asked = time.Time{}

@@ -1,0 +1,66 @@
+package metaclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (g *grid) say(batch *wire.Replies, servers ...int) {
+	g.each(servers, func(s *scriptedServer) { s.stream.replies <- batch.CloneVT() })
+}
+
+// answerProvisionally starts a change, for which only a provisional reply comes.
+func (g *grid) answerProvisionally(t *testing.T, r *Router, record *wire.Position) *Call {
+	g.warmUp(t, r)
+	g.set(func() { g.servers[north1].mute = true })
+	call := r.Start(t.Context(), change("far"))
+	g.say(&wire.Replies{Provisional: []*wire.Reply{{Id: call.id, OnceCommitted: record}}}, north1)
+	return call
+}
+
+func hasEnded(c *Call) bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func TestAProvisionalReplyIsFinalOnceItsRecordIsCommitted(t *testing.T) {
+	for name, c := range map[string]struct {
+		committed *wire.Position
+		final     bool
+	}{
+		"an earlier record": {&wire.Position{Epoch: 1, Seq: 6}, false},
+		"the record":        {&wire.Position{Epoch: 1, Seq: 7}, true},
+		"a later record":    {&wire.Position{Epoch: 1, Seq: 8}, true},
+		"a later epoch":     {&wire.Position{Epoch: 2, Seq: 8}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+				call := g.answerProvisionally(t, r, &wire.Position{Epoch: 1, Seq: 7})
+				g.say(&wire.Replies{Committed: c.committed}, south1)
+				if hasEnded(call) != c.final {
+					t.Errorf("the change has ended: %v", !c.final)
+				}
+			})
+		})
+	}
+}
+
+// Servers that are all restored from old disks number their records as they did before.
+func TestACommitFromBeforeARestoreConfirmsNothing(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		all := []int{north1, north2, south1, south2}
+		g.say(&wire.Replies{Committed: &wire.Position{Epoch: 1, Seq: 1000}}, south1)
+		g.kill(all...)
+		g.each(all, func(s *scriptedServer) { s.down = false })
+		time.Sleep(time.Minute)
+		if hasEnded(g.answerProvisionally(t, r, &wire.Position{Epoch: 1, Seq: 7})) {
+			t.Error("a change was confirmed before any server had committed it")
+		}
+	})
+}

@@ -25,7 +25,7 @@ while saves needed both sites, is answered so. The ordinary reply still follows,
 
 **Checked.** The exact simulation takes a commit at any server as a commit. Leaving out the standby, the neighbour, the follower's own sync or
 the primary's is each caught within 40 seeds. The two guards against a neighbour that restarts on an old disk at that very moment are not caught
-in 300, and rest on reasoning.
+in 300, so each has a story of its own (`sim/farcommit_test.go`).
 
 **Wrong guess.** A follower that was catching up reported an old record under the new epoch. No client could have been misled, but the new check
 in the simulation refused it, and it now reports only records of the epoch itself.

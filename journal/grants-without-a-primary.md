@@ -1,4 +1,4 @@
-# A grant or a pass names the clock that it ends by
+# A grant or a short-lived certificate names the clock that it ends by
 
 Grants expired by a steady clock that the primary passed to every server. An audit stepped the clocks of eleven machines by hours, cut the
 power, and started one site alone. With no primary each server had only its own clock, and stores took fresh grants for expired: one flagged
@@ -18,7 +18,7 @@ These were reasoned, not measured.
 - *Judge no expiry without a primary.* Any grant that was ever given would then work again.
 - *Ask a metadata server for the time.* After a restart the two at a site differ, and a store cannot tell whose grant it has.
 - *Keep the clock on disk.* Nothing measures the time for which the power was off.
-- *Let stores ignore a pass's end, as grants end anyway.* Metadata servers would still refuse each other's passes.
+- *Let stores ignore a short-lived certificate's end, as grants end anyway.* Metadata servers would still refuse each other's passes.
 - **Name the clock.** Each has a random number, which is sealed into grants and signed into passes. A server keeps the last 64 that it has
   heard of, against its monotonic time, and reads them with no lock. For any other it asks all four metadata servers, at most ten times a second.
 
@@ -28,11 +28,11 @@ within five minutes of its own time of day. A wrong clock moves that window, but
 
 ## Passes
 
-A pass whose clock has died goes by the date that it bears, so a restart of all servers does not need the issuer to be up. A client that is
+A short-lived certificate whose clock has died goes by the date that it bears, so a restart of all servers does not need the issuer to be up. A client that is
 refused gets a new one. The first whole-grid test of this failed: a read gave up on the servers after 2 s, while one spent 1.5 s asking
-a dead site about the clock. A handshake now waits 0.4 s at most, and a read made with a pass waits 3 s longer.
+a dead site about the clock. A handshake now waits 0.4 s at most, and a read made with a short-lived certificate waits 3 s longer.
 
-Every server now takes the signer's word for a pass's life, so one signer a day behind would have revived yesterday's tokens everywhere. So tokens
+Every server now takes the signer's word for a short-lived certificate's life, so one signer a day behind would have revived yesterday's tokens everywhere. So tokens
 are judged by their issuer's clock, as the `Date` of its answers shows it, whenever the server's own disagrees with that.
 
 ## The trash

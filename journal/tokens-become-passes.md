@@ -15,7 +15,7 @@ All reasoned, not measured.
 | A gateway with a centre's credential, which acts for all | A master key on the machine that is most exposed. |
 | **A metadata server signs a short certificate with its own key** | Chosen. It is trusted with everything already. There are four, and a cut-off one can do it too. |
 
-That short certificate is the *pass*. It carries its signer's certificate, so the handshake still has one certificate
+That short certificate is the *short-lived certificate*. It carries its signer's certificate, so the handshake still has one certificate
 and stores did not change. It is renewed when a connection is made near its end. Servers already hang up at expiry, so
 that needs no timer.
 
@@ -26,7 +26,7 @@ the signature. It passes on the certificate, which limits a thief to the users w
 | option | outcome |
 |---|---|
 | Seal the rights into the handle signature at look-up | Free at each request, but a file that is moved out of the scope stays within reach. |
-| Resolve scopes to inodes when the pass is made | Fails for paths that do not exist yet, which is the usual case for a job's output. |
+| Resolve scopes to inodes when the certificate is made | Fails for paths that do not exist yet, which is the usual case for a job's output. |
 | **Climb to the root at each request** | Chosen. Inodes know their parents. It costs a read for each level, and callers without scopes a comparison. |
 
 The holder's name includes a digest of the scopes. Without that, a narrow token could guess the number of its user's

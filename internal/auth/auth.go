@@ -31,14 +31,14 @@ const (
 	RoleAdmin   Role = "admin"  // acts for any user, and administers the grid
 	RoleCentre  Role = "centre" // a shared mount, which acts for one centre's users
 	RoleUser    Role = "user"
-	RoleGuest   Role = "guest"   // redeems tokens for passes
+	RoleGuest   Role = "guest"   // redeems tokens for short-lived certificates
 	RoleGateway Role = "gateway" // redeems tokens, and its clients' certificates
 )
 
 // Server reports whether the role is that of one of the grid's own nodes.
 func (r Role) Server() bool { return r.seals() || r == RoleWitness }
 
-// OnlyRedeems reports whether all that the role may do is ask for passes.
+// OnlyRedeems reports whether all that the role may do is ask for short-lived certificates.
 func (r Role) OnlyRedeems() bool { return r == RoleGuest || r == RoleGateway }
 
 func (r Role) seals() bool { return r == RoleMeta || r == RoleStore }
@@ -56,14 +56,14 @@ type Identity struct {
 	Issued  time.Time // to the second, by the authority's clock
 	Expires time.Time
 
-	Pass        bool    // signed by a metadata server, not by the authority
+	ShortLived  bool    // signed by a metadata server, not by the authority
 	Scopes      *Scopes // nil unless it is confined
-	Subject     string  // for a pass from a token: who bears it, as SubjectOf says
-	TokenIssued int64   // for a pass from a token: when that was issued, in nanoseconds
-	Term        Term    // for a pass
+	Subject     string  // for a short-lived certificate from a token: who bears it, as SubjectOf says
+	TokenIssued int64   // for a short-lived certificate from a token: when that was issued, in nanoseconds
+	Term        Term    // for a short-lived certificate
 }
 
-// A Term is when a pass ends, in two ways that need no one's time of day.
+// A Term is when a short-lived certificate ends, in two ways that need no one's time of day.
 type Term struct {
 	Life  time.Duration `json:"life"`  // from when it was signed, for its holder
 	Clock uint64        `json:"clock"` // a steady clock, for the servers; zero for none

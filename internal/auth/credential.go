@@ -26,7 +26,7 @@ type Credential struct {
 	screen func(Identity) error // nil if all of the grid's certificates are accepted
 
 	clocks  atomic.Pointer[Clocks] // nil unless it is a server's
-	renewal *renewal               // nil unless it is a pass
+	renewal *renewal               // nil unless it is a short-lived certificate
 
 	path string     // "" if it was never on disk
 	mu   sync.Mutex // orders reloads, and guards text
@@ -164,11 +164,11 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "%v", err)
 	}
-	if err := id.CheckExpiry(); err != nil && !id.Pass {
+	if err := id.CheckExpiry(); err != nil && !id.ShortLived {
 		return Identity{}, err
 	}
-	if id.Pass && use != x509.ExtKeyUsageClientAuth {
-		return Identity{}, wire.Errorf(wire.Unauthorized, "a pass is only for a client")
+	if id.ShortLived && use != x509.ExtKeyUsageClientAuth {
+		return Identity{}, wire.Errorf(wire.Unauthorized, "a short-lived certificate is only for a client")
 	}
 	anchor, err := anchorOf(cert)
 	if err == nil {
@@ -181,7 +181,7 @@ func (c *Credential) Verify(cert *x509.Certificate, use x509.ExtKeyUsage) (Ident
 	} else if err != nil {
 		return Identity{}, wire.Errorf(wire.Unauthorized, "the certificate of %s is refused: %v", id.Holder(), err)
 	}
-	if id.Pass {
+	if id.ShortLived {
 		id.Expires = c.endOf(id)
 	}
 	if err := cmp.Or(id.CheckExpiry(), c.Screen(id)); err != nil {

@@ -177,7 +177,7 @@ func (s *server) Calls(stream wire.Meta_CallsServer) error {
 
 func (s *server) admitStream(c *caller) error {
 	if c.peer.Role.OnlyRedeems() {
-		return wire.Errorf(wire.Unauthorized, "%s may only ask for passes", c.peer.Holder())
+		return wire.Errorf(wire.Unauthorized, "%s may only ask for short-lived certificates", c.peer.Holder())
 	}
 	if !s.limits.streams.TryAcquire(c.who, 1) {
 		return wire.Errorf(wire.OverLimit, "%v has too many clients connected already", c.who)

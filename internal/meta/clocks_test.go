@@ -19,7 +19,7 @@ import (
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/provision/testgrid"
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/auth/token/testissuer"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
@@ -128,7 +128,7 @@ func (g *skewedGrid) begin(off ...time.Duration) *client.Client {
 
 func (g *skewedGrid) withToken(token string) *transport.Dialer {
 	guest := &transport.Dialer{Grid: g.Grid.Grid, Cred: g.Issue(auth.RoleGuest, "guest"), Site: g.Sites[0]}
-	dialer, err := pass.Dialer(g.t.Context(), guest, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Token: token}, nil })
+	dialer, err := certs.Dialer(g.t.Context(), guest, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Token: token}, nil })
 	g.check(err)
 	return dialer
 }
@@ -168,12 +168,12 @@ func TestASiteRestartedAloneServesReadsWhateverItsClocks(t *testing.T) {
 	for _, site := range g.Sites {
 		g.restart(site, -20*time.Hour, 11*time.Hour, day, -5*time.Hour)
 		g.read(admin, "first")
-		g.read(ada, "first") // with a pass whose clock has died
+		g.read(ada, "first") // with a short-lived certificate whose clock has died
 		g.read(g.dial(g.withToken(token)), "first")
 	}
 }
 
-func TestAPassLastsAsLongAsItsTokenWhateverTheClocks(t *testing.T) {
+func TestACertificateLastsAsLongAsItsTokenWhateverTheClocks(t *testing.T) {
 	for _, off := range []time.Duration{-day, day} {
 		t.Run(off.String(), func(t *testing.T) {
 			g := newSkewedGrid(t)
@@ -187,7 +187,7 @@ func TestAPassLastsAsLongAsItsTokenWhateverTheClocks(t *testing.T) {
 			g.check(err)
 			defer channel.Close()
 			g.check(transport.Ping(t.Context(), channel))
-			g.eventually("the pass's end", func() error {
+			g.eventually("the certificate's end", func() error {
 				if transport.Ping(t.Context(), channel) == nil {
 					return errors.New("the store still answers")
 				}

@@ -32,7 +32,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/admin/salvage"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
@@ -157,7 +157,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 
 	wire.RegisterMetaServer(holder.Server, s)
 	wire.RegisterStateServer(holder.Server, s)
-	wire.RegisterPassesServer(holder.Server, pass.NewDesk(grid, holder.Dialer.Cred, s.admitToPass, pass.Clocks{Wall: wall, Steady: s.steadyTime}, s.log))
+	wire.RegisterIssuerServer(holder.Server, certs.NewIssuer(grid, holder.Dialer.Cred, s.admitToCertificate, certs.Clocks{Wall: wall, Steady: s.steadyTime}, s.log))
 	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &s.clocks.Table, Wall: wall})
 	s.registerTools()
 	s.startReaders()

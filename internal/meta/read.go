@@ -94,7 +94,7 @@ func (s *server) ListStores(r kv.Reader, req *wire.ListStores, reply *wire.Reply
 	return s.editions.Answer(r, s.holder.Now(), req.GetHave(), reply)
 }
 
-// steadyTime reads the clock by which this server's grants and passes end. It never
+// steadyTime reads the clock by which this server's grants and short-lived certificates end. It never
 // steps, and each primary passes it on to the followers and the stores.
 func (s *server) steadyTime() gridclock.Reading { return s.clocks.Own(s.wall) }
 

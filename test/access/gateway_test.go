@@ -238,7 +238,7 @@ func TestACutOffGatewayFlagsReadsAndRefusesWrites(t *testing.T) {
 	equal(t, "the sites", north.want(204, "PUT /f", "new").Header.Get("Twinfs-Sites"), "northgate")
 	north.want(201, "PUT /g", "new")
 
-	// Ada has not been to this gateway before, so her pass comes from the cut-off site.
+	// Ada has not been to this gateway before, so her certificate comes from the cut-off site.
 	for request, status := range map[string]int{"GET /f": 200, "GET /g": 404, "PROPFIND /empty": 207} {
 		equal(t, request, south.want(status, request, "", "Depth: 1").Header.Get("Twinfs-Stale"), "1")
 		equal(t, request, south.want(503, request, "", "Depth: 1", "Twinfs-Stale: refuse").Header.Get("Twinfs-Error"), "stale")

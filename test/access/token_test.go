@@ -129,15 +129,15 @@ func testBadTokens(t *testing.T, w *world) {
 func testGuests(t *testing.T, w *world) {
 	grid := w.Config()
 	certificateOf := func(name string) []byte { return w.visit(t, gridtest.North, name).tls.Certificates[0].Certificate[0] }
-	redeem := func(from string, certificate []byte) (*wire.Pass, error) {
+	redeem := func(from string, certificate []byte) (*wire.ShortLivedCertificate, error) {
 		dialer, err := transport.NewDialer(grid, grid.Credential(from), "")
 		succeed(t, err)
 		channel, err := dialer.Dial(grid.Metas()[0])
 		succeed(t, err)
 		defer channel.Close()
-		return wire.NewPassesClient(channel).Redeem(t.Context(), &wire.Proof{PublicKey: make([]byte, ed25519.PublicKeySize), Certificate: certificate})
+		return wire.NewIssuerClient(channel).Redeem(t.Context(), &wire.Proof{PublicKey: make([]byte, ed25519.PublicKeySize), Certificate: certificate})
 	}
-	pass, err := redeem("northgate-gateway", certificateOf("bob"))
+	issued, err := redeem("northgate-gateway", certificateOf("bob"))
 	succeed(t, err)
 	grid.Gateways[0].Admins = false
 	succeed(t, grid.Save())
@@ -146,14 +146,14 @@ func testGuests(t *testing.T, w *world) {
 		certificate []byte
 	}{
 		{"guest", certificateOf("bob")}, {"ada", certificateOf("bob")},
-		{"northgate-gateway", certificateOf("admin")}, {"northgate-gateway", pass.Certificate}, {"northgate-gateway", nil},
+		{"northgate-gateway", certificateOf("admin")}, {"northgate-gateway", issued.Certificate}, {"northgate-gateway", nil},
 	} {
 		if _, err := redeem(c.from, c.certificate); wire.KindOf(transport.FromError(err)) != wire.Unauthorized {
-			t.Errorf("%s, asking for a pass that is not its due: %v", c.from, err)
+			t.Errorf("%s, asking for a short-lived certificate that is not its due: %v", c.from, err)
 		}
 	}
 	for _, name := range []string{"guest", "northgate-gateway"} {
-		w.shell(t).says("may only ask for passes", "ls", "/", "--credential", name)
+		w.shell(t).says("may only ask for short-lived certificates", "ls", "/", "--credential", name)
 	}
 }
 

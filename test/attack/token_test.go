@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/auth/token/testissuer"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -61,7 +61,7 @@ func (g *tokenTarget) redeem(t *testing.T, token string) (*transport.Dialer, err
 	grid := g.Config()
 	guest, err := transport.NewDialer(grid, grid.Credential("guest"), gridtest.North)
 	succeed(t, err)
-	return pass.Dialer(patiently(t), guest, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Token: token}, nil })
+	return certs.Dialer(patiently(t), guest, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Token: token}, nil })
 }
 
 func (g *tokenTarget) bear(t *testing.T, claims testissuer.Claims, node string) *grpc.ClientConn {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -25,7 +25,7 @@ const (
 // The servers still have the last word, as the gateway may not know every issuer.
 type arrivals struct {
 	cred     *auth.Credential
-	settings *pass.Settings
+	settings *certs.Settings
 	tokens   token.Verifier
 	all      *semaphore.Weighted
 
@@ -38,7 +38,7 @@ type arrivalQueue struct {
 	members int // guarded by arrivals.mu
 }
 
-func newArrivals(cred *auth.Credential, settings *pass.Settings) *arrivals {
+func newArrivals(cred *auth.Credential, settings *certs.Settings) *arrivals {
 	return &arrivals{cred: cred, settings: settings, all: semaphore.NewWeighted(maxArrivals), queues: map[string]*arrivalQueue{}}
 }
 

@@ -33,7 +33,7 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/auth"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -81,7 +81,7 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	arrivals := newArrivals(dialer.Cred, pass.Follow(dialer.Grid, o.Log))
+	arrivals := newArrivals(dialer.Cred, certs.Follow(dialer.Grid, o.Log))
 	s := &server{pool: newPool(dialer, o.MaxClients, arrivals), log: o.Log}
 	web := &http.Server{
 		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -140,7 +140,7 @@ func (p *pool) leave(v *visitor) {
 }
 
 func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) error {
-	dialer, err := pass.Dialer(ctx, p.dialer, func(context.Context) (*wire.Proof, error) { return proof, nil })
+	dialer, err := certs.Dialer(ctx, p.dialer, func(context.Context) (*wire.Proof, error) { return proof, nil })
 	if err != nil {
 		return err
 	}

@@ -153,8 +153,8 @@ func New(o Options) *Router {
 		lines = append(lines, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)
-	if o.Dialer.Cred.Identity().Pass {
-		// A server that has restarted may refuse the pass. It must then be replaced, and the server dialled again.
+	if o.Dialer.Cred.Identity().ShortLived {
+		// A server that has restarted may refuse the certificate. It must then be replaced, and the server dialled again.
 		o.repassing = 2 * redialledAfter
 	}
 	return start(o, lines)

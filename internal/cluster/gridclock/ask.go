@@ -56,7 +56,7 @@ type round struct {
 
 func newRound() *round { return &round{clocks: map[uint64]chan struct{}{}, done: make(chan struct{})} }
 
-// NewAsker returns an asker, by which the dialer's credential then judges passes.
+// NewAsker returns an asker, by which the dialer's credential then judges short-lived certificates.
 func NewAsker(dialer *transport.Dialer) *Asker {
 	a := &Asker{dialer: dialer, wanted: wait.NewNotifier(), next: newRound()}
 	dialer.Cred.SetClocks(a)

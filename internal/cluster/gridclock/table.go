@@ -1,4 +1,4 @@
-// Package gridclock keeps the steady clocks by which grants and passes end, so that
+// Package gridclock keeps the steady clocks by which grants and short-lived certificates end, so that
 // no machine's time of day decides that.
 //
 // A clock is a random number for a name, and a reading that goes on with each

@@ -149,10 +149,10 @@ func (h *handshaker) ClientHandshake(ctx context.Context, _ string, raw net.Conn
 	return c, info, nil
 }
 
-// admit keeps guests and gateways from all but the servers that give out passes.
+// admit keeps guests and gateways from all but the servers that give out short-lived certificates.
 func (h *handshaker) admit(id auth.Identity) error {
 	if id.Role.OnlyRedeems() && h.cred.Identity().Role != auth.RoleMeta {
-		return wire.Errorf(wire.Unauthorized, "%s may only ask a metadata server for passes", id.Holder())
+		return wire.Errorf(wire.Unauthorized, "%s may only ask a metadata server for short-lived certificates", id.Holder())
 	}
 	return nil
 }

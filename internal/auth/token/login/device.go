@@ -23,7 +23,7 @@ import (
 
 const (
 	savedVersion = 1
-	// refreshAhead is more than the margin at which a pass is renewed.
+	// refreshAhead is more than the margin at which a short-lived certificate is renewed.
 	refreshAhead   = 2 * time.Minute
 	requestTimeout = 20 * time.Second
 )

@@ -17,7 +17,7 @@ import (
 	"syscall"
 
 	"github.com/twinfs/twinfs/internal/auth/token"
-	"github.com/twinfs/twinfs/internal/auth/token/pass"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -71,7 +71,7 @@ func TokenDialer(ctx context.Context, grid *config.Grid, site string, find func(
 	if err != nil {
 		return nil, err
 	}
-	return pass.Dialer(ctx, guest, func(ctx context.Context) (*wire.Proof, error) {
+	return certs.Dialer(ctx, guest, func(ctx context.Context) (*wire.Proof, error) {
 		raw, err := find(ctx)
 		return &wire.Proof{Token: raw}, err
 	})

@@ -7,8 +7,8 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// admitToPass needs no lease: a pass is admitted again at each request it makes.
-func (s *server) admitToPass(id auth.Identity) error {
+// admitToCertificate needs no lease: a short-lived certificate is admitted again at each request it makes.
+func (s *server) admitToCertificate(id auth.Identity) error {
 	if s.standing.Load().Role == wire.Standing_NONE {
 		return wire.Errorf(wire.Unreachable, "%s is catching up", s.holder.Node.Name)
 	}

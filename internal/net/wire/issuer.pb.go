@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: pass.proto
+// source: issuer.proto
 
 package wire
 
@@ -24,7 +24,7 @@ const (
 // Proof is what shows who a user is.
 type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Ed25519: the key that the pass is to be made out to
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Ed25519: the key that the certificate is to be made out to
 	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                          // a bearer token, or else
 	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`              // from a gateway: the one that its client showed
 	unknownFields protoimpl.UnknownFields
@@ -33,7 +33,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_pass_proto_msgTypes[0]
+	mi := &file_issuer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +45,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_pass_proto_msgTypes[0]
+	mi := &file_issuer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +58,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_pass_proto_rawDescGZIP(), []int{0}
+	return file_issuer_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Proof) GetPublicKey() []byte {
@@ -82,29 +82,29 @@ func (x *Proof) GetCertificate() []byte {
 	return nil
 }
 
-// Pass is a short-lived certificate, signed by the server that answered.
-type Pass struct {
+// A ShortLivedCertificate is signed by the server that answered.
+type ShortLivedCertificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pass) Reset() {
-	*x = Pass{}
-	mi := &file_pass_proto_msgTypes[1]
+func (x *ShortLivedCertificate) Reset() {
+	*x = ShortLivedCertificate{}
+	mi := &file_issuer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pass) String() string {
+func (x *ShortLivedCertificate) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pass) ProtoMessage() {}
+func (*ShortLivedCertificate) ProtoMessage() {}
 
-func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_pass_proto_msgTypes[1]
+func (x *ShortLivedCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_issuer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -115,54 +115,53 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pass.ProtoReflect.Descriptor instead.
-func (*Pass) Descriptor() ([]byte, []int) {
-	return file_pass_proto_rawDescGZIP(), []int{1}
+// Deprecated: Use ShortLivedCertificate.ProtoReflect.Descriptor instead.
+func (*ShortLivedCertificate) Descriptor() ([]byte, []int) {
+	return file_issuer_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Pass) GetCertificate() []byte {
+func (x *ShortLivedCertificate) GetCertificate() []byte {
 	if x != nil {
 		return x.Certificate
 	}
 	return nil
 }
 
-var File_pass_proto protoreflect.FileDescriptor
+var File_issuer_proto protoreflect.FileDescriptor
 
-const file_pass_proto_rawDesc = "" +
+const file_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\n" +
-	"pass.proto\x12\ttwinfs.v1\"^\n" +
+	"\fissuer.proto\x12\ttwinfs.v1\"^\n" +
 	"\x05Proof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"(\n" +
-	"\x04Pass\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate25\n" +
-	"\x06Passes\x12+\n" +
-	"\x06Redeem\x12\x10.twinfs.v1.Proof\x1a\x0f.twinfs.v1.PassB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"9\n" +
+	"\x15ShortLivedCertificate\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate2F\n" +
+	"\x06Issuer\x12<\n" +
+	"\x06Redeem\x12\x10.twinfs.v1.Proof\x1a .twinfs.v1.ShortLivedCertificateB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
-	file_pass_proto_rawDescOnce sync.Once
-	file_pass_proto_rawDescData []byte
+	file_issuer_proto_rawDescOnce sync.Once
+	file_issuer_proto_rawDescData []byte
 )
 
-func file_pass_proto_rawDescGZIP() []byte {
-	file_pass_proto_rawDescOnce.Do(func() {
-		file_pass_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_pass_proto_rawDesc), len(file_pass_proto_rawDesc)))
+func file_issuer_proto_rawDescGZIP() []byte {
+	file_issuer_proto_rawDescOnce.Do(func() {
+		file_issuer_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_issuer_proto_rawDesc), len(file_issuer_proto_rawDesc)))
 	})
-	return file_pass_proto_rawDescData
+	return file_issuer_proto_rawDescData
 }
 
-var file_pass_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_pass_proto_goTypes = []any{
-	(*Proof)(nil), // 0: twinfs.v1.Proof
-	(*Pass)(nil),  // 1: twinfs.v1.Pass
+var file_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_issuer_proto_goTypes = []any{
+	(*Proof)(nil),                 // 0: twinfs.v1.Proof
+	(*ShortLivedCertificate)(nil), // 1: twinfs.v1.ShortLivedCertificate
 }
-var file_pass_proto_depIdxs = []int32{
-	0, // 0: twinfs.v1.Passes.Redeem:input_type -> twinfs.v1.Proof
-	1, // 1: twinfs.v1.Passes.Redeem:output_type -> twinfs.v1.Pass
+var file_issuer_proto_depIdxs = []int32{
+	0, // 0: twinfs.v1.Issuer.Redeem:input_type -> twinfs.v1.Proof
+	1, // 1: twinfs.v1.Issuer.Redeem:output_type -> twinfs.v1.ShortLivedCertificate
 	1, // [1:2] is the sub-list for method output_type
 	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
@@ -170,26 +169,26 @@ var file_pass_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for field type_name
 }
 
-func init() { file_pass_proto_init() }
-func file_pass_proto_init() {
-	if File_pass_proto != nil {
+func init() { file_issuer_proto_init() }
+func file_issuer_proto_init() {
+	if File_issuer_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pass_proto_rawDesc), len(file_pass_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_issuer_proto_rawDesc), len(file_issuer_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
-		GoTypes:           file_pass_proto_goTypes,
-		DependencyIndexes: file_pass_proto_depIdxs,
-		MessageInfos:      file_pass_proto_msgTypes,
+		GoTypes:           file_issuer_proto_goTypes,
+		DependencyIndexes: file_issuer_proto_depIdxs,
+		MessageInfos:      file_issuer_proto_msgTypes,
 	}.Build()
-	File_pass_proto = out.File
-	file_pass_proto_goTypes = nil
-	file_pass_proto_depIdxs = nil
+	File_issuer_proto = out.File
+	file_issuer_proto_goTypes = nil
+	file_issuer_proto_depIdxs = nil
 }

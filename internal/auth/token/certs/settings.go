@@ -1,4 +1,4 @@
-package pass
+package certs
 
 import (
 	"log/slog"

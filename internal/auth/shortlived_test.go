@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-func passSigner(t testing.TB, a *Authority, role Role) *Credential {
+func newSigner(t testing.TB, a *Authority, role Role) *Credential {
 	c, err := a.Issue(role, "signer", "", time.Hour)
 	if err != nil {
 		t.Fatal(err)
@@ -19,30 +19,30 @@ func passSigner(t testing.TB, a *Authority, role Role) *Credential {
 	return c
 }
 
-func signedPass(t testing.TB, signer *Credential, id Identity) *Credential {
-	pass, err := signer.WithPass(func(key ed25519.PublicKey) ([]byte, error) { return signer.SignPass(id, key) })
+func shortLived(t testing.TB, signer *Credential, id Identity) *Credential {
+	issued, err := signer.WithShortLived(func(key ed25519.PublicKey) ([]byte, error) { return signer.SignShortLived(id, key) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	return pass
+	return issued
 }
 
-func TestOnlyThisGridsMetadataServersCanSignPasses(t *testing.T) {
+func TestOnlyThisGridsMetadataServersCanSignShortLivedCertificates(t *testing.T) {
 	ours, _ := NewAuthority("grid")
 	theirs, _ := NewAuthority("grid")
-	meta := passSigner(t, ours, RoleMeta)
+	meta := newSigner(t, ours, RoleMeta)
 	scopes, _ := NewScopes(map[string]Access{"/a": Read})
 	ada := Identity{Role: RoleUser, Name: "ada", Expires: time.Now().Add(time.Hour), Scopes: scopes}
 	asServer, expired := ada, ada
 	asServer.Role, expired.Expires = RoleMeta, time.Now().Add(-time.Second)
 
-	good := signedPass(t, meta, ada)
+	good := shortLived(t, meta, ada)
 	id, err := meta.Verify(good.Certificate().Leaf, x509.ExtKeyUsageClientAuth)
 	if err != nil || id.Holder() != ada.Holder() || !slices.Equal(id.Scopes.List(), []string{"read:/a"}) {
-		t.Fatalf("a good pass gives %+v, %v", id, err)
+		t.Fatalf("a good certificate gives %+v, %v", id, err)
 	}
 	if _, err := meta.Verify(good.Certificate().Leaf, x509.ExtKeyUsageServerAuth); err == nil {
-		t.Error("a pass is accepted from a server")
+		t.Error("a short-lived certificate is accepted from a server")
 	}
 
 	// It claims to be the server, with a key of its own.
@@ -52,31 +52,31 @@ func TestOnlyThisGridsMetadataServersCanSignPasses(t *testing.T) {
 	impostor.held.Load().cert = &posing
 
 	bad := map[string]*Credential{
-		"expired": signedPass(t, meta, expired), "signed by a pass": signedPass(t, good, ada),
-		"from another grid": signedPass(t, passSigner(t, theirs, RoleMeta), ada), "wrongly signed": signedPass(t, impostor, ada),
+		"expired": shortLived(t, meta, expired), "signed by a short-lived certificate": shortLived(t, good, ada),
+		"from another grid": shortLived(t, newSigner(t, theirs, RoleMeta), ada), "wrongly signed": shortLived(t, impostor, ada),
 	}
 	for _, role := range []Role{RoleStore, RoleWitness, RoleAdmin, RoleUser, RoleGateway, RoleGuest} {
-		bad["signed by "+string(role)] = signedPass(t, passSigner(t, ours, role), ada)
+		bad["signed by "+string(role)] = shortLived(t, newSigner(t, ours, role), ada)
 	}
-	for name, pass := range bad {
-		if _, err := meta.Verify(pass.held.Load().cert, x509.ExtKeyUsageClientAuth); err == nil {
-			t.Errorf("a pass that is %s is accepted", name)
+	for name, issued := range bad {
+		if _, err := meta.Verify(issued.held.Load().cert, x509.ExtKeyUsageClientAuth); err == nil {
+			t.Errorf("a short-lived certificate that is %s is accepted", name)
 		}
 	}
-	der, _ := meta.SignPass(asServer, make([]byte, ed25519.PublicKeySize))
+	der, _ := meta.SignShortLived(asServer, make([]byte, ed25519.PublicKeySize))
 	cert, _ := x509.ParseCertificate(der)
 	if _, err := meta.Verify(cert, x509.ExtKeyUsageClientAuth); err == nil {
-		t.Error("a pass for a server's role is accepted")
+		t.Error("a certificate for a server's role is accepted")
 	}
 }
 
-func FuzzPassTerms(f *testing.F) {
+func FuzzCertificateTerms(f *testing.F) {
 	f.Add([]byte(`{"version":1,"signer":"AA==","scopes":{"/a":1}}`))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		cert := &x509.Certificate{Extensions: []pkix.Extension{{Id: termsOID, Value: value}}}
 		new(Identity).readTerms(cert)
 		if _, err := anchorOf(cert); err == nil {
-			t.Error("a pass with no signature has an anchor")
+			t.Error("a short-lived certificate with no signature has an anchor")
 		}
 	})
 }
@@ -93,9 +93,9 @@ func (r readings) Ask(_ context.Context, clock uint64) (int64, error) {
 	return 0, errors.New("unknown")
 }
 
-func TestAPassEndsByTheClockThatItNames(t *testing.T) {
+func TestAShortLivedCertificateEndsByTheClockThatItNames(t *testing.T) {
 	ours, _ := NewAuthority("grid")
-	meta := passSigner(t, ours, RoleMeta)
+	meta := newSigner(t, ours, RoleMeta)
 	meta.SetClocks(readings{2: 100})
 	const past, future = -time.Hour, time.Hour
 	for name, test := range map[string]struct {
@@ -111,11 +111,11 @@ func TestAPassEndsByTheClockThatItNames(t *testing.T) {
 		"a dead clock, out of date": {3, future, past, false},
 	} {
 		term := Term{Life: time.Hour, Clock: test.clock, Ends: 100 + int64(test.left)}
-		pass := signedPass(t, meta, Identity{Role: RoleUser, Name: "ada", Expires: time.Now().Add(test.date), Term: term})
-		if err := pass.Identity().CheckExpiry(); err != nil {
+		issued := shortLived(t, meta, Identity{Role: RoleUser, Name: "ada", Expires: time.Now().Add(test.date), Term: term})
+		if err := issued.Identity().CheckExpiry(); err != nil {
 			t.Errorf("%s: its holder, who has just got it, says %v", name, err)
 		}
-		id, err := meta.Verify(pass.Certificate().Leaf, x509.ExtKeyUsageClientAuth)
+		id, err := meta.Verify(issued.Certificate().Leaf, x509.ExtKeyUsageClientAuth)
 		if (err == nil) != test.good || err == nil && time.Until(id.Expires) > future {
 			t.Errorf("%s: it is good until %v, %v", name, id.Expires, err)
 		}

@@ -18,17 +18,17 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A pass is a short-lived certificate that a metadata server signs with its own
+// A short-lived certificate is one that a metadata server signs with its own
 // key, for a user who has shown a token or come through a gateway. Those servers
-// decide everything already, so passes need no new secret and no new trust.
+// decide everything already, so short-lived certificates need no new secret and no new trust.
 
-// termsOID is from the arc that X.660 keeps for private examples: a pass means
+// termsOID is from the arc that X.660 keeps for private examples: a short-lived certificate means
 // nothing outside its grid.
 var termsOID = asn1.ObjectIdentifier{2, 999, 7946, 1}
 
 const termsVersion = 1
 
-// terms are what a pass says beyond a certificate's usual fields.
+// terms are what a short-lived certificate says beyond a certificate's usual fields.
 type terms struct {
 	Version     int               `json:"version"`
 	Signer      []byte            `json:"signer"` // the server's certificate
@@ -38,7 +38,7 @@ type terms struct {
 	Term        Term              `json:"term"`
 }
 
-// termsOf returns nil for a certificate that is not a pass.
+// termsOf returns nil for a certificate that is not a short-lived certificate.
 func termsOf(cert *x509.Certificate) (*terms, error) {
 	for _, e := range cert.Extensions {
 		if !e.Id.Equal(termsOID) {
@@ -46,7 +46,7 @@ func termsOf(cert *x509.Certificate) (*terms, error) {
 		}
 		t := new(terms)
 		if json.Unmarshal(e.Value, t) != nil || t.Version != termsVersion {
-			return nil, errors.New("the pass is not in a form that this twinfs reads")
+			return nil, errors.New("the certificate is not in a form that this twinfs reads")
 		}
 		return t, nil
 	}
@@ -58,7 +58,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 	if t == nil {
 		return err
 	}
-	i.Pass, i.Subject, i.TokenIssued, i.Term = true, t.Subject, t.TokenIssued, t.Term
+	i.ShortLived, i.Subject, i.TokenIssued, i.Term = true, t.Subject, t.TokenIssued, t.Term
 	if t.Scopes != nil {
 		i.Scopes, err = NewScopes(t.Scopes)
 	}
@@ -66,7 +66,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 }
 
 // anchorOf returns the certificate that the authority must have signed for cert
-// to be good: for a pass its signer's, and otherwise cert itself.
+// to be good: for a short-lived certificate its signer's, and otherwise cert itself.
 func anchorOf(cert *x509.Certificate) (*x509.Certificate, error) {
 	t, err := termsOf(cert)
 	if t == nil {
@@ -78,17 +78,17 @@ func anchorOf(cert *x509.Certificate) (*x509.Certificate, error) {
 	}
 	by, err := identityOf(signer)
 	role := Role(first(cert.Subject.OrganizationalUnit))
-	if err != nil || by.Role != RoleMeta || by.Pass || role != RoleUser && role != RoleAdmin {
-		return nil, errors.New("only a metadata server may sign a pass, and only for a user or an administrator")
+	if err != nil || by.Role != RoleMeta || by.ShortLived || role != RoleUser && role != RoleAdmin {
+		return nil, errors.New("only a metadata server may sign a short-lived certificate, and only for a user or an administrator")
 	}
 	return signer, signer.CheckSignature(cert.SignatureAlgorithm, cert.RawTBSCertificate, cert.Signature)
 }
 
-// SignPass makes a pass for whoever holds the private half of key. An identity
+// SignShortLived makes a short-lived certificate for whoever holds the private half of key. An identity
 // with a serial keeps it, so that one revocation covers both.
-func (c *Credential) SignPass(id Identity, key []byte) ([]byte, error) {
+func (c *Credential) SignShortLived(id Identity, key []byte) ([]byte, error) {
 	if len(key) != ed25519.PublicKeySize {
-		return nil, wire.Errorf(wire.Invalid, "a pass needs an Ed25519 key")
+		return nil, wire.Errorf(wire.Invalid, "a short-lived certificate needs an Ed25519 key")
 	}
 	c.reload()
 	h := c.held.Load()
@@ -119,62 +119,62 @@ type Clocks interface {
 	Ask(ctx context.Context, clock uint64) (now int64, err error)
 }
 
-// SetClocks has Verify judge a pass by the clock that it names.
+// SetClocks has Verify judge a short-lived certificate by the clock that it names.
 func (c *Credential) SetClocks(clocks Clocks) { c.clocks.Store(&clocks) }
 
 // askLimit is how long a handshake waits to learn a clock. The asking goes on, and the client comes back.
 const askLimit = 400 * time.Millisecond
 
-// endOf returns when a pass with a good signature ends, by this machine's clock. If its
+// endOf returns when a short-lived certificate with a good signature ends, by this machine's clock. If its
 // own clock is not known here, the date that it bears will do. But it is not refused
 // for that date until the metadata servers have been asked.
-func (c *Credential) endOf(pass Identity) time.Time {
+func (c *Credential) endOf(issued Identity) time.Time {
 	clocks := c.clocks.Load()
-	if clocks == nil || pass.Term.Clock == 0 {
-		return pass.Expires
+	if clocks == nil || issued.Term.Clock == 0 {
+		return issued.Expires
 	}
-	now, known := (*clocks).Read(pass.Term.Clock)
-	if !known && pass.CheckExpiry() != nil {
+	now, known := (*clocks).Read(issued.Term.Clock)
+	if !known && issued.CheckExpiry() != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), askLimit)
 		defer cancel()
 		var err error
-		now, err = (*clocks).Ask(ctx, pass.Term.Clock)
+		now, err = (*clocks).Ask(ctx, issued.Term.Clock)
 		known = err == nil
 	}
 	if !known {
-		return pass.Expires
+		return issued.Expires
 	}
-	return time.Now().Add(time.Duration(pass.Term.Ends - now))
+	return time.Now().Add(time.Duration(issued.Term.Ends - now))
 }
 
-// A Redeemer gets a pass that is made out to a key.
+// A Redeemer gets a short-lived certificate that is made out to a key.
 type Redeemer func(key ed25519.PublicKey) (certificate []byte, err error)
 
 const (
-	// renewAhead keeps a connection from being made with a pass that is about to end.
+	// renewAhead keeps a connection from being made with a short-lived certificate that is about to end.
 	renewAhead = time.Minute
 	renewPause = 250 * time.Millisecond
 )
 
-// renewal is how a pass gets its successor.
+// renewal is how a short-lived certificate gets its successor.
 type renewal struct {
 	redeem  Redeemer
-	refused atomic.Bool // a server has turned the pass down
+	refused atomic.Bool // a server has turned the certificate down
 
 	mu    sync.Mutex
 	tried time.Time
 }
 
-// WithPass returns a credential of c's grid that holds a pass, in memory only. It
-// redeems again whenever a connection is made near the pass's end, after it, or after
+// WithShortLived returns a credential of c's grid that holds a short-lived certificate, in memory only. It
+// redeems again whenever a connection is made near the certificate's end, after it, or after
 // a server has refused it.
-func (c *Credential) WithPass(redeem Redeemer) (*Credential, error) {
-	pass, err := c.redeemed(redeem)
+func (c *Credential) WithShortLived(redeem Redeemer) (*Credential, error) {
+	issued, err := c.redeemed(redeem)
 	if err != nil {
 		return nil, err
 	}
-	pass.renewal = &renewal{redeem: redeem}
-	return pass, nil
+	issued.renewal = &renewal{redeem: redeem}
+	return issued, nil
 }
 
 func (c *Credential) redeemed(redeem Redeemer) (*Credential, error) {
@@ -189,21 +189,21 @@ func (c *Credential) redeemed(redeem Redeemer) (*Credential, error) {
 	}
 	cert, err := x509.ParseCertificate(der)
 	if err != nil {
-		return nil, fmt.Errorf("the server's pass: %w", err)
+		return nil, fmt.Errorf("the server's certificate: %w", err)
 	}
-	pass, err := newCredential(&bundle{cert: cert, key: key, root: c.held.Load().root})
+	issued, err := newCredential(&bundle{cert: cert, key: key, root: c.held.Load().root})
 	if err != nil {
 		return nil, err
 	}
 	// The date that it bears is wrong if our clock or its signer's is. It is cut to a second.
-	id := &pass.held.Load().identity
+	id := &issued.held.Load().identity
 	if life := id.Term.Life; life != 0 && (id.Expires.Before(asked.Add(life-time.Second)) || time.Until(id.Expires) > life) {
 		id.Expires = asked.Add(life)
 	}
-	return pass, nil
+	return issued, nil
 }
 
-// Refused notes that a server ended a handshake. A pass is then replaced at the next
+// Refused notes that a server ended a handshake. A short-lived certificate is then replaced at the next
 // one, since the clock that it ends by may have died.
 func (c *Credential) Refused() {
 	if c.renewal != nil {
@@ -211,7 +211,7 @@ func (c *Credential) Refused() {
 	}
 }
 
-// renew leaves the old pass in place if it gets no better one. One for another
+// renew leaves the old certificate in place if it gets no better one. One for another
 // user or other scopes will not do, since the session and handle signatures are the holder's.
 func (c *Credential) renew() {
 	r := c.renewal

@@ -1,4 +1,4 @@
-package pass
+package certs
 
 import (
 	"context"
@@ -22,10 +22,10 @@ const (
 type Source func(context.Context) (*wire.Proof, error)
 
 // Dialer returns a dialer that acts for the user whom source proves, and renews its
-// pass from source as needed. From is a guest's or a gateway's. The context covers
-// only the first pass.
+// certificate from source as needed. From is a guest's or a gateway's. The context covers
+// only the first certificate.
 func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transport.Dialer, error) {
-	cred, err := from.Cred.WithPass(func(key ed25519.PublicKey) ([]byte, error) {
+	cred, err := from.Cred.WithShortLived(func(key ed25519.PublicKey) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		proof, err := source(ctx)
@@ -42,8 +42,8 @@ func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transp
 }
 
 type answer struct {
-	pass *wire.Pass
-	err  error
+	issued *wire.ShortLivedCertificate
+	err    error
 }
 
 // redeem asks the near servers first. One refusal is not the last word: that
@@ -67,7 +67,7 @@ func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) ([]b
 		select {
 		case a := <-answers:
 			if answered++; a.err == nil {
-				return a.pass.Certificate, nil
+				return a.issued.Certificate, nil
 			} else if !errors.Is(failure, wire.Unauthorized) {
 				failure = a.err
 			}
@@ -86,6 +86,6 @@ func ask(ctx context.Context, from *transport.Dialer, server config.Node, proof 
 		return answer{err: err}
 	}
 	defer channel.Close()
-	pass, err := wire.NewPassesClient(channel).Redeem(ctx, proof)
-	return answer{pass, transport.FromError(err)}
+	issued, err := wire.NewIssuerClient(channel).Redeem(ctx, proof)
+	return answer{issued, transport.FromError(err)}
 }

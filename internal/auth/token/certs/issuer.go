@@ -1,0 +1,118 @@
+// Package certs exchanges a user's proof for a short-lived certificate, so that
+// every connection in the grid stays mutual TLS. The Issuer runs in each metadata
+// server, and a Client asks whichever answers first.
+//
+// Invariants:
+//   - A certificate allows no more than its proof does, and ends no later.
+//   - It is never a proof, so it cannot be used to prolong itself.
+//   - Giving one out changes nothing, so a site that is cut off can do it too.
+package certs
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/auth/token"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/internal/cluster/gridclock"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	// MaxLifetime is the longest that a short-lived certificate lasts.
+	MaxLifetime = 12 * time.Hour
+	// maxAtOnce bounds the work that strangers with the guest's credential can cause.
+	maxAtOnce = 64
+)
+
+// An Issuer gives out short-lived certificates.
+type Issuer struct {
+	wire.UnimplementedIssuerServer
+
+	cred     *auth.Credential
+	admit    func(auth.Identity) error
+	clocks   Clocks
+	tokens   token.Verifier
+	places   chan struct{}
+	settings *Settings
+}
+
+// Clocks are a metadata server's time of day, and the steady clock that its short-lived certificates end by.
+type Clocks struct {
+	Wall   func() time.Time
+	Steady func() gridclock.Reading
+}
+
+// NewIssuer returns an issuer that signs with a metadata server's credential. Admit
+// refuses whoever is unknown or revoked.
+func NewIssuer(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, clocks Clocks, log *slog.Logger) *Issuer {
+	i := &Issuer{settings: Follow(grid, log), cred: cred, admit: admit, clocks: clocks, places: make(chan struct{}, maxAtOnce)}
+	i.tokens.Wall = clocks.Wall
+	return i
+}
+
+// Redeem implements wire.IssuerServer.
+func (i *Issuer) Redeem(ctx context.Context, proof *wire.Proof) (*wire.ShortLivedCertificate, error) {
+	select {
+	case i.places <- struct{}{}:
+		defer func() { <-i.places }()
+	case <-ctx.Done():
+		return nil, transport.Error(ctx.Err())
+	}
+	peer := transport.Peer(ctx)
+	certificate, err := i.redeem(ctx, peer, proof)
+	if err != nil {
+		if wire.KindOf(err) == wire.Unauthorized {
+			audit.Refusal(peer.Holder(), func() string { return "get a short-lived certificate" }, err)
+		}
+		return nil, transport.Error(err)
+	}
+	return &wire.ShortLivedCertificate{Certificate: certificate}, nil
+}
+
+func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Proof) ([]byte, error) {
+	if err := i.admit(peer); err != nil {
+		return nil, err
+	}
+	id, err := i.identify(ctx, peer, proof)
+	if err != nil {
+		return nil, err
+	}
+	if err := i.admit(id); err != nil {
+		return nil, err
+	}
+	if latest := i.clocks.Wall().Add(MaxLifetime); id.Expires.After(latest) {
+		id.Expires = latest
+	}
+	steady, life := i.clocks.Steady(), min(id.Term.Life, MaxLifetime)
+	id.Term = auth.Term{Life: life, Clock: steady.Clock, Ends: steady.Now + int64(life)}
+	return i.cred.SignShortLived(id, proof.PublicKey)
+}
+
+// identify returns whom a proof stands for, with the life that the proof has left.
+func (i *Issuer) identify(ctx context.Context, peer auth.Identity, proof *wire.Proof) (auth.Identity, error) {
+	grid := i.settings.Current()
+	if proof.Token != "" {
+		return i.tokens.Verify(ctx, grid, proof.Token)
+	}
+	// Only the gateway saw its client use the certificate's key, so we take its word.
+	gateway, listed := grid.Gateway(peer.Name)
+	if peer.Role != auth.RoleGateway || !listed {
+		return auth.Identity{}, wire.Errorf(wire.Unauthorized, "%s is not a gateway of this grid, so it needs a token", peer.Holder())
+	}
+	certificate, err := x509.ParseCertificate(proof.Certificate)
+	if err != nil {
+		return auth.Identity{}, wire.Errorf(wire.Unauthorized, "the certificate is malformed")
+	}
+	id, err := i.cred.Verify(certificate, x509.ExtKeyUsageClientAuth)
+	if err == nil && (id.ShortLived || id.Role != auth.RoleUser && (id.Role != auth.RoleAdmin || !gateway.Admins)) {
+		err = wire.Errorf(wire.Unauthorized, "%s cannot come through this gateway; use a user's credential", id.Holder())
+	}
+	id.Term.Life = id.Expires.Sub(i.clocks.Wall())
+	return id, err
+}

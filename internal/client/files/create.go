@@ -73,8 +73,8 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	}
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
 	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
-	e.router.BeginCreate(c.create, c)
-	e.spawn(func() { c.decide(e.router.CreateAndHold(e.ctx, session, caller, c.create)) })
+	e.router.Holds().BeginCreate(c.create, c)
+	e.spawn(func() { c.decide(e.router.Holds().CreateAndHold(e.ctx, session, caller, c.create)) })
 	return c, nil
 }
 
@@ -89,9 +89,9 @@ func (c *Creation) expect(like *wire.Attr) {
 // tryDeferring opens the file before it exists, if a hold allows that.
 func (c *Creation) tryDeferring(f Flags) bool {
 	e := c.engine
-	c.mu.Lock() // it can be hastened as soon as the router knows of it
+	c.mu.Lock() // it can be sent as soon as the router knows of it
 	defer c.mu.Unlock()
-	example := e.router.Defer(c.caller, c.create, c)
+	example := e.router.Holds().Defer(c.caller, c.create, c)
 	if example == nil {
 		return false
 	}
@@ -105,7 +105,7 @@ func (c *Creation) tryDeferring(f Flags) bool {
 	v.deferred, v.writers, v.base = c, []*Handle{c.handle}, base{attr: c.attr, adopted: c.asked}
 	c.lease.unsent = true
 	v.setLease(c.lease)
-	c.timer = time.AfterFunc(deferFor, c.Hasten)
+	c.timer = time.AfterFunc(deferFor, c.Send)
 	return true
 }
 
@@ -118,9 +118,9 @@ func (c *Creation) Deferred() bool { return c.handle != nil }
 // Done implements metaclient.NewFile.
 func (c *Creation) Done() <-chan struct{} { return c.done }
 
-// Hasten implements metaclient.NewFile. It does not wait for the file's bytes, which
+// Send implements metaclient.NewFile. It does not wait for the file's bytes, which
 // may have to queue for the link.
-func (c *Creation) Hasten() {
+func (c *Creation) Send() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.state == unsent {
@@ -164,7 +164,7 @@ func (c *Creation) leaveSave() {
 	c.mu.Lock()
 	c.state = unsent
 	c.mu.Unlock()
-	c.Hasten()
+	c.Send()
 }
 
 func (c *Creation) decide(reply *wire.Reply, err error) {
@@ -180,7 +180,7 @@ func (c *Creation) decide(reply *wire.Reply, err error) {
 		c.lease.ended = true // no view has it yet
 		c.lease.End()
 	}
-	c.engine.router.EndCreate(c.create, c, err)
+	c.engine.router.Holds().EndCreate(c.create, c, err)
 	close(c.done)
 }
 
@@ -212,7 +212,7 @@ func (c *Creation) settleView(withSave bool) {
 // attempt might work.
 func (c *Creation) Wait(ctx context.Context) (*wire.Attr, error) {
 	if !isClosed(c.done) {
-		c.Hasten()
+		c.Send()
 		if err := await(ctx, c.done); err != nil {
 			c.engine.router.Abandon(c.caller, c.done)
 			return nil, err

@@ -114,13 +114,13 @@ func New(o Options) *Engine {
 	e.scratch, e.space.shares.limit = o.Spool, cmp.Or(o.UserSpool, DefaultUserSpool)
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.blobs = storeclient.New(storeclient.Options{Dialer: o.Dialer, Stores: e.Stores, Sites: o.Router.Sites, Report: e.report, Log: e.log})
-	o.Router.SetHolds(e.holds)
+	o.Router.SetOpenFiles(e.holds)
 	return e
 }
 
 // Close drops all unsaved work and stops the Engine.
 func (e *Engine) Close() error {
-	e.router.SetHolds(nil)
+	e.router.SetOpenFiles(nil)
 	e.mu.Lock()
 	e.closed = true
 	e.mu.Unlock()

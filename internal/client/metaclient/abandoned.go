@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -24,25 +25,24 @@ func (a abandonedChange) over() bool {
 	}
 }
 
-// Abandon says that a user has stopped waiting for a change that another goroutine is making,
-// and that has its outcome once done is closed. Call.Wait says so by itself.
-func (r *Router) Abandon(caller *wire.Caller, done <-chan struct{}) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.abandon(caller, done)
+// abandonedChanges lists those that may still be in flight. Its lock is taken last.
+type abandonedChanges struct {
+	mu   sync.Mutex
+	list []abandonedChange
 }
 
-func (r *Router) abandon(caller *wire.Caller, done <-chan struct{}) {
-	r.abandoned = append(slices.DeleteFunc(r.abandoned, abandonedChange.over), abandonedChange{caller.GetUid(), done})
+func (a *abandonedChanges) add(caller *wire.Caller, done <-chan struct{}) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.list = append(slices.DeleteFunc(a.list, abandonedChange.over), abandonedChange{caller.GetUid(), done})
 }
 
-// AwaitAbandoned returns once a user's abandoned changes have their outcomes, or ctx ends.
-// It comes before an unlock.
-func (r *Router) AwaitAbandoned(ctx context.Context, caller *wire.Caller) {
-	r.mu.Lock()
-	r.abandoned = slices.DeleteFunc(r.abandoned, abandonedChange.over)
-	abandoned := slices.Clone(r.abandoned)
-	r.mu.Unlock()
+// await returns once a user's abandoned changes have their outcomes, or ctx ends.
+func (a *abandonedChanges) await(ctx context.Context, caller *wire.Caller) {
+	a.mu.Lock()
+	a.list = slices.DeleteFunc(a.list, abandonedChange.over)
+	abandoned := slices.Clone(a.list)
+	a.mu.Unlock()
 	for _, change := range abandoned {
 		if change.uid == caller.GetUid() {
 			select {

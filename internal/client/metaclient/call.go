@@ -11,29 +11,29 @@ import (
 
 // Call is a request on its way.
 type Call struct {
-	router    *Router
-	req       *wire.Request
-	class     wire.Class
-	only      *line // the one server that may answer, if it matters
-	current   bool  // no stale answer will do, as a change is to rest on it
-	session   uint64
-	lockEpoch uint64 // of a change
-	cost      int64  // of a change, in the Router's window
-	started   time.Time
-	done      chan struct{}
+	dispatcher *dispatcher
+	req        *wire.Request
+	class      wire.Class
+	only       *conn // the one server that may answer, if it matters
+	current    bool  // no stale answer will do, as a change is to rest on it
+	session    uint64
+	lockEpoch  uint64 // of a change
+	cost       int64  // of a change, in the dispatcher's window
+	started    time.Time
+	done       chan struct{}
 
-	// Guarded by Router.mu, and constant once done is closed.
+	// Guarded by dispatcher.mu, and constant once done is closed.
 	id           uint64
-	at           *line // where an attempt is in flight
-	doubt        bool  // an earlier attempt may have taken effect
+	at           *conn // where an attempt is in flight
+	inDoubt      bool  // an earlier attempt may have taken effect
 	finished     bool
 	reply        *wire.Reply
 	err          error
 	took, synced time.Duration // of a change: all its time, and the part that a sync explains
 }
 
-func (r *Router) newCall(req *wire.Request) *Call {
-	return &Call{router: r, req: req, class: req.Class(), session: req.Session, lockEpoch: req.LockEpoch, started: time.Now(), done: make(chan struct{})}
+func (d *dispatcher) newCall(req *wire.Request) *Call {
+	return &Call{dispatcher: d, req: req, class: req.Class(), session: req.Session, lockEpoch: req.LockEpoch, started: time.Now(), done: make(chan struct{})}
 }
 
 func (c *Call) caller() limits.Person { return limits.User(c.req.Caller.GetUid()) }
@@ -47,15 +47,15 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 		return c.reply, c.err
 	case <-ctx.Done():
 	}
-	r := c.router
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	d := c.dispatcher
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	if !c.finished {
 		if c.mayHaveHappened() {
-			r.abandon(c.req.Caller, c.done)
+			d.abandoned.add(c.req.Caller, c.done)
 			return nil, wire.Errorf(wire.Unknown, "stopped waiting for a change in flight: %v", ctx.Err())
 		}
-		r.finish(c, nil, gaveUp(ctx))
+		d.finish(c, nil, gaveUp(ctx))
 	}
 	return c.reply, c.err
 }
@@ -78,36 +78,36 @@ func gaveUp(ctx context.Context) error {
 // mayHaveHappened reports whether failing the call now would leave its caller
 // in doubt. A spare session is no cause for doubt: it expires by itself.
 func (c *Call) mayHaveHappened() bool {
-	return c.class == wire.Change && (c.doubt || c.at != nil) && c.req.GetOpenSession() == nil
+	return c.class == wire.Change && (c.inDoubt || c.at != nil) && c.req.GetOpenSession() == nil
 }
 
 // attempt returns the request as it is to be sent this time.
 func (c *Call) attempt() *wire.Request {
 	return &wire.Request{
-		Id: c.id, Session: c.session, Secret: c.router.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.doubt,
+		Id: c.id, Session: c.session, Secret: c.dispatcher.sessions.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.inDoubt,
 		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds, Op: c.req.Op,
 	}
 }
 
-// complete gives the call its result. Once the call is queued, use Router.finish.
+// complete gives the call its result. Once the call is queued, use dispatcher.finish.
 func (c *Call) complete(reply *wire.Reply, err error) {
 	c.finished, c.reply, c.err = true, reply, err
 	close(c.done)
 }
 
-// finish takes a queued call out of the Router. Queues drop it when they next run.
-func (r *Router) finish(c *Call, reply *wire.Reply, err error) {
-	r.noteLockEpoch(c.session, reply)
+// finish takes a queued call out of the dispatcher. Queues drop it when they next run.
+func (d *dispatcher) finish(c *Call, reply *wire.Reply, err error) {
+	d.sessions.noteLockEpoch(c.session, reply)
 	if c.at != nil {
 		c.at.release(c)
 	}
 	if c.class == wire.Change {
-		c.took, c.synced = time.Since(c.started), r.changes.lastSync
-		r.changes.retire(c)
-		if c == r.opening {
-			r.opened(reply, err)
+		c.took, c.synced = time.Since(c.started), d.changes.lastSync
+		d.changes.retire(c)
+		if c == d.sessions.opening {
+			d.sessions.opened(reply, err)
 		} else {
-			r.window.Release(c.caller(), c.cost)
+			d.window.Release(c.caller(), c.cost)
 		}
 	}
 	c.complete(reply, err)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -22,7 +21,9 @@ type changes struct {
 	pending  map[uint64]*Call
 	unsent   []*Call // those of pending that are on no stream
 
-	lastSync time.Duration // of the server that was last heard from
+	provisional []provisional  // replies whose records are not known to be committed
+	committed   *wire.Position // as a server at the far site last said
+	lastSync    time.Duration  // of the server that was last heard from
 }
 
 func (q *changes) retire(c *Call) {
@@ -32,26 +33,23 @@ func (q *changes) retire(c *Call) {
 	}
 }
 
-func (r *Router) startChange(ctx context.Context, c *Call) {
-	if err := r.prepare(ctx, c); err != nil {
+func (d *dispatcher) startChange(ctx context.Context, c *Call) {
+	if err := d.prepare(ctx, c); err != nil {
 		c.complete(nil, err)
 		return
 	}
-	if r.window.Acquire(ctx, c.caller(), c.cost) != nil {
+	if d.window.Acquire(ctx, c.caller(), c.cost) != nil {
 		c.complete(nil, gaveUp(ctx))
 		return
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.caches {
-		r.cache.Changing(leaseclock.Now(), c.req)
-		r.dirHolds.changing(c.req)
-	}
-	r.enqueue(c)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.onChange(c.req)
+	d.enqueue(c)
 }
 
 // prepare gives a change its session, and a new inode its number.
-func (r *Router) prepare(ctx context.Context, c *Call) error {
+func (d *dispatcher) prepare(ctx context.Context, c *Call) error {
 	size := c.req.SizeVT()
 	if size > maxRequest {
 		return wire.Errorf(wire.TooLarge, "a request of %d bytes", size)
@@ -62,7 +60,7 @@ func (r *Router) prepare(ctx context.Context, c *Call) error {
 	if c.session != 0 && !unnumbered {
 		return nil
 	}
-	s, err := r.Session(ctx)
+	s, err := d.session(ctx)
 	if err != nil {
 		return err
 	}
@@ -82,35 +80,35 @@ func (r *Router) prepare(ctx context.Context, c *Call) error {
 	return nil
 }
 
-func (r *Router) enqueue(c *Call) {
-	q := &r.changes
+func (d *dispatcher) enqueue(c *Call) {
+	q := &d.changes
 	q.last++
 	c.id, c.started = q.last, time.Now()
-	r.work(c)
+	d.work(c)
 	q.pending[c.id] = c
 	q.unsent = append(q.unsent, c)
-	r.advanceChanges(c.started)
-	r.rouse()
+	d.advanceChanges(c.started)
+	d.wakeWatcher()
 }
 
 // advanceChanges sends the unsent changes if a primary is ready for them, and
 // fails all changes if none is to be expected.
-func (r *Router) advanceChanges(now time.Time) {
-	q := &r.changes
+func (d *dispatcher) advanceChanges(now time.Time) {
+	q := &d.changes
 	if len(q.pending) == 0 {
 		q.unsent = nil
 		return
 	}
-	primary := r.writablePrimary()
+	primary := d.servers.writablePrimary()
 	if primary == nil {
-		if err := r.whyReadOnly(now); err != nil {
-			r.failChanges(q.last, err)
+		if err := d.whyReadOnly(now); err != nil {
+			d.failChanges(q.last, err)
 		}
 		return
 	}
-	for _, l := range r.lines {
+	for _, l := range d.servers.conns {
 		if l != primary && l.changes > 0 {
-			r.hangUp(l, nil)
+			d.closeStream(l, nil)
 		}
 	}
 	if len(q.unsent) == 0 || !primary.refused.IsZero() {
@@ -121,73 +119,72 @@ func (r *Router) advanceChanges(now time.Time) {
 		primary.probe(now)
 		return
 	}
-	provisional := r.farFollower(primary) != nil
+	provisional := d.servers.farFollower(primary) != nil
 	slices.SortFunc(q.unsent, func(a, b *Call) int { return cmp.Compare(a.id, b.id) })
-	q.unsent = slices.DeleteFunc(q.unsent, func(c *Call) bool {
-		if c.id >= q.lowWater+wire.MaxOutcomes {
-			return false // behind one very slow change, later ones wait here rather than be refused there
-		}
+	// Behind one very slow change, later ones wait here rather than be refused there.
+	sent := 0
+	for ; sent < len(q.unsent) && q.unsent[sent].id < q.lowWater+wire.MaxOutcomes; sent++ {
+		c := q.unsent[sent]
 		if !c.finished {
 			req := c.attempt()
 			req.LowWater, req.Provisional = q.lowWater, provisional
 			primary.send(c, req, now)
 		}
-		return true
-	})
+	}
+	q.unsent = slices.Delete(q.unsent, 0, sent)
 }
 
 // whyReadOnly returns nil while a writable primary may yet appear.
-func (r *Router) whyReadOnly(now time.Time) error {
-	if r.closed {
+func (d *dispatcher) whyReadOnly(now time.Time) error {
+	if d.closed {
 		return errClosed
 	}
-	if err := r.rejection(); err != nil {
+	if err := d.servers.rejection(); err != nil {
 		return err
 	}
-	if r.writable.overdue(now) {
-		return wire.Errorf(wire.ReadOnly, "%s", r.describeServers())
+	if d.servers.writable.overdue(now) {
+		return wire.Errorf(wire.ReadOnly, "%s", d.servers.describe())
 	}
 	return nil
 }
 
-// changeAnswered reports whether the stream has stopped taking changes.
-func (r *Router) changeAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
+// changeAnswered ends a change, or queues it again if the server is not the one to run it.
+func (d *dispatcher) changeAnswered(c *Call, reply *wire.Reply, now time.Time) {
 	l, err := c.at, reply.Failure.Err()
 	l.release(c)
 	deposed := errors.Is(err, wire.Deposed)
 	switch {
 	case deposed, errors.Is(err, wire.WrongServer), errors.Is(err, wire.ReadOnly):
-		c.doubt = c.doubt || deposed
-		r.changes.unsent = append(r.changes.unsent, c)
+		c.inDoubt = c.inDoubt || deposed
+		d.changes.unsent = append(d.changes.unsent, c)
 		if l.refused.IsZero() {
 			l.refused = now
 		}
 	case errors.Is(err, wire.SessionExpired):
-		r.endSession(c.session)
+		d.sessions.end(c.session)
 		if c.mayHaveHappened() {
 			err = wire.Errorf(wire.Unknown, "the session expired with the change in flight")
 		}
-		r.finish(c, reply, err)
+		d.finish(c, reply, err)
 	default:
-		r.finish(c, reply, err)
+		d.finish(c, reply, err)
 	}
-	return !l.refused.IsZero()
 }
 
 // retireRefusing replaces streams that have refused a change. A server refuses
 // all later changes on such a stream, which keeps them from overtaking. Waiting
 // for those refusals first keeps them from being left in doubt.
-func (r *Router) retireRefusing(now time.Time) {
-	for _, l := range r.lines {
+func (d *dispatcher) retireRefusing(now time.Time) {
+	for _, l := range d.servers.conns {
 		if !l.refused.IsZero() && (l.changes == 0 || now.Sub(l.refused) >= drainLimit) {
-			r.hangUp(l, nil)
+			d.closeStream(l, nil)
 		}
 	}
 }
 
 // failChanges gives up every pending change with an id up to through.
-func (r *Router) failChanges(through uint64, cause error) {
-	q := &r.changes
+func (d *dispatcher) failChanges(through uint64, cause error) {
+	q := &d.changes
 	for q.lowWater <= through {
 		c, err := q.pending[q.lowWater], cause
 		if c.mayHaveHappened() {
@@ -195,15 +192,52 @@ func (r *Router) failChanges(through uint64, cause error) {
 		}
 		if c.at != nil {
 			// What has not left this machine should not be delivered when the path heals.
-			r.hangUp(c.at, nil)
+			d.closeStream(c.at, nil)
 		}
-		r.finish(c, nil, err)
+		d.finish(c, nil, err)
 	}
 }
 
-func (r *Router) expireChanges(now time.Time) {
-	q := &r.changes
+func (d *dispatcher) expireChanges(now time.Time) {
+	q := &d.changes
 	for len(q.pending) > 0 && now.Sub(q.pending[q.lowWater].started) >= changeLimit {
-		r.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", changeLimit))
+		d.failChanges(q.lowWater, wire.Errorf(wire.Unreachable, "the primary did not answer in %v", changeLimit))
 	}
+}
+
+// A provisional reply is one whose record is not yet committed. A client at the site that lacks the
+// primary asks for those. One is final as soon as a server at the client's site says that its record is
+// committed, which is a round trip of the link before the primary's own word could come.
+// See journal/the-far-site-commits.md.
+type provisional struct {
+	call  *Call
+	reply *wire.Reply
+}
+
+// noteProvisional keeps the provisional replies of a batch from a primary.
+func (d *dispatcher) noteProvisional(from *conn, replies []*wire.Reply) {
+	var last *wire.Position
+	for _, reply := range replies {
+		if c := from.calls[reply.Id]; c != nil && c.class == wire.Change && reply.OnceCommitted != nil {
+			d.changes.provisional = append(d.changes.provisional, provisional{c, reply})
+			if near := d.servers.farFollower(from); near != nil && last.Compare(reply.OnceCommitted) != 0 {
+				last = reply.OnceCommitted
+				near.out.awaited = append(near.out.awaited, last)
+				near.out.ready.Notify()
+			}
+		}
+	}
+	d.finishCommitted()
+}
+
+// finishCommitted ends the calls whose records are known to be committed. Within an epoch there
+// is one history, so that is true of every record up to the one that a server has named.
+func (d *dispatcher) finishCommitted() {
+	for _, p := range d.changes.provisional {
+		record := p.reply.OnceCommitted
+		if !p.call.finished && record.Epoch == d.changes.committed.GetEpoch() && record.Seq <= d.changes.committed.GetSeq() {
+			d.finish(p.call, p.reply, nil)
+		}
+	}
+	d.changes.provisional = slices.DeleteFunc(d.changes.provisional, func(p provisional) bool { return p.call.finished })
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"iter"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -27,8 +29,11 @@ const (
 	maxDeferred  = 4096            // files that no server knows of
 )
 
-// holdState goes round: free, asking, held, ending, and free again. A refusal leads from
-// asking straight back to free.
+// holdState is where a client stands with one directory:
+//
+//	free ──▶ asking ──▶ held ── recalled, or idle ──▶ ending
+//	 ▲ ▲─ refused ─┘                                    │
+//	 └────────────── its files are committed ───────────┘
 type holdState int
 
 const (
@@ -85,15 +90,22 @@ func (h *hold) isFree(name []byte) bool {
 
 // A NewFile is one that the client has shown to its users, and has yet to hear the outcome of.
 type NewFile interface {
-	// Hasten sends the creation, unless that has been done.
-	Hasten()
+	// Send sends the creation, unless that has been done.
+	Send()
 	// Done is closed once it is committed, or has failed.
 	Done() <-chan struct{}
 }
 
-// holds is the client's holds and new files. Its lock comes after the Router's, and before the cache's.
-type holds struct {
-	news wait.Notifier
+// Holds is the client's holds and new files. Its lock comes after the dispatcher's, and before the cache's.
+type Holds struct {
+	cache *cache.Cache
+	do    doFunc
+	// whileQueued calls f with the changes that have no outcome yet, and lets no other be queued
+	// meanwhile. It does nothing if the client has no primary that could give a hold.
+	whileQueued func(f func(pending iter.Seq[*wire.Request]))
+	spawn       func(func(context.Context)) // runs work that ends with the Router
+	log         *slog.Logger
+	news        wait.Notifier
 
 	mu       sync.Mutex
 	dirs     map[uint64]*hold
@@ -102,14 +114,15 @@ type holds struct {
 	deferred map[NewFile]bool
 }
 
-func newHolds() holds {
-	return holds{
+func newHolds(c *cache.Cache, do doFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)), log *slog.Logger) *Holds {
+	return &Holds{
+		cache: c, do: do, whileQueued: whileQueued, spawn: spawn, log: log,
 		news: wait.NewNotifier(), dirs: map[uint64]*hold{},
 		byName: map[uint64]map[string]NewFile{}, byIno: map[uint64]NewFile{}, deferred: map[NewFile]bool{},
 	}
 }
 
-func (t *holds) add(create *wire.Create, f NewFile) {
+func (t *Holds) add(create *wire.Create, f NewFile) {
 	dir := create.Dir.GetIno()
 	if t.byName[dir] == nil {
 		t.byName[dir] = map[string]NewFile{}
@@ -119,7 +132,7 @@ func (t *holds) add(create *wire.Create, f NewFile) {
 }
 
 // take keeps a directory's hold, if there is one, from showing a name as free.
-func (t *holds) take(dir uint64, name []byte) {
+func (t *Holds) take(dir uint64, name []byte) {
 	if h := t.dirs[dir]; h != nil && h.state != holdFree {
 		h.take(name)
 	}
@@ -127,8 +140,7 @@ func (t *holds) take(dir uint64, name []byte) {
 
 // Defer returns the attributes, but for the number and times, that a plain create would give
 // its file, if that may be answered before it is committed. EndCreate must then follow.
-func (r *Router) Defer(caller *wire.Caller, create *wire.Create, f NewFile) *wire.Attr {
-	t := &r.dirHolds
+func (t *Holds) Defer(caller *wire.Caller, create *wire.Create, f NewFile) *wire.Attr {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.dirs[create.Dir.GetIno()]
@@ -145,16 +157,15 @@ func (r *Router) Defer(caller *wire.Caller, create *wire.Create, f NewFile) *wir
 
 // BeginCreate notes a file that is being made in the usual way, so that a look-up of its name
 // waits for the outcome. EndCreate must follow.
-func (r *Router) BeginCreate(create *wire.Create, f NewFile) {
-	t := &r.dirHolds
+func (t *Holds) BeginCreate(create *wire.Create, f NewFile) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.add(create, f)
 }
 
 // EndCreate says that a new file has its outcome.
-func (r *Router) EndCreate(create *wire.Create, f NewFile, err error) {
-	t, dir := &r.dirHolds, create.Dir.GetIno()
+func (t *Holds) EndCreate(create *wire.Create, f NewFile, err error) {
+	dir := create.Dir.GetIno()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if h := t.dirs[dir]; h != nil && err != nil && t.deferred[f] {
@@ -172,15 +183,17 @@ func (r *Router) EndCreate(create *wire.Create, f NewFile, err error) {
 
 // CreateAndHold is Do for the creation of an empty regular file, by a client that could
 // defer the next. It asks for a hold on the directory if that seems worth while.
-func (r *Router) CreateAndHold(ctx context.Context, session *Session, caller *wire.Caller, create *wire.Create) (*wire.Reply, error) {
-	h, claim, asking := r.considerHold(session, caller, create)
+func (t *Holds) CreateAndHold(ctx context.Context, session *Session, caller *wire.Caller, create *wire.Create) (*wire.Reply, error) {
+	var h *hold
+	var claim *cache.Claim
+	var asking bool
+	t.whileQueued(func(pending iter.Seq[*wire.Request]) { h, claim, asking = t.consider(session, caller, create, pending) })
 	if asking {
 		create = create.CloneVT()
 		create.Hold = true
 	}
-	reply, err := r.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: create}})
+	reply, err := t.do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Create{Create: create}})
 
-	t := &r.dirHolds
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
@@ -189,7 +202,7 @@ func (r *Router) CreateAndHold(ctx context.Context, session *Session, caller *wi
 		for _, name := range reply.Names {
 			h.take(name)
 		}
-		claim = r.cache.Claim(leaseclock.Now(), reply.Dependencies, t.news.Notify)
+		claim = t.cache.Claim(leaseclock.Now(), reply.Dependencies, t.news.Notify)
 		h.claim = claim
 		t.news.Notify()
 	case asking:
@@ -202,16 +215,14 @@ func (r *Router) CreateAndHold(ctx context.Context, session *Session, caller *wi
 	return reply, err
 }
 
-// considerHold returns the directory's hold, its claim if it is held, and whether to ask for it.
-func (r *Router) considerHold(session *Session, caller *wire.Caller, create *wire.Create) (h *hold, claim *cache.Claim, ask bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	t, dir, now := &r.dirHolds, create.Dir.GetIno(), time.Now()
+// consider returns the directory's hold, its claim if it is held, and whether to ask for it.
+func (t *Holds) consider(session *Session, caller *wire.Caller, create *wire.Create, pending iter.Seq[*wire.Request]) (h *hold, claim *cache.Claim, ask bool) {
+	dir, now := create.Dir.GetIno(), time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h = t.dirs[dir]
 	switch {
-	case !r.caches, r.grantor.Load() == nil, h == nil && len(t.dirs) >= maxHolds:
+	case h == nil && len(t.dirs) >= maxHolds:
 		return nil, nil, false
 	case h == nil:
 		h = &hold{used: now}
@@ -230,15 +241,15 @@ func (r *Router) considerHold(session *Session, caller *wire.Caller, create *wir
 		state: holdAsking, used: now, dir: create.Dir, caller: caller, session: session, ended: make(chan struct{}),
 		taken: map[uint64]struct{}{}, complete: true, examples: map[permissions]*wire.Attr{},
 	}
-	for _, c := range r.changes.pending {
-		if in, name := nameGiven(c.req); in == dir {
+	for req := range pending {
+		if in, name := nameGiven(req); in == dir {
 			h.take(name)
 		}
 	}
 	for name := range t.byName[dir] { // some of which have yet to be queued
 		h.take([]byte(name))
 	}
-	r.cache.Use(leaseclock.Now()) // the primary gives holds only to clients that it knows to cache
+	t.cache.Use(leaseclock.Now()) // the primary gives holds only to clients that it knows to cache
 	return h, nil, true
 }
 
@@ -263,7 +274,7 @@ func nameGiven(req *wire.Request) (dir uint64, name []byte) {
 }
 
 // changing is told of each change as it is queued.
-func (t *holds) changing(req *wire.Request) {
+func (t *Holds) changing(req *wire.Request) {
 	if dir, name := nameGiven(req); dir != 0 {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -272,7 +283,7 @@ func (t *holds) changing(req *wire.Request) {
 }
 
 // commitNoticed returns once the new files that a request could notice have their outcomes.
-func (t *holds) commitNoticed(ctx context.Context, req *wire.Request) error {
+func (t *Holds) commitNoticed(ctx context.Context, req *wire.Request) error {
 	t.mu.Lock()
 	noticed := t.noticedBy(req)
 	t.mu.Unlock()
@@ -281,7 +292,7 @@ func (t *holds) commitNoticed(ctx context.Context, req *wire.Request) error {
 
 func commit(ctx context.Context, files []NewFile) error {
 	for _, f := range files {
-		f.Hasten()
+		f.Send()
 	}
 	for _, f := range files {
 		select {
@@ -293,7 +304,7 @@ func commit(ctx context.Context, files []NewFile) error {
 	return nil
 }
 
-func (t *holds) noticedBy(req *wire.Request) (files []NewFile) {
+func (t *Holds) noticedBy(req *wire.Request) (files []NewFile) {
 	if len(t.byIno) == 0 {
 		return nil
 	}
@@ -356,7 +367,7 @@ func (t *holds) noticedBy(req *wire.Request) (files []NewFile) {
 	return files
 }
 
-func (t *holds) deferredIn(dir uint64) (files []NewFile) {
+func (t *Holds) deferredIn(dir uint64) (files []NewFile) {
 	for _, f := range t.byName[dir] {
 		if t.deferred[f] {
 			files = append(files, f)
@@ -367,7 +378,7 @@ func (t *holds) deferredIn(dir uint64) (files []NewFile) {
 
 // search reports whether a look-up is of a name that a hold shows to be free. If not, it
 // may return a function that is to be told if a server finds it so.
-func (t *holds) search(req *wire.Request) (free bool, missed func()) {
+func (t *Holds) search(req *wire.Request) (free bool, missed func()) {
 	op := req.GetLookup()
 	if len(op.GetNames()) != 1 {
 		return false, nil
@@ -391,16 +402,15 @@ func (t *holds) search(req *wire.Request) (free bool, missed func()) {
 	}
 }
 
-// watchHolds ends the holds that have been recalled or are idle, until ctx ends.
-func (r *Router) watchHolds(ctx context.Context) {
-	t := &r.dirHolds
+// watch ends the holds that have been recalled or are idle, until ctx ends.
+func (t *Holds) watch(ctx context.Context) {
 	for {
 		var again <-chan time.Time
 		t.mu.Lock()
 		for dir, h := range t.dirs {
 			switch idle := time.Since(h.used) > holdIdle; {
 			case h.state == holdHeld && (idle || h.claim.Lost()):
-				r.startEnding(h)
+				t.startEnding(h)
 			case h.state == holdFree && idle:
 				delete(t.dirs, dir)
 			}
@@ -421,19 +431,18 @@ func (r *Router) watchHolds(ctx context.Context) {
 
 // startEnding commits the files that were made under a hold, and then gives it back. If that
 // fails, whoever next needs the directory has the primary take it. It needs the table's lock.
-func (r *Router) startEnding(h *hold) {
-	t := &r.dirHolds
+func (t *Holds) startEnding(h *hold) {
 	h.state = holdEnding
 	h.claim.Release()
 	files := t.deferredIn(h.dir.Ino)
 	end := &wire.Request{Caller: h.caller, Op: &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: h.dir, Vacate: true}}}
-	r.workers.Go(func() {
-		err := commit(r.ctx, files)
+	t.spawn(func(ctx context.Context) {
+		err := commit(ctx, files)
 		if err == nil {
-			_, err = r.Do(r.ctx, end)
+			_, err = t.do(ctx, end)
 		}
 		if err != nil && !errors.Is(err, wire.Gone) {
-			r.log.Debug("a hold on a directory is left for others to end", "directory", end.GetEndHold().Dir.Ino, "error", err)
+			t.log.Debug("a hold on a directory is left for others to end", "directory", end.GetEndHold().Dir.Ino, "error", err)
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -441,10 +450,9 @@ func (r *Router) startEnding(h *hold) {
 	})
 }
 
-// endOwnHolds ends this client's hold on a directory, or on all if dir is zero. It reports
+// endOwn ends this client's hold on a directory, or on all if dir is zero. It reports
 // whether there was any.
-func (r *Router) endOwnHolds(ctx context.Context, dir uint64) (some bool) {
-	t := &r.dirHolds
+func (t *Holds) endOwn(ctx context.Context, dir uint64) (some bool) {
 	var ends []chan struct{}
 	t.mu.Lock()
 	for ino, h := range t.dirs {
@@ -452,7 +460,7 @@ func (r *Router) endOwnHolds(ctx context.Context, dir uint64) (some bool) {
 			continue
 		}
 		if h.state == holdHeld {
-			r.startEnding(h)
+			t.startEnding(h)
 		}
 		if h.state == holdEnding {
 			ends = append(ends, h.ended)
@@ -466,4 +474,26 @@ func (r *Router) endOwnHolds(ctx context.Context, dir uint64) (some bool) {
 		}
 	}
 	return len(ends) > 0
+}
+
+// maxHoldsEnded bounds the directories that one request may find held, one after another.
+const maxHoldsEnded = 8
+
+// endRefusing has the holder of the directory in a refusal commit its files.
+func (t *Holds) endRefusing(ctx context.Context, caller *wire.Caller, refusal *wire.Reply) error {
+	own := t.endOwn(ctx, refusal.GetAttr().GetIno())
+	if own {
+		return nil // if ctx has ended, the next attempt says so
+	}
+	end := &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: refusal.GetAttr().Ref()}}
+	_, err := t.do(ctx, &wire.Request{Caller: caller, Op: end})
+	switch {
+	case err == nil, errors.Is(err, wire.Gone):
+		return nil
+	case ctx.Err() != nil:
+		return gaveUp(ctx)
+	case errors.Is(err, wire.Unknown): // of no concern to the caller, whose own request did nothing
+		return wire.Errorf(wire.ReadOnly, "%v", err)
+	}
+	return err
 }

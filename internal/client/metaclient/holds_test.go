@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,7 @@ import (
 
 type pendingFile chan struct{}
 
-func (pendingFile) Hasten()                 {}
+func (pendingFile) Send()                   {}
 func (f pendingFile) Done() <-chan struct{} { return f }
 
 // The kernel has been answered for such a file, and its request is on its way to the queue.
@@ -28,11 +29,11 @@ func TestAHoldDoesNotShowTheNameOfABegunFileAsFree(t *testing.T) {
 				return &wire.Create{Dir: dir, Name: []byte(name), Ino: session.NewIno()}
 			}
 			if beforeTheHold {
-				r.BeginCreate(create("begun"), make(pendingFile))
+				r.holds.BeginCreate(create("begun"), make(pendingFile))
 			}
-			h, _, _ := r.considerHold(session, nil, create("first"))
+			h, _, _ := r.holds.consider(session, nil, create("first"), slices.Values([]*wire.Request{}))
 			if !beforeTheHold {
-				r.BeginCreate(create("begun"), make(pendingFile))
+				r.holds.BeginCreate(create("begun"), make(pendingFile))
 			}
 			if !h.isFree([]byte("other")) || h.isFree([]byte("begun")) {
 				t.Errorf("begun before the hold: %v; the name is free, so a second file would be lost", beforeTheHold)

@@ -57,13 +57,13 @@ func TestAnIdleClientLeavesTheServersAloneDuringAFailover(t *testing.T) {
 		g.set(func() { g.pings, g.servers[north1].dials = 0, 0 })
 		g.pause(north2)
 		g.kill(north1)
-		time.Sleep(idleDoubt - tick)
+		time.Sleep(idleDelay - tick)
 		g.set(func() {
 			if dials := g.servers[north1].dials; g.pings > 0 || dials > 3 {
 				t.Errorf("it sent %d pings, and dialled %d times", g.pings, dials)
 			}
 		})
-		time.Sleep(idleDoubt + 2*suspectAfter)
+		time.Sleep(idleDelay + 2*suspectAfter)
 		within(t, 0, 0, func() {
 			_, err := r.Ask(t.Context(), "north2", read())
 			wantKind(t, err, wire.Unreachable)
@@ -89,7 +89,7 @@ func TestAnIdleClientFindsARestartedPrimaryBeforeItWouldRefuseAChange(t *testing
 
 func TestHoldsThatStayTheSameAreReportedLessOften(t *testing.T) {
 	scripted(t, Options{idleRenewal: 6 * time.Second}, func(t *testing.T, g *grid, r *Router) {
-		r.SetHolds(func() []*wire.Hold {
+		r.SetOpenFiles(func() []*wire.Hold {
 			holds := []*wire.Hold{{Ino: 7}, {Ino: 8}}
 			rand.Shuffle(len(holds), reflect.Swapper(holds))
 			return holds

@@ -2,7 +2,9 @@ package metaclient
 
 import (
 	"context"
+	"sync"
 
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -12,38 +14,46 @@ type lockQuestion struct {
 	number uint64
 }
 
-// OnLockQuestion names the function that releases the locks of all the files that have been
-// closed so far. It is called when another client has been refused one of this client's locks.
-func (r *Router) OnLockQuestion(release func(context.Context)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.releaseClosed = release
+// lockQuestions answers those. Only the newest needs an answer. Its lock is taken last.
+type lockQuestions struct {
+	ask   func(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error)
+	asked wait.Notifier
+
+	mu      sync.Mutex
+	newest  lockQuestion
+	release func(context.Context)
 }
 
-// AskHolder returns once a session has released the locks of the files that it has closed,
-// or has had the time to.
-func (r *Router) AskHolder(ctx context.Context, session uint64) error {
-	_, err := r.Do(ctx, &wire.Request{Op: &wire.Request_AskHolder{AskHolder: &wire.AskHolder{Session: session}}})
-	return err
+func (t *lockQuestions) setRelease(release func(context.Context)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.release = release
 }
 
-// answerLockQuestions runs until ctx ends. Only the newest question needs an answer.
-func (r *Router) answerLockQuestions(ctx context.Context) {
+func (t *lockQuestions) receive(q lockQuestion) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.newest = q
+	t.asked.Notify()
+}
+
+// answer runs until ctx ends.
+func (t *lockQuestions) answer(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-r.questioned:
+		case <-t.asked:
 		}
-		r.mu.Lock()
-		q, release := r.question, r.releaseClosed
-		r.mu.Unlock()
+		t.mu.Lock()
+		q, release := t.newest, t.release
+		t.mu.Unlock()
 		if release != nil {
 			release(ctx)
 		}
 		// The number means something only to the server that gave it. If this fails,
 		// whoever asked stops waiting by itself.
 		answer := &wire.AnswerHolder{Question: q.number}
-		_, _ = r.Ask(ctx, q.server, &wire.Request{Op: &wire.Request_AnswerHolder{AnswerHolder: answer}})
+		_, _ = t.ask(ctx, q.server, &wire.Request{Op: &wire.Request_AnswerHolder{AnswerHolder: answer}})
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/cache"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -28,7 +29,7 @@ const (
 // A RangeLease is the client's right to buffer bytes for a file.
 type RangeLease struct {
 	leasedFile
-	router   *Router
+	table    *rangeLeases
 	id       uint64
 	onRecall func()
 	recalled atomic.Bool
@@ -46,8 +47,10 @@ type Term struct {
 	asked   time.Time
 }
 
-// rangeLeases is those that the client has. Its lock comes after the Router's.
+// rangeLeases is those that the client has. Its lock comes after the dispatcher's.
 type rangeLeases struct {
+	cache                   *cache.Cache // whose lease vouches for these too
+	grantor                 *atomic.Pointer[grantor]
 	toEnd, urgent, recalled wait.Notifier
 
 	mu     sync.Mutex
@@ -57,8 +60,9 @@ type rangeLeases struct {
 	rebind bool // the primary may not know where this session's recalls are to go
 }
 
-func newRangeLeases() rangeLeases {
-	return rangeLeases{
+func newRangeLeases(c *cache.Cache, grantor *atomic.Pointer[grantor]) *rangeLeases {
+	return &rangeLeases{
+		cache: c, grantor: grantor,
 		toEnd: wait.NewNotifier(), urgent: wait.NewNotifier(), recalled: wait.NewNotifier(),
 		byFile: map[leasedFile]*RangeLease{}, saving: map[*RangeLease]bool{},
 	}
@@ -68,7 +72,8 @@ func newRangeLeases() rangeLeases {
 // client has on the file. If it is recalled, onRecall is called once, and must only start a
 // goroutine. End or Forget must follow.
 func (r *Router) NewRangeLease(ino uint64, maps bool, onRecall func()) *RangeLease {
-	l, t := &RangeLease{leasedFile: leasedFile{ino, maps}, router: r, id: max(rand.Uint64(), 1), onRecall: onRecall}, &r.rangeLeases
+	t := r.ranges
+	l := &RangeLease{leasedFile: leasedFile{ino, maps}, table: t, id: max(rand.Uint64(), 1), onRecall: onRecall}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if old := t.byFile[l.leasedFile]; old != nil {
@@ -79,7 +84,7 @@ func (r *Router) NewRangeLease(ino uint64, maps bool, onRecall func()) *RangeLea
 }
 
 // BeginTerm comes before a change that names a range lease is sent.
-func (r *Router) BeginTerm() Term { return Term{r.grantor.Load(), leaseclock.Now()} }
+func (r *Router) BeginTerm() Term { return Term{r.ranges.grantor.Load(), leaseclock.Now()} }
 
 // ID returns the lease's number.
 func (l *RangeLease) ID() uint64 { return l.id }
@@ -90,9 +95,12 @@ func (l *RangeLease) Recalled() bool { return l.recalled.Load() }
 // Holds reports whether bytes may be buffered just now, under a lease that was live when the
 // change of the given term was answered. A recall that was sent on another stream may be lost.
 func (l *RangeLease) Holds(t Term) bool {
-	r, now := l.router, leaseclock.Now()
-	age := now.Sub(t.asked)
-	renewed := age >= renewTermAfter && t.grantor != nil && r.cache.Use(now) && r.grantor.Load() == t.grantor
+	now := leaseclock.Now()
+	age, renewed := now.Sub(t.asked), false
+	if age >= renewTermAfter && t.grantor != nil {
+		leased := l.table.cache.Use(now) // which asks for a renewal if one is due
+		renewed = leased && l.table.grantor.Load() == t.grantor
+	}
 	return (renewed || age < termLasts) && !l.Recalled()
 }
 
@@ -107,7 +115,7 @@ func (l *RangeLease) Lapse() { l.giveWay(&wire.RangeLeaseName{Ino: l.ino, Id: l.
 func (l *RangeLease) Stall() { l.giveWay(&wire.RangeLeaseName{Ino: l.ino, Id: l.id, Stall: true}) }
 
 func (l *RangeLease) giveWay(name *wire.RangeLeaseName) {
-	t := &l.router.rangeLeases
+	t := l.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.end(name, true)
@@ -117,7 +125,7 @@ func (l *RangeLease) giveWay(name *wire.RangeLeaseName) {
 func (l *RangeLease) Forget() { l.finish(false) }
 
 func (l *RangeLease) finish(tell bool) {
-	t := &l.router.rangeLeases
+	t := l.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.byFile[l.leasedFile] == l {
@@ -134,7 +142,8 @@ func (l *RangeLease) finish(tell bool) {
 
 func (t *rangeLeases) end(name *wire.RangeLeaseName, urgent bool) {
 	t.ended = append(t.ended, name)
-	if t.toEnd.Notify(); urgent {
+	t.toEnd.Notify()
+	if urgent {
 		t.urgent.Notify()
 	}
 }
@@ -151,7 +160,8 @@ func (t *rangeLeases) recall(names []*wire.RangeLeaseName) {
 		switch {
 		case l == nil || l.id != name.Id:
 			t.end(name, true)
-		case !l.recalled.Swap(true):
+		case !l.Recalled():
+			l.recalled.Store(true)
 			t.saving[l] = true
 			t.recalled.Notify()
 			l.onRecall()
@@ -170,9 +180,11 @@ func (t *rangeLeases) primaryChanged() {
 	}
 }
 
+// A startFunc queues a request, as Router.Start does.
+type startFunc func(context.Context, *wire.Request) *Call
+
 // reportEnds runs until ctx ends.
-func (r *Router) reportEnds(ctx context.Context) {
-	t := &r.rangeLeases
+func (t *rangeLeases) reportEnds(ctx context.Context, start startFunc) {
 	for {
 		select {
 		case <-t.toEnd:
@@ -185,13 +197,12 @@ func (r *Router) reportEnds(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		r.sendEnds(ctx)
+		t.sendEnds(ctx, start)
 	}
 }
 
 // sendEnds does not wait for the answers. If one fails, whoever meets the lease has it recalled.
-func (r *Router) sendEnds(ctx context.Context) (calls []*Call) {
-	t := &r.rangeLeases
+func (t *rangeLeases) sendEnds(ctx context.Context, start startFunc) (calls []*Call) {
 	t.mu.Lock()
 	batches := slices.Collect(slices.Chunk(t.ended, wire.MaxEndedLeases))
 	if t.rebind && len(batches) == 0 {
@@ -201,14 +212,13 @@ func (r *Router) sendEnds(ctx context.Context) (calls []*Call) {
 	t.mu.Unlock()
 	for _, names := range batches {
 		end := &wire.Request_EndRangeLeases{EndRangeLeases: &wire.EndRangeLeases{Leases: names}}
-		calls = append(calls, r.Start(ctx, &wire.Request{Op: end}))
+		calls = append(calls, start(ctx, &wire.Request{Op: end}))
 	}
 	return calls
 }
 
 // speakWhileSaving keeps the primary waiting for the saves that it has asked for, until ctx ends.
-func (r *Router) speakWhileSaving(ctx context.Context) {
-	t := &r.rangeLeases
+func (t *rangeLeases) speakWhileSaving(ctx context.Context) {
 	for {
 		select {
 		case <-t.recalled:
@@ -216,7 +226,7 @@ func (r *Router) speakWhileSaving(ctx context.Context) {
 			return
 		}
 		for wait.Sleep(ctx, wire.CacheLease/10) && t.isSaving() {
-			r.cache.Use(leaseclock.Now())
+			t.cache.Use(leaseclock.Now())
 		}
 	}
 }

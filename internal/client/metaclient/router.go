@@ -5,6 +5,16 @@
 // can do (its Standing). Queries, which may safely be repeated, go to the best
 // server of the moment. Changes go to the writable primary.
 //
+// The Router itself only joins these parts, each of which is handed what it needs of the others:
+//
+//	reader         answers reads from a hold, the cache or a server
+//	Holds          the directories in which the client may create files by itself
+//	rangeLeases    the ranges in which it may buffer writes
+//	sessionKeeper  keep-alives, and inode numbers
+//	lockQuestions  lets go of closed files' locks when the primary asks
+//	leaseChannel   carries renewals and recalls between those and the primary
+//	dispatcher     queues, retries and fails over; beneath it, a serverSet of conns
+//
 // Invariants:
 //   - Changes reach a primary in the order of their ids, all on one stream. When
 //     they must move, that stream is ended and all are sent again in order. The
@@ -16,71 +26,34 @@
 //     earlier one too, so the low-water mark of later changes fences its stragglers.
 //   - A change fails with ReadOnly only if no attempt can have taken effect.
 //   - A change that is given up for want of a primary can no longer begin, though a cut
-//     should deliver it late: the primary needs a recent echo of its own clock.
-//   - Every wait is bounded; the bounds are the constants below.
+//     should deliver it late: each batch carries a deadline, as an echo of the primary's own clock.
+//   - Every wait is bounded; the bounds are the constants in dispatcher.go.
 //
-// One mutex guards a Router, its lines and its calls. It is never held across
-// I/O or a callback. The cache's lock comes after it.
+// Lock order: the dispatcher's, that of Holds or of rangeLeases, the cache's.
 package metaclient
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/cache"
-	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
-	tick         = 50 * time.Millisecond   // how often waiting calls are looked at
-	pingAfter    = 200 * time.Millisecond  // of silence, while calls wait for a server
-	idlePing     = 3750 * time.Millisecond // of silence from the primary, while none do
-	suspectAfter = time.Second             // with a ping unanswered
-	recently     = 250 * time.Millisecond  // a primary quiet for longer is pinged before a change
-	echoEvery    = wire.EchoLasts / 4      // while changes wait
-
-	staleAfter    = 4 * time.Second // with no current server; a site failover takes less
-	silentAfter   = 2 * time.Second // with no server at all; one that restarts is back sooner
-	readOnlyAfter = 7 * time.Second // with no writable primary
-	// hindsight is how long before it was noticed a primary may count as lost. What
-	// is left of readOnlyAfter covers a failover and outlasts wire.EchoLasts. With idlePing
-	// and suspectAfter it has even an idle client refuse changes within 10 s of a fault.
-	hindsight = 2 * time.Second
-
-	// A server that comes within reach more than strandedAfter into an outage must stay so for
-	// probation before it counts as a primary. Paths flap as they change over, and a glimpse
-	// too brief to finish any call would otherwise make each wait all of readOnlyAfter again.
-	// An earlier glimpse still leaves changes refused within 10 s of the fault.
-	strandedAfter = 3 * time.Second
-	probation     = 300 * time.Millisecond
-
-	// A client is at work for this long after any call but a KeepAlive. One that is not
-	// hears news later, and is in no hurry to reach a server that it can do without.
-	workLasts   = wire.AtWorkFor / 2
-	idleBackoff = 10 * time.Second
-	idleDoubt   = 2 * time.Second // at most until it first redials, and at least until it pings the rest
-	// idleFailover is how long it waits to be told of a new primary. It then has time
-	// to redial before it would refuse a change.
-	idleFailover = readOnlyAfter - hindsight - redialledAfter
-
-	queryLimit  = time.Minute // for a server that answers pings but not the query
-	changeLimit = 10 * time.Minute
+	closeLimit = time.Second // for each step of closing
 
 	reservedPause = 50 * time.Millisecond // between tries at a name that is reserved
 	reservedLimit = 30 * time.Second
-
-	// callerWindow leaves room for the other users of a shared client.
-	callerWindow = wire.ChangeWindow * 2 / 3
 )
 
 // Options configures a Router.
@@ -91,136 +64,112 @@ type Options struct {
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
-	repassing   time.Duration // what a connection may take beyond redialledAfter
+	reissueTime time.Duration // what a connection may take beyond redialledAfter
 }
 
 // Router routes requests. It is safe for concurrent use.
 type Router struct {
-	refuseStale   bool
-	prefersSecond bool // of its site's two servers, for news of commits
-	repassing     time.Duration
-	log           *slog.Logger
-	lines         []*line
-	window        *limits.Pool  // the cost of the changes in flight
-	wake          wait.Notifier // tells the watcher that calls are waiting
-	runningLow    wait.Notifier // tells refill that the session needs more inode numbers
-	session       atomic.Pointer[Session]
-	reported      atomic.Pointer[report] // nil unless the last KeepAlive was answered
-	sites         atomic.Uint32
-	inlineLimit   atomic.Uint32
-	stop          context.CancelFunc
-	workers       sync.WaitGroup
-	cache         *cache.Cache
-	caches        bool
-	grantor       atomic.Pointer[grantor] // changed under mu; nil if there is none
-	dirHolds      holds
-	rangeLeases   rangeLeases
-	ctx           context.Context // of its own work; stop ends it
-	questioned    wait.Notifier   // rings for a new question
+	dispatcher *dispatcher
+	cache      *cache.Cache
+	reader     *reader
+	holds      *Holds
+	ranges     *rangeLeases
+	keeper     *sessionKeeper
+	questions  *lockQuestions
+	workers    *workers
+}
 
-	mu          sync.Mutex
-	closed      bool
-	leaving     bool      // it has stopped caching, and is about to close
-	listings    int       // being fetched for the cache
-	worked      time.Time // when its last call began, KeepAlives aside
-	doubted     time.Time // when it last had reason to ping every server, but was idle
-	doubtDue    time.Time // when it will; zero if it has
-	dozing      bool      // the watcher is on its idle timer
-	current     outage    // of servers whose answers are current
-	readable    outage    // of servers that answer at all
-	newest      outage    // of a best server that does not lag its neighbour
-	writable    outage    // of a primary that takes changes
-	queries     queries
-	changes     changes
-	provisional []provisional     // replies whose records are not known to be committed
-	committed   *wire.Position    // as a server at the far site last said
-	opening     *Call             // the OpenSession in flight
-	secrets     map[uint64]uint64 // of the sessions that may still be alive
-	holds       func() []*wire.Hold
+// workers owns a Router's goroutines.
+type workers struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	mu     sync.Mutex // keeps spawn and stop apart
+	group  sync.WaitGroup
+}
 
-	abandoned []abandonedChange
+// spawn runs work until stop. After that it runs none.
+func (w *workers) spawn(work func(context.Context)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx.Err() == nil {
+		w.group.Go(func() { work(w.ctx) })
+	}
+}
 
-	question      lockQuestion // the newest
-	releaseClosed func(context.Context)
+func (w *workers) stop() {
+	w.mu.Lock()
+	w.cancel()
+	w.mu.Unlock()
+	w.group.Wait()
 }
 
 // New returns a Router, which connects in the background.
 func New(o Options) *Router {
-	var lines []*line
+	var conns []*conn
 	for _, node := range o.Dialer.Grid.Metas() {
-		l := newLine(node.Name, node.Site == o.Dialer.Site, nil)
+		l := newConn(node.Name, node.Site == o.Dialer.Site, nil)
 		l.server = &grpcServer{dialer: o.Dialer.Resting(l.answered.Load), node: node}
-		lines = append(lines, l)
+		conns = append(conns, l)
 	}
 	o.idleRenewal = min(o.Dialer.Grid.Tuning.SessionTimeout/5, time.Minute)
 	if o.Dialer.Cred.Identity().ShortLived {
 		// A server that has restarted may refuse the certificate. It must then be replaced, and the server dialled again.
-		o.repassing = 2 * redialledAfter
+		o.reissueTime = 2 * redialledAfter
 	}
-	return start(o, lines)
+	return start(o, conns)
 }
 
-func start(o Options, lines []*line) *Router {
-	ctx, stop := context.WithCancel(context.Background())
-	now := time.Now()
-	r := &Router{
-		refuseStale:   o.RefuseStale,
-		prefersSecond: rand.N(2) == 1,
-		repassing:     o.repassing,
-		log:           cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		lines:         lines,
-		window:        limits.NewPool(wire.ChangeWindow, limits.ForAll(limits.Limit{Person: callerWindow})),
-		wake:          wait.NewNotifier(),
-		runningLow:    wait.NewNotifier(),
-		secrets:       map[uint64]uint64{},
-		questioned:    wait.NewNotifier(),
-		ctx:           ctx,
-		stop:          stop,
-		dirHolds:      newHolds(),
-		rangeLeases:   newRangeLeases(),
-		current:       outage{limit: staleAfter, hindsight: staleAfter / 4, since: now},
-		readable:      outage{limit: silentAfter, hindsight: silentAfter / 4, since: now},
-		newest:        outage{limit: staleAfter, since: now},
-		// A newcomer waits just long enough for a failover that began this moment.
-		writable: outage{limit: readOnlyAfter, hindsight: hindsight, announced: true, since: now.Add(-hindsight)},
-		changes:  changes{pending: map[uint64]*Call{}, lowWater: 1},
+func start(o Options, conns []*conn) *Router {
+	o.Log = cmp.Or(o.Log, slog.New(slog.DiscardHandler))
+	w, leases := new(workers), new(leaseChannel)
+	w.ctx, w.cancel = context.WithCancel(context.Background())
+	d := newDispatcher(o, conns, leases)
+	r := &Router{dispatcher: d, workers: w, cache: cache.New(cache.Options{Bytes: o.CacheBytes, Send: leases.ring})}
+	caches := o.CacheBytes > 0
+
+	r.ranges = newRangeLeases(r.cache, &leases.grantor)
+	leases.cache, leases.ranges = r.cache, r.ranges
+	r.holds = newHolds(r.cache, r.Do, func(f func(iter.Seq[*wire.Request])) {
+		if caches && leases.grantor.Load() != nil {
+			d.whileQueued(f)
+		}
+	}, w.spawn, o.Log)
+	r.reader = &reader{holds: r.holds, refuseStale: o.RefuseStale, ask: d.query, spawn: w.spawn, listings: make(chan struct{}, maxListings)}
+	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, log: o.Log}
+	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
+	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
+	if caches {
+		r.reader.cache = r.cache
+		d.onChange = func(req *wire.Request) {
+			r.cache.Changing(leaseclock.Now(), req)
+			r.holds.changing(req)
+		}
 	}
-	r.newCache(o.CacheBytes)
-	r.sites.Store(uint32(wire.BothSites))
-	for _, l := range lines {
-		l.asked = now
-	}
-	for _, l := range lines {
-		r.workers.Go(func() { r.maintain(ctx, l) })
-	}
-	r.workers.Go(func() { r.watch(ctx) })
-	r.workers.Go(func() { r.refill(ctx) })
-	r.workers.Go(func() { r.watchHolds(ctx) })
-	r.workers.Go(func() { r.reportEnds(ctx) })
-	r.workers.Go(func() { r.speakWhileSaving(ctx) })
-	r.workers.Go(func() { r.answerLockQuestions(ctx) })
-	r.workers.Go(func() { r.keepAlive(ctx, o.idleRenewal) })
+
+	w.spawn(d.run)
+	w.spawn(r.keeper.refill)
+	w.spawn(r.holds.watch)
+	w.spawn(func(ctx context.Context) { r.ranges.reportEnds(ctx, d.start) })
+	w.spawn(r.ranges.speakWhileSaving)
+	w.spawn(r.questions.answer)
+	w.spawn(func(ctx context.Context) { r.keeper.keepAlive(ctx, o.idleRenewal) })
 	return r
 }
 
-// Close ends the session if it can do so quickly, and fails the calls that remain.
+// Close gives back the client's leases and ends its session, if it can do so quickly, and fails the calls that remain.
 func (r *Router) Close() error {
-	r.stopCaching()
-	r.closeSession()
-	r.mu.Lock()
-	r.closed = true
-	r.failChanges(r.changes.last, errClosed)
-	for _, l := range r.lines {
-		r.hangUp(l, errClosed)
+	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
+	defer cancel()
+	r.holds.endOwn(ctx, 0)
+	for _, ending := range r.ranges.sendEnds(ctx, r.Start) {
+		_, _ = ending.Wait(ctx) // at worst the next writer waits for a recall to run out
 	}
-	r.advanceQueries(time.Now())
-	r.mu.Unlock()
-	r.stop()
-	r.workers.Wait()
+	r.dispatcher.surrenderLease()
+	r.keeper.closeSession()
+	r.dispatcher.close()
+	r.workers.stop()
 	return nil
 }
-
-var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
 
 // Do sends a request where its class belongs and waits for the answer. The
 // caller must not modify req afterwards, nor the reply, which a cache may share. If a server answered, Do returns its
@@ -231,9 +180,9 @@ var errClosed = wire.Errorf(wire.Unreachable, "the client is closed")
 // number is given one.
 func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 	if req.Class() == wire.Read {
-		return r.read(ctx, req, false)
+		return r.reader.read(ctx, req, false)
 	}
-	if err := r.dirHolds.commitNoticed(ctx, req); err != nil {
+	if err := r.holds.commitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
 	mayMoveOn, holdsEnded, waited := req.Session == 0, 0, time.Duration(0)
@@ -244,7 +193,7 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 			mayMoveOn = false
 		case errors.Is(err, wire.Held) && holdsEnded < maxHoldsEnded:
 			holdsEnded++
-			if err := r.endHold(ctx, req.Caller, reply); err != nil {
+			if err := r.holds.endRefusing(ctx, req.Caller, reply); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, wire.Reserved) && waited < reservedLimit:
@@ -261,82 +210,124 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 // Start queues a request. One caller's changes reach the primary in the order that they were
 // started. It blocks only to open a session, or while too many are in flight.
 func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
-	c := r.newCall(req)
-	switch c.class {
-	case wire.Change:
-		r.startChange(ctx, c)
-	case wire.Read, wire.ForPrimary:
-		r.startQuery(c)
-	default:
-		c.complete(nil, wire.Errorf(wire.Invalid, "the request names no operation that can be routed"))
-	}
-	return c
+	return r.dispatcher.start(ctx, req)
 }
 
 // DoBeforeChange is Do for a read that says what a change is to be made to. A stale answer
 // could lead it to the wrong file. So it waits for a current one, or fails as the change would.
 func (r *Router) DoBeforeChange(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
-	return r.read(ctx, read, true)
+	return r.reader.read(ctx, read, true)
 }
 
 // DoAfresh is Do for a read that a server must answer, as it is about where copies are.
 func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply, error) {
-	if err := r.dirHolds.commitNoticed(ctx, read); err != nil {
+	if err := r.holds.commitNoticed(ctx, read); err != nil {
 		return nil, err
 	}
-	return r.query(ctx, read, false)
+	return r.reader.query(ctx, read, false)
 }
 
 // Ask sends a request to the named server, whatever its role.
 func (r *Router) Ask(ctx context.Context, server string, req *wire.Request) (*wire.Reply, error) {
-	for _, l := range r.lines {
-		if l.name == server {
-			c := r.newCall(req)
-			c.class, c.only = wire.ForServer, l
-			r.startQuery(c)
-			return c.Wait(ctx)
-		}
-	}
-	return nil, wire.Errorf(wire.Invalid, "the grid has no metadata server named %q", server)
+	return r.dispatcher.askServer(ctx, server, req)
+}
+
+// Session returns the open session, opening one if need be.
+func (r *Router) Session(ctx context.Context) (*Session, error) { return r.dispatcher.session(ctx) }
+
+// Renew sends a KeepAlive, which refreshes the session's grant or finds that it
+// has ended. The Router does so by itself, within two seconds of a change in what is open.
+func (r *Router) Renew(ctx context.Context, s *Session) error { return r.keeper.renew(ctx, s) }
+
+// SetOpenFiles names the function that lists the client's open files for each
+// KeepAlive. A client with an open file keeps a session.
+func (r *Router) SetOpenFiles(list func() []*wire.Hold) { r.keeper.setOpenFiles(list) }
+
+// Holds returns the client's holds on directories.
+func (r *Router) Holds() *Holds { return r.holds }
+
+// OnLockQuestion names the function that releases the locks of all the files that have been
+// closed so far. It is called when another client has been refused one of this client's locks.
+func (r *Router) OnLockQuestion(release func(context.Context)) { r.questions.setRelease(release) }
+
+// AskHolder returns once a session has released the locks of the files that it has closed,
+// or has had the time to.
+func (r *Router) AskHolder(ctx context.Context, session uint64) error {
+	_, err := r.Do(ctx, &wire.Request{Op: &wire.Request_AskHolder{AskHolder: &wire.AskHolder{Session: session}}})
+	return err
+}
+
+// Abandon says that a user has stopped waiting for a change that another goroutine is making,
+// and that has its outcome once done is closed. Call.Wait says so by itself.
+func (r *Router) Abandon(caller *wire.Caller, done <-chan struct{}) {
+	r.dispatcher.abandoned.add(caller, done)
+}
+
+// AwaitAbandoned returns once a user's abandoned changes have their outcomes, or ctx ends.
+// It comes before an unlock.
+func (r *Router) AwaitAbandoned(ctx context.Context, caller *wire.Caller) {
+	r.dispatcher.abandoned.await(ctx, caller)
 }
 
 // CheckBuild waits for the first word of the servers, and fails if those that can be reached
 // cannot work with this build. Silence is no failure, and is not waited for long.
 func (r *Router) CheckBuild(ctx context.Context) error {
-	for {
-		r.mu.Lock()
-		heard := slices.ContainsFunc(r.lines, (*line).live)
-		dialling := slices.ContainsFunc(r.lines, func(l *line) bool { return !l.silent() })
-		err := r.rejection()
-		r.mu.Unlock()
+	for ctx.Err() == nil {
+		var heard, dialling bool
+		var err error
+		r.dispatcher.withServers(func(s *serverSet) {
+			heard = slices.ContainsFunc(s.conns, (*conn).live)
+			dialling = slices.ContainsFunc(s.conns, func(l *conn) bool { return l.state == connecting })
+			err = s.rejection()
+		})
 		switch {
 		case errors.Is(err, transport.ErrIncompatible):
 			return err
-		case heard || !dialling || !wait.Sleep(ctx, tick/10):
+		case heard || !dialling:
 			return nil
 		}
+		wait.Sleep(ctx, tick/10)
 	}
+	return nil
 }
 
 // Sites returns the sites that a save must reach, as a primary last said.
-func (r *Router) Sites() wire.Sites { return wire.Sites(r.sites.Load()) }
+func (r *Router) Sites() wire.Sites { return wire.Sites(r.dispatcher.sites.Load()) }
 
 // InlineLimit returns how many bytes may go inline in a save, as a primary last said.
-func (r *Router) InlineLimit() int64 { return int64(r.inlineLimit.Load()) }
+func (r *Router) InlineLimit() int64 { return int64(r.dispatcher.inlineLimit.Load()) }
 
 // Writable returns the error with which a change would fail at once, if any.
-func (r *Router) Writable() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.writable.since.IsZero() {
-		return nil
-	}
-	return r.whyReadOnly(time.Now())
-}
+func (r *Router) Writable() error { return r.dispatcher.refusal() }
 
 // Current reports whether some server gives current answers just now.
-func (r *Router) Current() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.current.since.IsZero()
+func (r *Router) Current() (current bool) {
+	r.dispatcher.withServers(func(s *serverSet) { current = s.current.since.IsZero() })
+	return current
 }
+
+// PrimaryIsFar reports whether changes go to the site that this client does not prefer.
+func (r *Router) PrimaryIsFar() (far bool) {
+	r.dispatcher.withServers(func(s *serverSet) {
+		l := s.writablePrimary()
+		far = l != nil && !l.near
+	})
+	return far
+}
+
+// maxUnsentReceipts keeps a batch of them within batchBytes.
+const maxUnsentReceipts = 1024
+
+// SendReceipt is for a store: it passes a receipt to the primary, where a save waits for it.
+// It never blocks. The receipt may be lost, since the client gets it too.
+func (r *Router) SendReceipt(receipt *wire.Receipt) {
+	r.dispatcher.withServers(func(s *serverSet) {
+		if l := s.writablePrimary(); l != nil && len(l.out.receipts) < maxUnsentReceipts {
+			l.out.receipts = append(l.out.receipts, receipt)
+			l.out.ready.Notify()
+		}
+	})
+}
+
+// CacheStats returns the cache's figures.
+func (r *Router) CacheStats() cache.Stats { return r.cache.Stats() }

@@ -298,7 +298,7 @@ func TestAnExpiredSessionIsReplacedUnlessAChangeIsInDoubt(t *testing.T) {
 
 func TestHoldingAFileOpensASession(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
-		r.SetHolds(func() []*wire.Hold { return []*wire.Hold{{Ino: 7}} })
+		r.SetOpenFiles(func() []*wire.Hold { return []*wire.Hold{{Ino: 7}} })
 		time.Sleep(keepAliveEvery)
 		g.set(func() {
 			if len(g.holds) != 1 {
@@ -374,7 +374,7 @@ func TestOnlyACurrentServerCanSayThatAFileIsGone(t *testing.T) {
 func TestAnIdleSessionReportsAHoldAndItsEndAtOnce(t *testing.T) {
 	scripted(t, Options{idleRenewal: time.Hour}, func(t *testing.T, g *grid, r *Router) {
 		for _, holds := range [][]*wire.Hold{{{Ino: 7}}, nil, nil, {{Ino: 8}}, nil} {
-			r.SetHolds(func() []*wire.Hold { return holds })
+			r.SetOpenFiles(func() []*wire.Hold { return holds })
 			time.Sleep(keepAliveEvery)
 			g.set(func() {
 				if len(g.holds) != len(holds) {

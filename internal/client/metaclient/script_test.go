@@ -88,13 +88,13 @@ func answerer(t *testing.T, r *Router) string {
 func scripted(t *testing.T, o Options, test func(*testing.T, *grid, *Router)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &grid{outcomes: map[uint64]bool{}, downError: wire.Unreachable}
-		var lines []*line
+		var conns []*conn
 		for i, name := range []string{"north1", "north2", "south1", "south2"} {
 			g.servers[i] = &scriptedServer{grid: g, name: name, standing: &wire.Standing{Role: wire.Standing_FOLLOWER}}
-			lines = append(lines, newLine(name, i >= south1, g.servers[i]))
+			conns = append(conns, newConn(name, i >= south1, g.servers[i]))
 		}
 		g.servers[north1].standing = primary(1)
-		r := start(o, lines)
+		r := start(o, conns)
 		defer r.Close()
 		synctest.Wait()
 		test(t, g, r)

@@ -1,22 +1,18 @@
 package metaclient
 
 import (
-	"cmp"
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
-	keepAliveEvery = 2 * time.Second
-	closeLimit     = time.Second
-
 	// A session's blobs are numbered from a random start below firstBlobs. Servers that are
 	// restored from old disks give out the same sessions and inodes again, and a store must
 	// not then take one history's blob for the other's.
@@ -78,30 +74,6 @@ func (s *Session) hasSpareRange() bool {
 	return s.current < len(s.ranges)-1
 }
 
-// refill takes ranges of inode numbers for the sessions that run low, until ctx ends.
-func (r *Router) refill(ctx context.Context) {
-	for {
-		select {
-		case <-r.runningLow:
-		case <-ctx.Done():
-			return
-		}
-		s := r.liveSession()
-		if s == nil || s.hasSpareRange() {
-			continue
-		}
-		reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_TakeInodes{TakeInodes: &wire.TakeInodes{}}})
-		if err != nil {
-			r.log.Debug("no further inode numbers yet", "error", err)
-			wait.Sleep(ctx, maxBackoff)
-			continue
-		}
-		s.mu.Lock()
-		s.ranges = append(s.ranges, reply.InodeRange)
-		s.mu.Unlock()
-	}
-}
-
 // NewBlob returns a name for an upload.
 func (s *Session) NewBlob() *wire.BlobID {
 	return &wire.BlobID{Session: s.id, Number: s.blobs.Add(1)}
@@ -135,21 +107,58 @@ type LockChecker interface {
 	CheckLocks() error
 }
 
-// noteLockEpoch learns from any reply. The caller holds r.mu.
-func (r *Router) noteLockEpoch(id uint64, reply *wire.Reply) {
-	if s := r.session.Load(); s != nil && s.id == id && reply.GetLockEpoch() > s.lockEpoch.Load() {
-		r.log.Warn("the session was silent for too long, and has lost its locks", "session", id)
+// sessions is the client's present session, and what it needs to speak for earlier ones.
+// But for current, it is guarded by dispatcher.mu.
+type sessions struct {
+	log        *slog.Logger
+	runningLow wait.Notifier // the present one needs more inode numbers
+	current    atomic.Pointer[Session]
+	opening    *Call             // the OpenSession in flight
+	secrets    map[uint64]uint64 // of those that may still be alive
+}
+
+func (t *sessions) live() *Session {
+	if s := t.current.Load(); s != nil && !s.Ended() {
+		return s
+	}
+	return nil
+}
+
+func (t *sessions) opened(reply *wire.Reply, err error) {
+	t.opening = nil
+	if err == nil {
+		s := &Session{id: reply.Session, ranges: []uint64{reply.Session}, low: t.runningLow}
+		t.secrets[s.id] = reply.Secret
+		s.blobs.Store(rand.Uint64N(firstBlobs))
+		s.grant.Store(reply.Grant)
+		t.current.Store(s)
+	}
+}
+
+func (t *sessions) end(id uint64) {
+	delete(t.secrets, id)
+	if s := t.current.Load(); s != nil && s.id == id {
+		t.log.Warn("the session has expired, and its locks with it", "session", id)
+		s.ended.Store(true)
+		t.current.Store(nil)
+	}
+}
+
+// noteLockEpoch learns from any reply.
+func (t *sessions) noteLockEpoch(id uint64, reply *wire.Reply) {
+	if s := t.current.Load(); s != nil && s.id == id && reply.GetLockEpoch() > s.lockEpoch.Load() {
+		t.log.Warn("the session was silent for too long, and has lost its locks", "session", id)
 		s.lockEpoch.Store(reply.LockEpoch)
 	}
 }
 
-// Session returns the open session, opening one if need be.
-func (r *Router) Session(ctx context.Context) (*Session, error) {
+// session returns the open session, opening one if need be.
+func (d *dispatcher) session(ctx context.Context) (*Session, error) {
 	for {
-		if s := r.liveSession(); s != nil {
+		if s := d.sessions.live(); s != nil {
 			return s, nil
 		}
-		c := r.open()
+		c := d.openSession()
 		if c == nil {
 			continue
 		}
@@ -164,127 +173,15 @@ func (r *Router) Session(ctx context.Context) (*Session, error) {
 	}
 }
 
-func (r *Router) liveSession() *Session {
-	if s := r.session.Load(); s != nil && !s.Ended() {
-		return s
-	}
-	return nil
-}
-
-// open returns the OpenSession that all callers share, or nil if one has just succeeded.
-func (r *Router) open() *Call {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	c := r.opening
-	if c == nil && r.liveSession() == nil {
-		c = r.newCall(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
-		r.opening = c
-		r.enqueue(c)
+// openSession returns the OpenSession that all callers share, or nil if one has just succeeded.
+func (d *dispatcher) openSession() *Call {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c := d.sessions.opening
+	if c == nil && d.sessions.live() == nil {
+		c = d.newCall(&wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
+		d.sessions.opening = c
+		d.enqueue(c)
 	}
 	return c
-}
-
-func (r *Router) opened(reply *wire.Reply, err error) {
-	r.opening = nil
-	if err == nil {
-		s := &Session{id: reply.Session, ranges: []uint64{reply.Session}, low: r.runningLow}
-		r.secrets[s.id] = reply.Secret
-		s.blobs.Store(rand.Uint64N(firstBlobs))
-		s.grant.Store(reply.Grant)
-		r.session.Store(s)
-	}
-}
-
-func (r *Router) endSession(id uint64) {
-	delete(r.secrets, id)
-	if s := r.session.Load(); s != nil && s.id == id {
-		r.log.Warn("the session has expired, and its locks with it", "session", id)
-		s.ended.Store(true)
-		r.session.Store(nil)
-	}
-}
-
-// SetHolds names the function that lists the client's open files for each
-// KeepAlive. A client that holds a file keeps a session.
-func (r *Router) SetHolds(holds func() []*wire.Hold) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.holds = holds
-}
-
-func (r *Router) held() []*wire.Hold {
-	r.mu.Lock()
-	list := r.holds
-	r.mu.Unlock()
-	if list == nil {
-		return nil
-	}
-	return slices.SortedFunc(slices.Values(list()), func(a, b *wire.Hold) int { return cmp.Compare(a.Ino, b.Ino) })
-}
-
-// A report is what a KeepAlive told a primary.
-type report struct {
-	at      time.Time
-	session *Session
-	holds   []*wire.Hold // in order of inode
-}
-
-func (r *Router) keepAlive(ctx context.Context, idleRenewal time.Duration) {
-	// A little under the period, so that an idle primary needs no ping as well.
-	for wait.Sleep(ctx, wait.Coarse(keepAliveEvery-3*tick-rand.N(4*tick))) {
-		if !r.renewalDue(idleRenewal) {
-			continue
-		}
-		s, err := r.Session(ctx)
-		if err == nil {
-			err = r.Renew(ctx, s)
-		}
-		if err != nil {
-			r.log.Debug("no keep-alive this round", "error", err)
-		}
-	}
-}
-
-// renewalDue reports whether the primary lacks news of the client's holds, or is due
-// a sign that its session lives.
-func (r *Router) renewalDue(idleRenewal time.Duration) bool {
-	s, holds, last := r.liveSession(), r.held(), r.reported.Load()
-	switch {
-	case s == nil:
-		return len(holds) > 0
-	case last == nil || last.session != s || !slices.EqualFunc(holds, last.holds, (*wire.Hold).EqualVT):
-		return true
-	case len(holds) == 0:
-		return time.Since(last.at) >= idleRenewal // it has nothing to lose by expiring
-	}
-	return time.Since(last.at) >= idleRenewal/2
-}
-
-// Renew sends a KeepAlive, which refreshes the session's grant or finds that it
-// has ended. The Router does so by itself, within two seconds of a change in what is held.
-func (r *Router) Renew(ctx context.Context, s *Session) error {
-	said := &report{at: time.Now(), session: s, holds: r.held()}
-	keep := &wire.KeepAlive{Holds: said.holds}
-	reply, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
-	if err != nil {
-		r.reported.Store(nil) // it may have arrived
-		return err
-	}
-	s.grant.Store(reply.Grant)
-	r.reported.Store(said)
-	return nil
-}
-
-// closeSession frees the session's locks now. If that fails, expiry does it.
-func (r *Router) closeSession() {
-	s := r.liveSession()
-	if s == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
-	defer cancel()
-	if _, err := r.Do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}}); err != nil {
-		r.log.Debug("the session is left to expire", "session", s.id, "error", err)
-	}
-	s.ended.Store(true)
 }

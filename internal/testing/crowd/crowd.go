@@ -122,7 +122,7 @@ func (c *Crowd) client(ctx context.Context, i int) error {
 		case err == nil:
 			if i < c.Holding {
 				holds := []*wire.Hold{{Ino: session.NewIno()}}
-				router.SetHolds(func() []*wire.Hold { return holds })
+				router.SetOpenFiles(func() []*wire.Hold { return holds })
 			}
 			c.connected.Add(1)
 			c.useCache(ctx, router)

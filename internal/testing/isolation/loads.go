@@ -187,7 +187,7 @@ func (a *actor) hoard(then func(file *wire.Ref, u *wire.Upload) error) {
 	const size, enough = 4 << 20, 2 << 30
 	a.connect()
 	file, upload := a.create(a.home, "hoard", 0o600), a.uploader(size)
-	a.router.SetHolds(func() []*wire.Hold { return []*wire.Hold{{Ino: file.Attr.Ino}} })
+	a.router.SetOpenFiles(func() []*wire.Hold { return []*wire.Hold{{Ino: file.Attr.Ino}} })
 	a.begin()
 	pace := time.NewTicker(40 * time.Millisecond)
 	defer pace.Stop()

@@ -1,0 +1,176 @@
+package metaclient
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// connState is whether a server can be reached:
+//
+//	             ┌──── the stream is replaced ────┐
+//	             ▼                                │
+//	start ─▶ connecting ── its standing comes ─▶ live ◀── it speaks ──┐
+//	             │                                │                   │
+//	             └────────── a ping or a dial goes unanswered ──▶ suspect
+//
+// From any of these, a stream that fails leads to down, which lasts until the server speaks again.
+type connState int
+
+const (
+	connecting connState = iota
+	live
+	suspect
+	down
+)
+
+// A conn is what a client knows of one metadata server, and the stream that it has to it.
+// All but the first four fields are guarded by dispatcher.mu.
+type conn struct {
+	name   string
+	near   bool // it is at the site that the client prefers
+	server server
+	// answered tells the transport that no ping or new stream is waiting for the server.
+	answered atomic.Bool
+
+	state    connState
+	err      error          // why it is down
+	out      *outbox        // of the present stream; nil between streams
+	standing *wire.Standing // nil until the present stream has brought one
+
+	heard         time.Time // when it last spoke
+	asked         time.Time // when the unanswered ping, or connecting, began
+	declared      time.Time // when this stream last said that the client is at work
+	echoed        time.Time // when a ping last put off the deadline of the changes in flight
+	probationEnds time.Time // from when a word from it ends its probation; zero if it is on none
+
+	calls        map[uint64]*Call // in flight
+	changes      int              // how many of them are changes
+	busySince    time.Time        // when calls was last empty
+	backOffUntil time.Time        // it refused a query, and is sent no other until then
+	refused      time.Time        // when it refused a change, after which this stream takes no more
+}
+
+// outbox holds what waits to be sent on one stream.
+type outbox struct {
+	requests    []*wire.Request
+	awaited     []*wire.Position // records whose commits the server is to tell of
+	receipts    []*wire.Receipt  // a store's, for the primary
+	ping        bool
+	atWork      bool
+	surrender   *wire.LeaseRequest // of a lease that was granted on this stream
+	surrendered bool               // ever
+	// echo is the primary's latest timestamp, which each batch sends back as in TCP. It sets the
+	// deadline of the stream's changes. It is read as late as can be, so not under dispatcher.mu.
+	echo   atomic.Int64
+	ready  wait.Notifier
+	cancel context.CancelFunc
+}
+
+func newConn(name string, near bool, s server) *conn {
+	return &conn{name: name, near: near, server: s, calls: map[uint64]*Call{}}
+}
+
+// role is what the server can be relied on for.
+func (l *conn) role() wire.Standing_Role {
+	if !l.live() {
+		return wire.Standing_NONE
+	}
+	return l.standing.GetRole()
+}
+
+// takesChanges reports whether the server says that it does, and is in reach to stay.
+func (l *conn) takesChanges() bool {
+	return l.live() && l.standing.GetWritable() && l.probationEnds.IsZero()
+}
+
+func (l *conn) live() bool { return l.state == live }
+
+// silent is not the opposite of live: a server that is being dialled is neither.
+func (l *conn) silent() bool { return l.state == suspect || l.state == down }
+
+// reach returns the connection if a call can be sent on it, and neither it nor an error if the call should wait.
+func (l *conn) reach() (*conn, error) {
+	switch l.state {
+	case live:
+		return l, nil
+	case down:
+		return nil, l.err
+	case suspect:
+		return nil, wire.Errorf(wire.Unreachable, "%s does not answer", l.name)
+	}
+	return nil, nil
+}
+
+// hear notes that the server has spoken, and what it said of its standing, if anything.
+func (l *conn) hear(standing *wire.Standing, now time.Time) {
+	l.state, l.err, l.heard, l.asked = connecting, nil, now, time.Time{}
+	l.standing = cmp.Or(standing, l.standing)
+	if l.standing != nil {
+		l.state = live
+	}
+	l.answered.Store(true)
+}
+
+// dropStream forgets the present stream. With a nil cause the server is not at fault.
+func (l *conn) dropStream(cause error) {
+	l.out, l.standing, l.refused, l.declared, l.err = nil, nil, time.Time{}, time.Time{}, cause
+	l.answered.Store(false)
+	switch {
+	case cause != nil:
+		l.state, l.asked = down, time.Time{}
+	case l.state != suspect:
+		l.state = connecting
+	}
+}
+
+func (l *conn) send(c *Call, req *wire.Request, now time.Time) {
+	if len(l.calls) == 0 {
+		l.busySince = now
+	}
+	c.at, l.calls[c.id] = l, c
+	if c.class == wire.Change {
+		l.changes++
+	}
+	l.out.requests = append(l.out.requests, req)
+	l.out.ready.Notify()
+}
+
+func (l *conn) release(c *Call) {
+	delete(l.calls, c.id)
+	c.at = nil
+	if c.class == wire.Change {
+		l.changes--
+	}
+}
+
+// probe pings the server, unless a ping is already out.
+func (l *conn) probe(now time.Time) {
+	if l.standing != nil && l.asked.IsZero() {
+		l.asked, l.out.ping = now, true
+		l.answered.Store(false)
+		l.out.ready.Notify()
+	}
+}
+
+// declareAtWork tells the server that the client is at work, before it would forget.
+func (l *conn) declareAtWork(now time.Time) {
+	if l.standing != nil && now.Sub(l.declared) >= wire.AtWorkFor-workLasts {
+		l.declared, l.out.ping, l.out.atWork = now, true, true
+		l.out.ready.Notify()
+	}
+}
+
+// renewEcho tells a primary that is slow over some changes that they are still awaited.
+func (l *conn) renewEcho(now time.Time) {
+	if l.changes > 0 && now.Sub(later(l.echoed, l.busySince)) >= echoEvery {
+		l.echoed, l.out.ping = now, true
+		l.out.ready.Notify()
+	}
+}
+
+func (l *conn) idlePingDue() time.Time { return wait.Floor(l.heard.Add(idlePing)) }

@@ -1,0 +1,140 @@
+package metaclient
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const keepAliveEvery = 2 * time.Second
+
+// A doFunc sends a request and waits for its answer, as Router.Do does.
+type doFunc func(context.Context, *wire.Request) (*wire.Reply, error)
+
+// A sessionKeeper keeps the session alive and supplied with inode numbers, and tells the primary
+// which files are open.
+type sessionKeeper struct {
+	sessions *sessions
+	open     func(context.Context) (*Session, error)
+	do       doFunc
+	log      *slog.Logger
+	reported atomic.Pointer[report] // nil unless the last KeepAlive was answered
+
+	mu        sync.Mutex
+	openFiles func() []*wire.Hold
+}
+
+func (k *sessionKeeper) setOpenFiles(list func() []*wire.Hold) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.openFiles = list
+}
+
+func (k *sessionKeeper) listOpenFiles() []*wire.Hold {
+	k.mu.Lock()
+	list := k.openFiles
+	k.mu.Unlock()
+	if list == nil {
+		return nil
+	}
+	return slices.SortedFunc(slices.Values(list()), func(a, b *wire.Hold) int { return cmp.Compare(a.Ino, b.Ino) })
+}
+
+// A report is what a KeepAlive told a primary.
+type report struct {
+	at      time.Time
+	session *Session
+	holds   []*wire.Hold // in order of inode
+}
+
+func (k *sessionKeeper) keepAlive(ctx context.Context, idleRenewal time.Duration) {
+	// A little under the period, so that an idle primary needs no ping as well.
+	for wait.Sleep(ctx, wait.Coarse(keepAliveEvery-3*tick-rand.N(4*tick))) {
+		if !k.renewalDue(idleRenewal) {
+			continue
+		}
+		s, err := k.open(ctx)
+		if err == nil {
+			err = k.renew(ctx, s)
+		}
+		if err != nil {
+			k.log.Debug("no keep-alive this round", "error", err)
+		}
+	}
+}
+
+// renewalDue reports whether the primary lacks news of the client's open files, or is due
+// a sign that its session lives.
+func (k *sessionKeeper) renewalDue(idleRenewal time.Duration) bool {
+	s, holds, last := k.sessions.live(), k.listOpenFiles(), k.reported.Load()
+	switch {
+	case s == nil:
+		return len(holds) > 0
+	case last == nil || last.session != s || !slices.EqualFunc(holds, last.holds, (*wire.Hold).EqualVT):
+		return true
+	case len(holds) == 0:
+		return time.Since(last.at) >= idleRenewal // it has nothing to lose by expiring
+	}
+	return time.Since(last.at) >= idleRenewal/2
+}
+
+// renew sends a KeepAlive, which refreshes the session's grant or finds that it
+// has ended.
+func (k *sessionKeeper) renew(ctx context.Context, s *Session) error {
+	said := &report{at: time.Now(), session: s, holds: k.listOpenFiles()}
+	keep := &wire.KeepAlive{Holds: said.holds}
+	reply, err := k.do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
+	if err != nil {
+		k.reported.Store(nil) // it may have arrived
+		return err
+	}
+	s.grant.Store(reply.Grant)
+	k.reported.Store(said)
+	return nil
+}
+
+// refill takes ranges of inode numbers for the sessions that run low, until ctx ends.
+func (k *sessionKeeper) refill(ctx context.Context) {
+	for {
+		select {
+		case <-k.sessions.runningLow:
+		case <-ctx.Done():
+			return
+		}
+		s := k.sessions.live()
+		if s == nil || s.hasSpareRange() {
+			continue
+		}
+		reply, err := k.do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_TakeInodes{TakeInodes: &wire.TakeInodes{}}})
+		if err != nil {
+			k.log.Debug("no further inode numbers yet", "error", err)
+			wait.Sleep(ctx, maxBackoff)
+			continue
+		}
+		s.mu.Lock()
+		s.ranges = append(s.ranges, reply.InodeRange)
+		s.mu.Unlock()
+	}
+}
+
+// closeSession frees the session's locks now. If that fails, expiry does it.
+func (k *sessionKeeper) closeSession() {
+	s := k.sessions.live()
+	if s == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
+	defer cancel()
+	if _, err := k.do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_CloseSession{CloseSession: &wire.CloseSession{}}}); err != nil {
+		k.log.Debug("the session is left to expire", "session", s.id, "error", err)
+	}
+	s.ended.Store(true)
+}

@@ -1,0 +1,84 @@
+package metaclient
+
+import (
+	"sync/atomic"
+
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/client/cache"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// grantor is the stream and epoch under which the cache was filled. A callback is a
+// promise to that stream, and no other primary knows of it.
+type grantor struct {
+	out   *outbox
+	epoch uint64
+}
+
+// A leaseChannel carries what the cache and the range leases have to say to the primary, and its
+// recalls to them. The dispatcher calls it with its lock held.
+type leaseChannel struct {
+	cache   *cache.Cache
+	ranges  *rangeLeases
+	grantor atomic.Pointer[grantor] // nil if there is none
+	left    bool                    // the client is about to close, and follows no primary
+}
+
+// ring has the grantor's stream send what the cache has to say.
+func (c *leaseChannel) ring() {
+	if g := c.grantor.Load(); g != nil {
+		g.out.ready.Notify()
+	}
+}
+
+// grantedOn reports whether a stream is the grantor's.
+func (c *leaseChannel) grantedOn(out *outbox) bool {
+	g := c.grantor.Load()
+	return g != nil && g.out == out
+}
+
+// follow empties the cache if its grantor has been replaced, or is gone.
+func (c *leaseChannel) follow(next *grantor) {
+	was := c.grantor.Load()
+	if c.left {
+		next = nil
+	}
+	if was == next || was != nil && next != nil && *was == *next {
+		return
+	}
+	c.grantor.Store(next)
+	var epoch uint64
+	if next != nil {
+		epoch = next.epoch
+		c.ranges.primaryChanged()
+	}
+	// A primary that is handing over waits for this.
+	surrender := c.cache.Reset(epoch)
+	if was != nil && surrender != nil {
+		was.out.surrender, was.out.surrendered = surrender, true
+		was.out.ready.Notify()
+	}
+}
+
+// requests returns what a stream is to say about the cache, ahead of its requests.
+func (c *leaseChannel) requests(out *outbox) (said []*wire.LeaseRequest) {
+	if out.surrender != nil {
+		said, out.surrender = append(said, out.surrender), nil
+	}
+	if c.grantedOn(out) {
+		if req := c.cache.Outbox(); req != nil {
+			said = append(said, req)
+		}
+	}
+	return said
+}
+
+func (c *leaseChannel) receive(out *outbox, reply *wire.LeaseReply) {
+	c.ranges.recall(reply.RecalledRanges)
+	if c.grantedOn(out) {
+		c.cache.Receive(leaseclock.Now(), reply)
+	}
+}
+
+// renew keeps the cache lease, if there is one, while changes wait.
+func (c *leaseChannel) renew() { c.cache.Renew(leaseclock.Now()) }

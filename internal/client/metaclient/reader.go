@@ -1,0 +1,91 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
+	"github.com/twinfs/twinfs/internal/client/cache"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// maxListings bounds those that are being fetched unasked.
+const maxListings = 8
+
+// A reader answers reads: from a hold if it can, else from the cache, else from a server.
+type reader struct {
+	holds       *Holds
+	cache       *cache.Cache // nil if the client keeps none
+	refuseStale bool
+	// ask sends a read once. With current, it waits for an answer that is not stale.
+	ask      func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
+	spawn    func(func(context.Context))
+	listings chan struct{} // has an element for each that is being fetched
+}
+
+// read answers from the cache if it can, and otherwise fills that.
+func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
+	free, missed := r.holds.search(req)
+	if free {
+		return &wire.Reply{Failure: wire.FailureOf(wire.NotFound)}, wire.NotFound
+	}
+	if err := r.holds.commitNoticed(ctx, req); err != nil {
+		return nil, err
+	}
+	reply, err := r.readThroughCache(ctx, req, current)
+	if missed != nil && errors.Is(err, wire.NotFound) && !reply.GetStale() {
+		missed()
+	}
+	return reply, err
+}
+
+func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
+	if r.cache == nil {
+		return r.query(ctx, req, current)
+	}
+	asked := leaseclock.Now()
+	if reply := r.cache.Answer(asked, req); reply != nil {
+		return reply, reply.Failure.Err()
+	}
+	req, listing := r.cache.Widen(asked, req)
+	if listing != nil {
+		r.fetchListing(asked, listing)
+	}
+	reply, err := r.query(ctx, req, current)
+	r.cache.Fill(asked, req, reply)
+	return reply, err
+}
+
+// fetchListing fills the cache in the background. It ends no hold, as nobody has asked.
+func (r *reader) fetchListing(asked time.Time, req *wire.Request) {
+	select {
+	case r.listings <- struct{}{}:
+	default:
+		return
+	}
+	r.spawn(func(ctx context.Context) {
+		defer func() { <-r.listings }()
+		reply, _ := r.ask(ctx, req, false)
+		r.cache.Fill(asked, req, reply)
+	})
+}
+
+// query sends a read, and ends the holds that are in its way.
+func (r *reader) query(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
+	for ended := 0; ; ended++ {
+		reply, err := r.ask(ctx, req, current)
+		if !errors.Is(err, wire.Held) || ended == maxHoldsEnded {
+			return reply, err
+		}
+		switch err := r.holds.endRefusing(ctx, req.Caller, reply); {
+		case err == nil:
+		case current || !errors.Is(err, wire.ReadOnly):
+			return nil, err
+		case r.refuseStale:
+			return nil, wire.Errorf(wire.StaleRefused, "another client holds the directory: %v", err)
+		default:
+			req = &wire.Request{Caller: req.Caller, Session: req.Session, Op: req.Op, IgnoreHolds: true}
+		}
+	}
+}

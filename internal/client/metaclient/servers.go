@@ -1,0 +1,223 @@
+package metaclient
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A serverSet says which of the metadata servers can do what, and for how long none could.
+// It does no I/O, and is guarded by dispatcher.mu.
+type serverSet struct {
+	conns         []*conn
+	prefersSecond bool // of its site's two servers, for news of commits
+	turn          int  // rotates reads among equally good servers
+
+	current  outage // of servers whose answers are current
+	readable outage // of servers that answer at all
+	newest   outage // of a best server that does not lag its neighbour
+	writable outage // of a primary that takes changes
+}
+
+func newServerSet(conns []*conn, now time.Time) serverSet {
+	for _, l := range conns {
+		l.asked = now
+	}
+	return serverSet{
+		conns:         conns,
+		prefersSecond: rand.N(2) == 1,
+		current:       outage{limit: staleAfter, backdating: staleAfter / 4, since: now},
+		readable:      outage{limit: silentAfter, backdating: silentAfter / 4, since: now},
+		newest:        outage{limit: staleAfter, since: now},
+		// A newcomer waits just long enough for a failover that began this moment.
+		writable: outage{limit: readOnlyAfter, backdating: backdating, announced: true, since: now.Add(-backdating)},
+	}
+}
+
+// noteOutages begins and ends outages, as the servers stand now.
+func (s *serverSet) noteOutages(now time.Time) {
+	s.writable.note(s.writablePrimary(), now)
+	s.current.note(s.choose(func(l *conn) bool { return l.role() >= wire.Standing_FOLLOWER }), now)
+	s.readable.note(s.choose(func(l *conn) bool { return l.role() >= wire.Standing_STALE }), now)
+	best := s.bestStale()
+	s.newest.note(s.choose(func(l *conn) bool { return l.role() >= wire.Standing_FOLLOWER || l == best && !l.standing.Lagging }), now)
+}
+
+// primary returns the answering primary with the highest epoch, or nil.
+func (s *serverSet) primary() (best *conn) {
+	for _, l := range s.conns {
+		if l.role() == wire.Standing_PRIMARY && (best == nil || l.standing.Epoch > best.standing.Epoch) {
+			best = l
+		}
+	}
+	return best
+}
+
+func (s *serverSet) writablePrimary() *conn {
+	if l := s.primary(); l != nil && l.takesChanges() {
+		return l
+	}
+	return nil
+}
+
+// grantor returns the newest primary's stream, or nil. One that is merely silent counts: it may
+// speak again, and meanwhile its leases run out by themselves.
+func (s *serverSet) grantor() (newest *grantor) {
+	for _, l := range s.conns {
+		if l.standing.GetRole() == wire.Standing_PRIMARY && (newest == nil || l.standing.Epoch > newest.epoch) {
+			newest = &grantor{l.out, l.standing.Epoch}
+		}
+	}
+	return newest
+}
+
+// farFollower returns the server that can tell of commits sooner than the primary, or nil if there is nothing to gain. Each
+// client keeps to one, and they are spread over both.
+func (s *serverSet) farFollower(primary *conn) (chosen *conn) {
+	for _, l := range s.conns {
+		if !primary.near && l.near && l.role() == wire.Standing_FOLLOWER && (chosen == nil || s.prefersSecond) {
+			chosen = l
+		}
+	}
+	return chosen
+}
+
+// choose returns a fit server at the client's own site, or else at the other. It takes
+// the one with the fewest calls in flight, so reads keep off a primary that is busy
+// with this client's saves, and off a server that is slow.
+func (s *serverSet) choose(fit func(*conn) bool) *conn {
+	for _, near := range [...]bool{true, false} {
+		best := make([]*conn, 0, 4)
+		for _, l := range s.conns {
+			switch {
+			case l.near != near || !fit(l):
+			case len(best) == 0 || len(l.calls) == len(best[0].calls):
+				best = append(best, l)
+			case len(l.calls) < len(best[0].calls):
+				best = append(best[:0], l)
+			}
+		}
+		if len(best) > 0 {
+			return best[s.turn%len(best)]
+		}
+	}
+	return nil
+}
+
+// bestStale returns the stale server that has the most to show, or nil.
+func (s *serverSet) bestStale() (best *conn) {
+	for _, l := range s.conns {
+		if l.role() == wire.Standing_STALE && (best == nil || compareStale(l.standing, best.standing) > 0) {
+			best = l
+		}
+	}
+	return best
+}
+
+// compareStale orders stale servers by their journals, and then by the generations that they
+// can fall back on. One that came back on an empty disk has none, and one that was away for
+// longer than its neighbour has older ones.
+func compareStale(a, b *wire.Standing) int {
+	return cmp.Or(a.Position.Compare(b.Position), cmp.Compare(a.Checkpoint, b.Checkpoint))
+}
+
+// leftOut reports whether the grid has gone on without every server in reach,
+// so that there is no failover to wait for.
+func (s *serverSet) leftOut() (some bool) {
+	for _, l := range s.conns {
+		switch {
+		case l.live() && l.standing.LeftOut:
+			some = some || l.role() == wire.Standing_STALE
+		case !l.silent():
+			return false
+		}
+	}
+	return some
+}
+
+// rejection returns the servers' refusal of the credential or of this build, if no
+// server is left that might accept it.
+func (s *serverSet) rejection() (err error) {
+	for _, l := range s.conns {
+		if !l.silent() {
+			return nil
+		}
+		if errors.Is(l.err, wire.Unauthorized) || errors.Is(l.err, transport.ErrIncompatible) {
+			err = l.err
+		}
+	}
+	return err
+}
+
+// describe says what each server is doing, for an error message.
+func (s *serverSet) describe() string {
+	states := make([]string, len(s.conns))
+	for i, l := range s.conns {
+		var state string
+		switch {
+		case errors.Is(l.err, transport.ErrIncompatible):
+			state = "runs an incompatible build"
+		case l.err != nil:
+			state = "is out of reach"
+		case !l.live():
+			state = "does not answer"
+		case l.standing.Writable:
+			state = "has only just come within reach"
+		case l.role() == wire.Standing_PRIMARY:
+			state = "has too few servers in sync"
+		case l.role() == wire.Standing_NONE:
+			state = "is being restored"
+		default:
+			state = "does not hold the lease"
+		}
+		states[i] = fmt.Sprintf("%s %s", l.name, state)
+	}
+	return strings.Join(states, ", ")
+}
+
+// outage tracks how long no server has offered some service.
+type outage struct {
+	limit      time.Duration // for how long callers wait for a failover
+	backdating time.Duration // the most of it that can pass unnoticed
+	announced  bool          // a server says that it has stopped only a lease after the fault
+	last       *conn         // the server that offered it most recently
+	since      time.Time     // zero while one does
+	noticed    time.Time     // when since was set
+}
+
+// note records which server offers the service now, if any.
+func (o *outage) note(l *conn, now time.Time) {
+	switch {
+	case l != nil:
+		o.last, o.since = l, time.Time{}
+	case o.since.IsZero() && o.announced && o.last.live():
+		o.since, o.noticed = now.Add(-o.backdating), now
+	case o.since.IsZero():
+		// An idle client, or one that was itself suspended, may have heard from the
+		// server long before the fault. It still gives the failover most of the limit.
+		o.since, o.noticed = later(o.last.heard, now.Add(-o.backdating)), now
+	}
+}
+
+// overdue reports whether the outage has outlasted any failover.
+func (o *outage) overdue(now time.Time) bool {
+	return !o.since.IsZero() && now.Sub(o.since) >= o.limit
+}
+
+// prolonged reports whether the outage has outlasted most failovers, but callers still wait.
+func (o *outage) prolonged(now time.Time) bool {
+	return !o.since.IsZero() && now.Sub(o.since) >= probationAfter && !o.overdue(now)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,256 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	maxRequest = 15 << 20 // with room to spare under the transport's 16 MiB
+	// batchBytes is small enough that on a slow path an echo is still fresh when its batch
+	// arrives. A larger request travels alone.
+	batchBytes = 128 << 10
+
+	// surrenderTime is how long a stream is left open for the surrender of its lease to be read.
+	surrenderTime = 50 * time.Millisecond
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+	// redialledAfter covers this back-off, the transport's, and a handshake. Until a read is that
+	// old, a server that was back before it began may just not have been tried.
+	redialledAfter = 3 * maxBackoff
+)
+
+// maintain keeps a stream to the server open until ctx ends.
+func (d *dispatcher) maintain(ctx context.Context, l *conn) {
+	defer l.server.close()
+	backoff, patience := minBackoff, idleDelay
+	for {
+		began := time.Now()
+		served := d.runStream(ctx, l)
+		if time.Since(began) > maxBackoff {
+			backoff = minBackoff
+		}
+		if served {
+			patience = idleDelay
+		}
+		if d.canWait() {
+			l.server.close() // gRPC would go on dialling by itself
+			if !d.delayRedial(ctx, rand.N(patience)) {
+				return
+			}
+			patience = idleBackoff
+		}
+		// The jitter spreads out the thousands of clients that lost the server together.
+		if !wait.Sleep(ctx, backoff/2+rand.N(backoff)) {
+			return
+		}
+		backoff = min(2*backoff, maxBackoff)
+	}
+}
+
+// delayRedial waits for as long as the client can wait, up to a limit, so that a crowd of
+// clients does not dial a server all at once. It reports false if ctx ended.
+func (d *dispatcher) delayRedial(ctx context.Context, limit time.Duration) bool {
+	for until := time.Now().Add(limit); time.Now().Before(until) && d.canWait(); {
+		if !wait.Sleep(ctx, min(maxBackoff/2, time.Until(until))) {
+			return false
+		}
+	}
+	return true
+}
+
+// canWait reports whether the client is idle, and has a primary should that change,
+// or may still expect to hear of one.
+func (d *dispatcher) canWait() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	return d.idle(now) && (d.servers.writable.since.IsZero() || now.Sub(d.servers.writable.noticed) < idleFailover)
+}
+
+// runStream runs one stream until it breaks or the dispatcher closes it. It reports whether
+// the server said anything on it.
+func (d *dispatcher) runStream(ctx context.Context, l *conn) (served bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	out := &outbox{ready: wait.NewNotifier(), cancel: cancel}
+	d.mu.Lock()
+	l.out = out
+	d.mu.Unlock()
+
+	s, err := l.server.open(ctx)
+	if err == nil {
+		d.workers.Go(func() { d.transmit(ctx, s, out) })
+	}
+	for err == nil {
+		var batch *wire.Replies
+		if batch, err = s.Recv(); err == nil {
+			served = true
+			d.receive(l, out, batch)
+		}
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l.out == out {
+		if l.standing != nil {
+			d.log.Info("lost a metadata server", "server", l.name, "error", err)
+			d.probeAll(time.Now())
+		}
+		if errors.Is(err, transport.ErrIncompatible) && !errors.Is(l.err, transport.ErrIncompatible) {
+			d.log.Error("cannot work with a metadata server", "error", err)
+		}
+		d.closeStream(l, err)
+		d.reconsider(time.Now())
+	}
+	return served
+}
+
+// transmit sends whatever has gathered in the outbox. It never waits for more:
+// batches form by themselves while the last one is being sent.
+func (d *dispatcher) transmit(ctx context.Context, s stream, out *outbox) {
+	// A failed Send breaks the stream, and Recv reports why.
+	send := func(batch *wire.Requests) bool {
+		batch.Echo = out.echo.Load()
+		return s.Send(batch) == nil
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-out.ready:
+		}
+		d.mu.Lock()
+		requests, ping, atWork, leases := out.requests, out.ping, out.atWork, d.leases.requests(out)
+		awaited, receipts := out.awaited, out.receipts
+		out.requests, out.awaited, out.receipts, out.ping, out.atWork = nil, nil, nil, false, false
+		d.mu.Unlock()
+		if len(awaited)+len(receipts) > 0 && !send(&wire.Requests{Awaited: awaited, Receipts: receipts}) {
+			return
+		}
+		for _, lease := range leases {
+			if !send(&wire.Requests{Lease: lease}) {
+				return
+			}
+		}
+		if ping && !send(&wire.Requests{AtWork: atWork}) {
+			return
+		}
+		for len(requests) > 0 {
+			n := batchLen(requests)
+			if !send(&wire.Requests{Requests: requests[:n]}) {
+				return
+			}
+			requests = requests[n:]
+		}
+	}
+}
+
+func batchLen(requests []*wire.Request) int {
+	size := 0
+	for i, req := range requests {
+		size += req.SizeVT()
+		if size > batchBytes && i > 0 {
+			return i
+		}
+	}
+	return len(requests)
+}
+
+// receive takes in a batch from the stream that out belongs to.
+func (d *dispatcher) receive(l *conn, out *outbox, batch *wire.Replies) {
+	now := time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l.out != out {
+		return
+	}
+	if batch.Lease != nil {
+		d.leases.receive(out, batch.Lease)
+	}
+	if batch.LockQuestion != 0 {
+		d.onLockQuestion(lockQuestion{l.name, batch.LockQuestion})
+	}
+	was := l.role()
+	news := l.state == suspect || batch.Standing != nil || len(d.changes.unsent) > 0
+	switch {
+	case l.silent() && d.servers.writable.prolonged(now):
+		l.probationEnds = now.Add(probation)
+		d.wakeWatcher()
+	case !l.probationEnds.IsZero() && !now.Before(l.probationEnds):
+		l.probationEnds, news = time.Time{}, true
+	}
+	l.hear(batch.Standing, now)
+	d.changes.lastSync = time.Duration(batch.LastSync)
+	if batch.Standing != nil {
+		d.leases.follow(d.servers.grantor())
+	}
+	if l.takesChanges() { // otherwise the wait for another primary has begun
+		out.echo.Store(batch.Stamp)
+	}
+	for _, reply := range batch.Replies {
+		c := l.calls[reply.Id]
+		switch {
+		case c == nil: // given up
+		case c.class == wire.Change:
+			d.changeAnswered(c, reply, now)
+			news = news || !l.refused.IsZero()
+		default:
+			requeued := d.queryAnswered(c, reply, now)
+			news = news || requeued
+		}
+	}
+	if batch.Committed.Compare(d.changes.committed) > 0 {
+		d.changes.committed = batch.Committed
+	}
+	d.noteProvisional(l, batch.Provisional)
+	if l.role() < was {
+		d.probeAll(now)
+	}
+	if news {
+		d.reconsider(now)
+	}
+}
+
+// closeStream ends the connection's stream and takes back its calls. With a nil cause the
+// server is not at fault, and is waited for while a new stream opens.
+func (d *dispatcher) closeStream(l *conn, cause error) {
+	switch {
+	case l.out == nil:
+	case cause == nil && !l.refused.IsZero() && (l.out.surrendered || d.leases.grantedOn(l.out)):
+		// A primary that refuses changes is probably handing over, and would wait out a lease
+		// whose surrender it never read. It takes no more changes from this stream.
+		l.out.requests = nil
+		time.AfterFunc(surrenderTime, l.out.cancel)
+	default:
+		l.out.cancel()
+	}
+	for _, c := range l.calls {
+		d.takeBack(c)
+	}
+	d.changes.committed = nil // servers that return on old disks use the same record numbers again
+	l.dropStream(cause)
+	d.leases.follow(d.servers.grantor())
+	if cause == nil && l.asked.IsZero() {
+		l.asked = time.Now()
+		d.wakeWatcher()
+	}
+}
+
+// takeBack queues an unanswered call to be sent again.
+func (d *dispatcher) takeBack(c *Call) {
+	c.at.release(c)
+	if c.class == wire.Change {
+		c.inDoubt = true
+		d.changes.unsent = append(d.changes.unsent, c)
+	} else {
+		d.queries.unsent = append(d.queries.unsent, c)
+	}
+}

@@ -129,8 +129,8 @@ func (g *buggyGrid) plant(t *testing.T, reason string, bug func(primary *server)
 	}
 	g.settle(t)
 	for name, s := range before {
-		if s != culprit && s.ctx.Err() != nil {
-			t.Errorf("%s stopped too: %v", name, context.Cause(s.ctx))
+		if s != culprit && s.tasks.ctx.Err() != nil {
+			t.Errorf("%s stopped too: %v", name, context.Cause(s.tasks.ctx))
 		}
 	}
 	mu.Lock()
@@ -145,7 +145,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	t.Run("a request that meets a wrong count", func(t *testing.T) {
 		g.plant(t, "is losing a name", func(primary *server) *server {
 			err := errors.Join(g.client.Mkdir(t.Context(), "dir", 0o755), g.client.WriteFile(t.Context(), "dir/file", nil, 0o644))
-			if err = errors.Join(err, primary.office.Load().Update(t.Context(), forgetEntryCounts)); err != nil {
+			if err = errors.Join(err, primary.driver.primary.Load().Update(t.Context(), forgetEntryCounts)); err != nil {
 				t.Fatal(err)
 			}
 			for range 5 {
@@ -158,7 +158,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	})
 	t.Run("a transaction that writes the database's own key", func(t *testing.T) {
 		g.plant(t, "reserved key", func(primary *server) *server {
-			err := primary.office.Load().Update(t.Context(), func(tx kv.Txn, _ catalog.Env) error {
+			err := primary.driver.primary.Load().Update(t.Context(), func(tx kv.Txn, _ catalog.Env) error {
 				tx.Delete([]byte("\x00position"))
 				return nil
 			})
@@ -171,14 +171,14 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	t.Run("a follower that misplaces a record", func(t *testing.T) {
 		g.plant(t, "cannot follow", func(primary *server) *server {
 			follower := g.runs()[g.Metas()[primary.holder.ID^1].Name]
-			follower.step(func(*replication.Replica, time.Duration) { follower.database.Append([]*wire.Record{{Seq: 1}}) })
+			follower.driver.step(func(*replication.Replica, time.Duration) { follower.database.Append([]*wire.Record{{Seq: 1}}) })
 			return follower
 		})
 	})
 	t.Run("a primary that panics in a step", func(t *testing.T) {
 		g.plant(t, "planted", func(primary *server) *server {
-			primary.step(func(*replication.Replica, time.Duration) { panic("planted") })
-			if primary.standing.Load().Current(primary.holder.Now()) {
+			primary.driver.step(func(*replication.Replica, time.Duration) { panic("planted") })
+			if primary.driver.standing.Load().Current(primary.holder.Now()) {
 				t.Error("it still answers reads")
 			}
 			return primary
@@ -186,7 +186,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	})
 	t.Run("a record that is damaged on its way to every follower", func(t *testing.T) {
 		g.plant(t, "has changed since it was numbered", func(primary *server) *server {
-			primary.step(func(r *replication.Replica, now time.Duration) { proposeAndDamage(t, primary, r, now) })
+			primary.driver.step(func(r *replication.Replica, now time.Duration) { proposeAndDamage(t, primary, r, now) })
 			return primary
 		})
 	})

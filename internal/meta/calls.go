@@ -10,9 +10,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/primary"
+	"github.com/twinfs/twinfs/internal/meta/rules"
 	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -28,9 +30,26 @@ const (
 	replyBatchBytes = 1 << 20
 	// keepAlive is how often a client that is kept waiting hears from the server.
 	keepAlive = 200 * time.Millisecond
-	// echoMargin is how much of its echo a change needs left, to reach the sequencer.
-	echoMargin = time.Second
 )
+
+// The frontend serves the clients' streams. It charges for each request, and passes it to whoever answers it.
+type frontend struct {
+	wire.UnimplementedMetaServer
+
+	driver     *driver
+	database   *metadb.DB
+	rules      *rules.Runner
+	readers    *readers
+	stores     *storeReports
+	administer func(call) (*wire.Reply, error)
+	limits     clientLimits
+	now        func() time.Duration
+	tasks      *tasks
+
+	subscribers *subscribers
+	lockHolders lockHolders
+	streams     atomic.Uint64 // ever opened
+}
 
 // A call is a request that has yet to be answered.
 type call struct {
@@ -38,12 +57,14 @@ type call struct {
 	from    *caller
 	cost    int64
 	arrived time.Time
-
-	awaitedReceipts time.Duration
 }
 
 // person returns whom the call counts against.
-func (c call) person() limits.Person { return c.from.who.For(c.Caller.GetUid()) }
+func (c call) person() limits.Person { return c.from.Who.For(c.Caller.GetUid()) }
+
+func (c call) forPrimary() primary.Call {
+	return primary.Call{Request: c.Request, From: &c.from.Client, Cost: c.cost, Arrived: c.arrived}
+}
 
 func (c call) answer(reply *wire.Reply) {
 	reply.Id = c.Id
@@ -58,30 +79,19 @@ func (c call) refuse(err error) { c.answer(&wire.Reply{Failure: wire.FailureOf(e
 
 // A caller is one client's stream.
 type caller struct {
-	ctx     context.Context
-	peer    auth.Identity
-	budget  *semaphore.Weighted
-	who     limits.Person
-	memory  *limits.Pool  // the server's, which the budget's costs also come from
-	session atomic.Uint64 // the last that it has shown to be its own
-	waiting atomic.Int64  // requests without a reply
-	quiet   *time.Timer   // runs only while some are waiting
-	// office is the only one in which this stream's changes are numbered. After
-	// one has been turned away, none that was sent later may overtake it.
-	office     *office
-	turnedAway atomic.Bool
+	primary.Client
+	budget     *semaphore.Weighted
+	memory     *limits.Pool // the server's, which the budget's costs also come from
+	waiting    atomic.Int64 // requests without a reply
+	quiet      *time.Timer  // runs only while some are waiting
 	worksUntil atomic.Int64 // by holder.Now
-	echo       atomic.Int64 // likewise
 	toldStatus atomic.Int64 // likewise
 
-	// parked are the changes that came with an old echo, and wait for a fresh one. On a slow
-	// link they would be as late if they were sent again. Only receive uses it.
-	parked []call
-	// prefetchFrom is when its changes may next be prefetched, by holder.Now. Only receive uses it.
-	prefetchFrom time.Duration
-
-	number      uint64                      // tells it from the server's other streams
-	leaseholder atomic.Pointer[leaseholder] // nil unless it caches; only receive changes it
+	// Only receive uses these. primary is the only one that runs this stream's changes, so that they
+	// stay in order. parked are the changes that came with an old echo, and wait for a fresh one.
+	// On a slow link they would be as late if they were sent again.
+	primary *primary.Primary
+	parked  []call
 
 	holders      *lockHolders
 	lockSession  uint64        // guarded by their lock
@@ -89,7 +99,6 @@ type caller struct {
 
 	committed atomic.Pointer[wire.Position] // to be sent
 
-	wake        wait.Notifier
 	mu          sync.Mutex
 	replies     []*wire.Reply
 	provisional []*wire.Reply // bounded by the requests that are unanswered
@@ -98,27 +107,33 @@ type caller struct {
 	gone        bool // replies are no longer sent
 }
 
+// Answer implements primary.Replier.
+func (c *caller) Answer(to primary.Call, reply *wire.Reply) {
+	call{Request: to.Request, from: c, cost: to.Cost, arrived: to.Arrived}.answer(reply)
+}
+
 func (c *caller) queue(reply *wire.Reply, cost int64) {
 	c.mu.Lock()
 	switch {
 	case reply == nil:
 		c.pinged = true
 	case c.gone:
-		c.memory.Release(c.who, cost)
+		c.memory.Release(c.Who, cost)
 	default:
 		c.replies, c.cost = append(c.replies, reply), c.cost+cost
 	}
 	c.mu.Unlock()
-	c.wake.Notify()
+	c.Wake.Notify()
 }
 
-func (c *caller) queueProvisional(reply *wire.Reply) {
+// AnswerProvisionally implements primary.Replier.
+func (c *caller) AnswerProvisionally(reply *wire.Reply) {
 	c.mu.Lock()
 	if !c.gone {
 		c.provisional = append(c.provisional, reply)
 	}
 	c.mu.Unlock()
-	c.wake.Notify()
+	c.Wake.Notify()
 }
 
 // depart gives back what the unsent replies cost. Requests that are still being
@@ -126,15 +141,8 @@ func (c *caller) queueProvisional(reply *wire.Reply) {
 func (c *caller) depart() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.memory.Release(c.who, c.cost)
+	c.memory.Release(c.Who, c.cost)
 	c.replies, c.cost, c.gone = nil, 0, true
-}
-
-// mayHaveGivenUp reports whether the client could by now have told its callers that their
-// changes failed. Run later, they would undo what others have saved in that belief.
-func (c *caller) mayHaveGivenUp(now time.Duration) bool {
-	echo := time.Duration(c.echo.Load())
-	return c.ctx.Err() != nil || echo != 0 && now-echo >= wire.EchoLasts
 }
 
 // answered stops the timer of a caller that has gone idle, as nearly all are.
@@ -142,87 +150,109 @@ func (c *caller) answered(replies int) {
 	if c.waiting.Add(-int64(replies)) > 0 {
 		return
 	}
-	if c.quiet.Stop(); c.waiting.Load() > 0 {
+	c.quiet.Stop()
+	if c.waiting.Load() > 0 {
 		c.quiet.Reset(keepAlive) // a request came in between
 	}
 }
 
 // Calls implements wire.MetaServer.
-func (s *server) Calls(stream wire.Meta_CallsServer) error {
+func (f *frontend) Calls(stream wire.Meta_CallsServer) error {
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
-	c := &caller{ctx: ctx, peer: transport.Peer(ctx), budget: semaphore.NewWeighted(streamBudget), wake: wait.NewNotifier(), pinged: true}
+	peer := transport.Peer(ctx)
+	c := &caller{budget: semaphore.NewWeighted(streamBudget), memory: f.limits.memory, holders: &f.lockHolders, pinged: true}
+	c.Client = primary.Client{Ctx: ctx, Peer: peer, Who: limits.Of(peer.Holder()), Number: f.streams.Add(1), Replies: c, Wake: wait.NewNotifier()}
 	c.quiet = time.NewTimer(keepAlive)
 	defer c.quiet.Stop()
-	c.who, c.memory = limits.Of(c.peer.Holder()), s.limits.memory
-	if err := s.admitStream(c); err != nil {
-		audit.Refusal(c.peer.Holder(), func() string { return "connect" }, err)
+	if err := f.admitStream(c); err != nil {
+		audit.Refusal(c.Peer.Holder(), func() string { return "connect" }, err)
 		return transport.Error(err)
 	}
-	defer s.limits.streams.Release(c.who, 1)
+	defer f.limits.streams.Release(c.Who, 1)
 	defer c.depart()
-	s.subscribers.join(c)
-	defer s.subscribers.leave(c)
-	c.number = s.streams.Add(1)
-	c.holders = &s.lockHolders
-	context.AfterFunc(ctx, func() { s.lockHolders.leave(c) })
+	f.subscribers.join(c)
+	defer f.subscribers.leave(c)
+	context.AfterFunc(ctx, func() { f.lockHolders.leave(c) })
 
 	// Returning from this handler is what ends a Recv, so the server waits for it.
-	s.tasks.Go(func() { hangUp(s.receive(c, stream)) })
-	if err := s.send(c, stream); !errors.Is(err, io.EOF) {
+	f.tasks.Go(func() { hangUp(f.receive(c, stream)) })
+	if err := f.send(c, stream); !errors.Is(err, io.EOF) {
 		return err
 	}
 	return nil
 }
 
-func (s *server) admitStream(c *caller) error {
-	if c.peer.Role.OnlyRedeems() {
-		return wire.Errorf(wire.Unauthorized, "%s may only ask for short-lived certificates", c.peer.Holder())
+func (f *frontend) admitStream(c *caller) error {
+	if c.Peer.Role.OnlyRedeems() {
+		return wire.Errorf(wire.Unauthorized, "%s may only ask for short-lived certificates", c.Peer.Holder())
 	}
-	if !s.limits.streams.TryAcquire(c.who, 1) {
-		return wire.Errorf(wire.OverLimit, "%v has too many clients connected already", c.who)
+	if !f.limits.streams.TryAcquire(c.Who, 1) {
+		return wire.Errorf(wire.OverLimit, "%v has too many clients connected already", c.Who)
 	}
 	return nil
 }
 
-func (s *server) receive(c *caller, stream wire.Meta_CallsServer) error {
-	defer func() { c.leaveLeases(s.holder.Now()) }()
-	defer s.commits.leave(c)
-	defer s.unpark(c)
+func (f *frontend) receive(c *caller, stream wire.Meta_CallsServer) error {
+	defer c.LeaveLeases()
+	defer f.driver.commits.leave(c)
+	defer f.unpark(c)
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
 		}
-		if c.echo.Store(batch.Echo); len(c.parked) > 0 && !s.echoIsOld(c) {
-			s.unpark(c)
+		c.NoteEcho(batch.Echo)
+		if len(c.parked) > 0 && !c.EchoIsOld(f.now()) {
+			f.unpark(c)
 		}
 		if batch.AtWork {
-			c.worksUntil.Store(int64(s.holder.Now() + wire.AtWorkFor))
+			c.worksUntil.Store(int64(f.now() + wire.AtWorkFor))
 		}
 		for _, record := range batch.Awaited {
-			s.commits.await(c, record)
+			f.driver.commits.await(c, record)
 		}
-		if len(batch.Receipts) > 0 {
-			s.takeReceipts(c, batch.Receipts)
+		if p := f.driver.primary.Load(); p != nil && len(batch.Receipts) > 0 {
+			p.TakeReceipts(&c.Client, batch.Receipts)
 		}
 		if batch.Lease != nil {
-			if err := s.paceLease(c, batch.Lease); err != nil {
+			if err := f.paceLease(c, batch.Lease); err != nil {
 				return err
 			}
-			s.handleLease(c, batch.Lease)
+			c.HandleLease(f.driver.primary.Load(), batch.Lease)
 		} else if len(batch.Requests) == 0 && len(batch.Awaited)+len(batch.Receipts) == 0 {
 			c.queue(nil, 0)
 		}
-		if err := s.take(c, batch.Requests); err != nil {
+		if err := f.take(c, batch.Requests); err != nil {
 			return err
 		}
 	}
 }
 
+// paceLease makes a client wait if its account has lately given the table much to do.
+func (f *frontend) paceLease(c *caller, req *wire.LeaseRequest) error {
+	const (
+		surrenderWork = 1 << 6  // it looks at every recall
+		step          = 1 << 16 // which is within any burst
+	)
+	work := len(req.Released)
+	for _, want := range req.Wanted {
+		work += 1 + len(want.On.GetSubjects())
+	}
+	if req.Surrender {
+		work += surrenderWork
+	}
+	for ; work > 0; work -= step {
+		if err := f.limits.subjects.Wait(c.Ctx, c.Who, min(work, step)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // take charges for each request, and starts it.
-func (s *server) take(c *caller, requests []*wire.Request) error {
-	arrived, reads := time.Now(), bundler{server: s, batch: len(requests)}
+func (f *frontend) take(c *caller, requests []*wire.Request) error {
+	arrived, reads := time.Now(), bundler{readers: f.readers, batch: len(requests)}
 	defer reads.handOver()
 	for _, req := range requests {
 		next, class := call{Request: req, from: c, cost: readCost, arrived: arrived}, req.Class()
@@ -232,15 +262,15 @@ func (s *server) take(c *caller, requests []*wire.Request) error {
 		next.cost = min(next.cost+int64(req.SizeVT()), streamBudget)
 		if !c.tryCharge(next.cost) {
 			reads.handOver() // the room may have to come from them
-			s.unpark(c)
-			if err := s.charge(c, next.cost); err != nil {
+			f.unpark(c)
+			if err := f.charge(c, next.cost); err != nil {
 				return err
 			}
 		}
 		if c.waiting.Add(1) == 1 {
 			c.quiet.Reset(keepAlive)
 		}
-		s.dispatch(next, class, &reads)
+		f.dispatch(next, class, &reads)
 	}
 	return nil
 }
@@ -249,7 +279,7 @@ func (c *caller) tryCharge(cost int64) bool {
 	if !c.budget.TryAcquire(cost) {
 		return false
 	}
-	if !c.memory.TryAcquire(c.who, cost) {
+	if !c.memory.TryAcquire(c.Who, cost) {
 		c.budget.Release(cost)
 		return false
 	}
@@ -258,112 +288,84 @@ func (c *caller) tryCharge(cost int64) bool {
 
 // charge waits for room. Meanwhile the stream's KeepAlives go unread, which is the
 // server's doing and must not end the session.
-func (s *server) charge(c *caller, cost int64) error {
-	if o := s.office.Load(); o != nil {
-		defer o.Excuse(c.session.Load())()
+func (f *frontend) charge(c *caller, cost int64) error {
+	if p := f.driver.primary.Load(); p != nil {
+		defer p.Excuse(&c.Client)()
 	}
-	if err := c.budget.Acquire(c.ctx, cost); err != nil {
+	if err := c.budget.Acquire(c.Ctx, cost); err != nil {
 		return err
 	}
-	return c.memory.Acquire(c.ctx, c.who, cost)
+	return c.memory.Acquire(c.Ctx, c.Who, cost)
 }
 
-func (s *server) dispatch(c call, class wire.Class, reads *bundler) {
+func (f *frontend) dispatch(c call, class wire.Class, reads *bundler) {
 	switch class {
 	case wire.Read:
 		reads.add(c)
 	case wire.Change:
-		if len(c.from.parked) > 0 || s.echoIsOld(c.from) {
+		if len(c.from.parked) > 0 || c.from.EchoIsOld(f.now()) {
 			c.from.parked = append(c.from.parked, c)
 		} else {
-			s.change(c)
+			f.change(c)
 		}
 	case wire.ForPrimary, wire.ForServer:
-		s.startHandling(c)
+		f.startHandling(c)
 	default:
 		c.refuse(wire.Errorf(wire.Invalid, "the request has no operation that this server knows"))
 	}
 }
 
-func (s *server) echoIsOld(c *caller) bool { return c.mayHaveGivenUp(s.holder.Now() + echoMargin) }
-
 // unpark passes the parked changes to the sequencer, which has the last word on their echo.
-func (s *server) unpark(c *caller) {
+func (f *frontend) unpark(c *caller) {
 	for _, next := range c.parked {
-		s.change(next)
+		f.change(next)
 	}
 	c.parked = nil
 }
 
-func (s *server) change(c call) {
-	if c.from.office == nil {
-		c.from.office = s.office.Load()
+func (f *frontend) change(c call) {
+	if c.from.primary == nil {
+		c.from.primary = f.driver.primary.Load()
 	}
-	switch o := c.from.office; {
-	case o == nil:
-		c.turnAway()
-	case takesRange(c.Request) && !s.limits.ranges.Allow(c.from.who, 1):
-		// No later change depends on this one, so it waits apart from them.
-		s.tasks.Go(func() {
-			if s.limits.ranges.Wait(c.from.ctx, c.from.who, 1) != nil {
-				c.turnAway()
-				return
-			}
-			o.change(c, maxRepairs)
-		})
-	default:
-		if wire.HearsRecalls(c.Request) && o.ctx.Err() == nil {
-			c.from.joinLeases(s.holder.Now(), o.leases)
-		}
-		o.prefetch(c)
-		if u := awaitedUpload(c.Request); u != nil {
-			o.changeWithReceipts(c, u)
-		} else {
-			o.change(c, maxRepairs)
-		}
+	if p := c.from.primary; p != nil {
+		p.Change(c.forPrimary())
+	} else {
+		c.forPrimary().TurnAway(wire.WrongServer)
 	}
-}
-
-func (c call) turnAway() {
-	c.from.turnedAway.Store(true)
-	c.refuse(wire.WrongServer)
-}
-
-func takesRange(req *wire.Request) bool {
-	return req.GetOpenSession() != nil || req.GetTakeInodes() != nil
 }
 
 // send writes replies as they become ready, and the standing when it changes.
-func (s *server) send(c *caller, stream wire.Meta_CallsServer) error {
-	told, toldLimit := s.standing.Load(), uint32(0)
+func (f *frontend) send(c *caller, stream wire.Meta_CallsServer) error {
+	told, toldLimit := f.driver.standing.Load(), uint32(0)
 	for {
 		c.mu.Lock()
 		replies, provisional, cost, tell := c.replies, c.provisional, c.cost, c.pinged
 		c.replies, c.provisional, c.cost, c.pinged = nil, nil, 0, false
 		c.mu.Unlock()
 
-		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.leaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(s.holder.Now())}
-		batch.LastSync = int64(s.database.LastSync())
-		if now := s.standing.Load(); tell || now.edition != told.edition || s.inlineLimit() != toldLimit {
-			told, batch.Standing = now, s.describe(now)
+		batch := &wire.Replies{Committed: c.committed.Swap(nil), Lease: c.LeaseReply(), LockQuestion: c.lockQuestion.Swap(0), Stamp: int64(f.now())}
+		batch.LastSync = int64(f.database.LastSync())
+		if now := f.driver.standing.Load(); tell || now.edition != told.edition || f.driver.inlineLimit() != toldLimit {
+			told, batch.Standing = now, f.driver.describe(now, f.database)
 			toldLimit = batch.Standing.InlineLimit
 		}
 		err := sendSplit(stream, batch, provisional, replies)
-		if c.memory.Release(c.who, cost); err != nil {
+		c.memory.Release(c.Who, cost)
+		if err != nil {
 			return err
 		}
 		c.budget.Release(cost)
 		c.answered(len(replies))
 
 		select {
-		case <-c.wake:
+		case <-c.Wake:
 		case <-c.quiet.C:
 			if c.waiting.Load() > 0 {
 				c.queue(nil, 0)
 				c.quiet.Reset(keepAlive)
 			}
-		case <-c.ctx.Done():
-			return context.Cause(c.ctx)
+		case <-c.Ctx.Done():
+			return context.Cause(c.Ctx)
 		}
 	}
 }
@@ -386,18 +388,4 @@ func split(replies []*wire.Reply) (first, rest []*wire.Reply) {
 		size += replies[n].SizeVT()
 	}
 	return replies[:n], replies[n:]
-}
-
-func (s *server) describe(st *standing) *wire.Standing {
-	epoch, seq := s.database.Last()
-	described := &wire.Standing{
-		Role: st.Role, Epoch: st.Epoch, Primary: s.holder.Names()[st.Primary], Sites: uint32(st.Sites),
-		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
-		InlineLimit: s.inlineLimit(), Full: st.Full,
-		Lagging: st.Lagging, Checkpoint: s.database.OldestCheckpoint(),
-	}
-	if st.Role > wire.Standing_STALE && !st.Current(s.holder.Now()) {
-		described.Role, described.Writable = wire.Standing_STALE, false
-	}
-	return described
 }

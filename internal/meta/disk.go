@@ -8,18 +8,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
-	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
-	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // reserveBytes of free disk let Pebble flush and compact while files are deleted.
@@ -58,7 +55,7 @@ func damagedDatabases(holder *voter.Process) []string {
 // listDamagedDatabases notices when an operator has deleted them. A status request must not
 // look for itself, as the disk may hang.
 func (s *server) listDamagedDatabases() {
-	for len(*s.damagedDatabases.Load()) > 0 && wait.Sleep(s.ctx, time.Second) {
+	for len(*s.damagedDatabases.Load()) > 0 && wait.Sleep(s.tasks.ctx, time.Second) {
 		s.damagedDatabases.Store(new(damagedDatabases(s.holder)))
 	}
 }
@@ -89,49 +86,8 @@ func badSector(holder *voter.Process, failure error) bool {
 // watchedJournal is the database as the replica sees it, with what the probe knows of its disk.
 type watchedJournal struct {
 	*metadb.DB
-	server *server
+	disk *diskhealth.Monitor
 }
 
 // DiskStalled implements replication.Journal.
-func (j watchedJournal) DiskStalled() bool { return j.server.holder.Disk.Stalled() }
-
-// storeDiskLasts is how long a store's word on its disk is believed, if it says no more.
-const storeDiskLasts = 5 * time.Second
-
-// storeDisks is what stores' heartbeats have told the primary of their disks.
-type storeDisks struct{ byName sync.Map }
-
-type storeDisk struct {
-	fault *wire.DiskFault
-	care  *wire.DiskCare
-	heard time.Duration
-}
-
-func (d *storeDisks) note(now time.Duration, peer auth.Identity, beat *wire.StoreHeartbeat) {
-	if beat == nil {
-		return
-	}
-	said := storeDisk{care: beat.Care.CloneVT(), heard: now}
-	if beat.Disk != nil {
-		said.fault = wire.NewDiskFault(beat.Disk.Kind, beat.Disk.Reason)
-	}
-	d.byName.Store(peer.Name, said)
-}
-
-// disks returns what this server has heard of all nodes' disks, by name.
-func (s *server) disks() (map[string]*wire.DiskFault, map[string]*wire.DiskCare) {
-	faults, care := s.holder.DiskFaults(), map[string]*wire.DiskCare{}
-	for name, value := range s.storeDisks.byName.Range {
-		said := value.(storeDisk)
-		if s.holder.Now()-said.heard >= storeDiskLasts {
-			continue
-		}
-		if said.fault != nil {
-			faults[name.(string)] = said.fault
-		}
-		if said.care != nil {
-			care[name.(string)] = said.care
-		}
-	}
-	return faults, care
-}
+func (j watchedJournal) DiskStalled() bool { return j.disk.Stalled() }

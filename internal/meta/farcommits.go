@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -12,29 +11,6 @@ import (
 // it each reply as soon as the record is numbered, marked as provisional. The client then asks
 // a server at its own site, which finds out by itself, to say when that record is committed.
 // The ordinary reply still follows, so a fault here costs only time.
-
-// announce sends the provisional replies of each batch, and passes it on to be confirmed.
-func (o *office) announce() {
-	defer close(o.batches)
-	for b := range o.numbered {
-		for _, j := range b.jobs {
-			if j.provisional != nil && b.seq != 0 {
-				j.provisional(&wire.Position{Epoch: o.epoch, Seq: b.seq})
-			}
-		}
-		o.batches <- b
-	}
-}
-
-// answerProvisionally sends a reply that will be final if its record is committed. That is not
-// so of one which the primary has yet to act on, or whose contents may be at only one site.
-func (c call) answerProvisionally(reply *wire.Reply, sites wire.Sites, record *wire.Position) {
-	if reply.Failure == nil && sites == wire.BothSites && !takesRange(c.Request) && !namespace.Overtaken(c.Request, reply, sites) {
-		early := reply.CloneVT()
-		early.Id, early.OnceCommitted = c.Id, record
-		c.from.queueProvisional(early)
-	}
-}
 
 // maxAwaited bounds the records that one stream waits for.
 const maxAwaited = 1024
@@ -82,7 +58,7 @@ func (w *commitWatch) tell(c *caller) {
 		return
 	}
 	c.committed.Store(w.committed)
-	c.wake.Notify()
+	c.Wake.Notify()
 	w.awaited[c] = slices.DeleteFunc(records, func(p *wire.Position) bool { return p.Compare(w.committed) <= 0 })
 	if len(w.awaited[c]) == 0 {
 		delete(w.awaited, c)

@@ -47,7 +47,7 @@ func (t *lockHolders) of(session uint64) *lockHolder {
 func (t *lockHolders) heard(session uint64, on *caller) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if on.ctx.Err() != nil {
+	if on.Ctx.Err() != nil {
 		return
 	}
 	if h := t.of(session); h.stream != on {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/meta/primary"
 	"github.com/twinfs/twinfs/internal/net/limits"
 )
 
@@ -15,14 +16,10 @@ type clientLimits struct {
 	// and its clients keep each user to a part of a stream (wire.ChangeWindow).
 	streams *limits.Pool
 	memory  *limits.Pool // the cost of unanswered requests
-	holds   *limits.Rate // listed in long KeepAlives, and then kept in memory
 	// subjects are those that lease requests name. Each takes a lock that every change needs.
 	subjects *limits.Rate
 
-	// turns are requests being worked on outside the sequencer.
-	turns *limits.Pool
-	// ranges of inode numbers are finite, and each session takes one.
-	ranges *limits.Rate
+	primary.Limits
 }
 
 func newClientLimits() clientLimits {
@@ -34,11 +31,13 @@ func newClientLimits() clientLimits {
 	return clientLimits{
 		streams:  limits.NewPool(0, byStream(1024, 16384)),
 		memory:   limits.NewPool(0, byStream(256<<20, 2<<30)),
-		holds:    limits.NewRate(4*time.Second, byStream(1<<17, 1<<19)),
 		subjects: limits.NewRate(4*time.Second, byStream(1<<17, 1<<20)),
-		turns: limits.NewPool(0, limits.ByRole(map[auth.Role]limits.Limit{
-			auth.RoleUser: {Person: turns, Account: 2 * turns}, auth.RoleCentre: {Person: turns, Account: 4 * turns},
-		})),
-		ranges: limits.NewRate(100*time.Second, byStream(20, 200)),
+		Limits: primary.Limits{
+			Turns: limits.NewPool(0, limits.ByRole(map[auth.Role]limits.Limit{
+				auth.RoleUser: {Person: turns, Account: 2 * turns}, auth.RoleCentre: {Person: turns, Account: 4 * turns},
+			})),
+			Holds:  limits.NewRate(4*time.Second, byStream(1<<17, 1<<19)),
+			Ranges: limits.NewRate(100*time.Second, byStream(20, 200)),
+		},
 	}
 }

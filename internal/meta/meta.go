@@ -1,13 +1,13 @@
 // Package meta runs a metadata server: it connects the replication protocol, the
 // database and the namespace's rules to real sockets, disks and time.
 //
-// A read is answered from the database by any server. A change goes to the primary's
-// office, whose sequencer runs the rules, numbers the result and answers once it
-// is committed.
-//
-// To follow a request, start at calls.go. A read goes on to readers.go and read.go, a
-// change to office.go and sequencer.go, and anything else to handle.go. host.go is the
-// replica's side: its clock, its messages, and the start and end of an office.
+// Its parts, which serve puts together:
+//   - The frontend (calls.go) serves the clients' streams. It passes a read to the readers
+//     (readers.go, read.go), a change to package primary, and anything else to handle.go.
+//   - The driver (driver.go) runs the replica, and starts and stops the primary. The replica
+//     acts through the host (host.go).
+//   - A server that is far behind catches up from snapshots (restore.go), and first keeps a
+//     checkpoint (checkpoints.go).
 //
 // Invariants:
 //   - A read is current only if the lease holds after the work is done.
@@ -17,7 +17,7 @@
 //     KeepAlive, heartbeat, ping or returned lease waits for the sequencer or a commit.
 //   - No answer rests on a record that might yet be cut, unless it is flagged.
 //
-// Lock order: server.mu, then the database's locks or the lease table's, then a caller's.
+// Lock order: driver.mu, then the database's locks or the lease table's, then a caller's.
 package meta
 
 import (
@@ -39,62 +39,40 @@ import (
 	"github.com/twinfs/twinfs/internal/cluster/membership"
 	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
-	"github.com/twinfs/twinfs/internal/meta/catalog/storelist"
-	"github.com/twinfs/twinfs/internal/meta/leases"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/primary"
+	"github.com/twinfs/twinfs/internal/meta/rules"
 	"github.com/twinfs/twinfs/internal/meta/snapshot"
-	"github.com/twinfs/twinfs/internal/net/pace"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // DatabaseDir is the folder, within a server's data folder, that holds its database.
 const DatabaseDir = "database"
 
-// server is one life of a metadata server.
+// server is one run of a metadata server. It owns the parts, and answers the operator's questions about them.
 type server struct {
-	wire.UnimplementedMetaServer
-	wire.UnimplementedStateServer
+	grid     *config.Grid
+	holder   *voter.Process
+	tasks    *tasks
+	rules    *rules.Runner
+	database *metadb.DB
 
-	grid         *config.Grid
-	holder       *voter.Process
-	database     *metadb.DB
-	relay        *snapshot.Relay
-	checkpointer checkpointer
-	log          *slog.Logger
+	driver       *driver
+	checkpointer *checkpointer
+	link         *link
+	stores       storeReports
 
-	wall   func() time.Time // the time of day, which may be wrong and may step
-	clocks *gridclock.Asker
-
-	coordinator *pace.Coordinator
-	pacer       *pace.Pacer
-
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	tasks sync.WaitGroup
-
-	reads     chan []call
-	readsCold coldness
-	limits    clientLimits
-	stores    [2]storeNews
-
-	storeDisks       storeDisks
 	damagedDatabases atomic.Pointer[[]string]
-
-	editions    storelist.Editions
-	subscribers *subscribers
-	lockHolders lockHolders
-	commits     commitWatch
-	streams     atomic.Uint64 // ever opened
-
-	standing atomic.Pointer[standing]
-	office   atomic.Pointer[office] // nil unless it is primary
-
-	mu         sync.Mutex
-	replica    *replication.Replica // nil before it starts and after it stops
-	lastLeases *leases.Table[*job]  // of the present office, or the last
-	outbox     []outgoing
-	lags       [membership.Witness]lagGauge
 }
+
+// tasks are the goroutines of one run of a server, which waits for them before it closes the database.
+type tasks struct {
+	sync.WaitGroup
+	ctx  context.Context
+	fail context.CancelCauseFunc // ends the run
+}
+
+func (t *tasks) start(run func(context.Context)) { t.Go(func() { run(t.ctx) }) }
 
 // Run serves until ctx ends. A primary hands over before it returns. While its disk
 // does not work, or after it has found its own state broken, the server stands aside.
@@ -110,7 +88,8 @@ func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 			failure = nil
 			return setAside(holder, damaged, last)
 		}
-		switch failure = serve(ctx, grid, holder, wall); {
+		failure = serve(ctx, grid, holder, wall)
+		switch {
 		case errors.Is(failure, replication.ErrDiverged):
 			return setAside(holder, salvage.Diverged, failure)
 		case errors.Is(failure, metadb.ErrDamaged):
@@ -124,92 +103,112 @@ func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 var testHookServing = func(*server) {}
 
 func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall func() time.Time) error {
-	s := &server{grid: grid, holder: holder, log: holder.Log, reads: make(chan []call, readQueue), limits: newClientLimits()}
-	s.relay, s.subscribers = snapshot.New(), newSubscribers()
-	s.wall, s.clocks = wall, gridclock.NewAsker(holder.Dialer)
 	// The server outlives stop for as long as it takes to hand over.
-	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(stop))
-	defer s.fail(nil)
-
+	ctx, fail := context.WithCancelCause(context.WithoutCancel(stop))
+	defer fail(nil)
+	clocks := rules.Clocks{Now: holder.Now, Wall: wall, Grid: gridclock.NewAsker(holder.Dialer)}
+	s := &server{
+		grid: grid, holder: holder, tasks: &tasks{ctx: ctx, fail: fail}, stores: storeReports{grid: grid},
+		rules:  &rules.Runner{Clocks: clocks, Seal: holder.Dialer.Cred.Seal(), Site: holder.ID.Site(), Log: holder.Log},
+		driver: &driver{holder: holder, fail: fail, news: wait.NewNotifier()},
+	}
 	saved, err := holder.LoadMembership()
 	if err != nil {
 		return err
 	}
 	s.database, err = metadb.Open(holder.FS, filepath.Join(holder.Node.Data, DatabaseDir), metadb.Options{
-		CacheBytes: grid.Tuning.Cache(), JournalBytes: grid.Tuning.JournalBytes, Log: s.log,
-		OnSynced: func() { s.step((*replication.Replica).Synced) }, OnError: s.fail, NearlyFull: holder.Disk.Full,
+		CacheBytes: grid.Tuning.Cache(), JournalBytes: grid.Tuning.JournalBytes, Log: holder.Log,
+		OnSynced: func() { s.driver.step((*replication.Replica).Synced) }, OnError: fail, NearlyFull: holder.Disk.Full,
 	})
 	if err != nil {
 		return err
 	}
-	s.checkpointer = checkpointer{
-		database: s.database, site: holder.ID.Site(), log: s.log, wake: wait.NewNotifier(),
-		leased: func() bool { return s.standing.Load().Current(holder.Now()) },
-	}
-	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: s.log, EndCacheLeases: s.endCacheLeases}
-	r, err := replication.New(c, watchedJournal{s.database, s}, (*host)(s), holder.Now())
-	if err != nil {
-		return errors.Join(err, s.database.Close())
-	}
-	stopPacing := s.startPacing()
-	defer stopPacing()
-	s.setReplica(r)
+	var stopLink func()
+	s.link, stopLink = startLink(holder, s.tasks)
+	defer stopLink()
 
-	wire.RegisterMetaServer(holder.Server, s)
-	wire.RegisterStateServer(holder.Server, s)
-	wire.RegisterIssuerServer(holder.Server, certs.NewIssuer(grid, holder.Dialer.Cred, s.admitToCertificate, certs.Clocks{Wall: wall, Steady: s.steadyTime}, s.log))
-	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &s.clocks.Table, Wall: wall})
-	s.registerTools()
-	s.startReaders()
-	s.tasks.Go(func() { s.subscribers.run(s.ctx, holder.Now) })
-	s.tasks.Go(func() { s.clocks.Run(s.ctx) })
-	s.tasks.Go(func() { s.checkpointer.run(s.ctx) })
-	s.tasks.Go(func() { s.retireOn(stop) })
-	s.damagedDatabases.Store(new(damagedDatabases(holder)))
-	s.tasks.Go(s.listDamagedDatabases)
-	s.tasks.Go(func() { s.database.Scrub(s.ctx, grid.Tuning.ScrubRate, grid.Tuning.ScrubRest) })
-	unwatch := holder.Watch(s)
-	testHookServing(s)
-	s.fail(holder.Run(s.ctx, s.deliver, s.tick))
+	perClient := newClientLimits()
+	if err := s.startReplica(saved, perClient.Limits); err != nil {
+		fail(err)
+	} else {
+		s.startFrontend(perClient)
+		s.startUpkeep()
+		s.tasks.Go(func() { s.retireOn(stop) })
+		unwatch := holder.Watch(s)
+		testHookServing(s)
+		fail(holder.Run(ctx, s.deliver, s.driver.tick))
+		unwatch()
+	}
 
-	unwatch()
-	s.setReplica(nil)
+	s.driver.setReplica(nil)
 	s.tasks.Wait()
 	err = s.database.Close()
-	if cause := context.Cause(s.ctx); cause != context.Canceled {
+	if cause := context.Cause(ctx); cause != context.Canceled {
 		return cause
 	}
 	return err
 }
 
-func (s *server) setReplica(r *replication.Replica) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.replica = r; r != nil {
-		s.publish(s.holder.Now())
+// startReplica joins the replication protocol, which may come to make this server primary.
+func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) error {
+	holder := s.holder
+	s.driver.startPrimary = func(epoch uint64) *primary.Primary {
+		p := primary.New(s.tasks.ctx, epoch, primary.Config{
+			Replica: s.driver, DB: s.database, Rules: s.rules, Limits: limits, Dialer: holder.Dialer,
+			Tuning: s.grid.Tuning, Log: holder.Log, Spawn: s.tasks.Go, Fail: s.tasks.fail,
+		})
+		s.tasks.Go(p.Run)
+		return p
 	}
+	h := &host{
+		driver: s.driver, holder: holder, database: s.database, clocks: s.rules.Clocks, link: s.link, tasks: s.tasks, openRoot: s.grid.Tuning.OpenRoot,
+		snapshots: &snapshots{holder: holder, database: s.database, relay: snapshot.New(), link: s.link, tasks: s.tasks},
+	}
+	wire.RegisterStateServer(holder.Server, h.snapshots)
+	c := replication.Config{ID: holder.ID, Boot: holder.Boot, Saved: saved, Names: holder.Names(), Log: holder.Log, EndCacheLeases: s.driver.endCacheLeases}
+	r, err := replication.New(c, watchedJournal{s.database, holder.Disk}, h, holder.Now())
+	if err == nil {
+		s.driver.setReplica(r)
+	}
+	return err
 }
 
-func (s *server) tick() {
-	if o := s.office.Load(); o != nil {
-		o.leases.Tick(s.holder.Now())
+// startFrontend offers the services that clients and administrators call.
+func (s *server) startFrontend(limits clientLimits) {
+	holder, clocks := s.holder, s.rules.Clocks
+	f := &frontend{
+		driver: s.driver, database: s.database, rules: s.rules, stores: &s.stores, administer: s.administer,
+		limits: limits, now: holder.Now, tasks: s.tasks, subscribers: newSubscribers(s.driver.news),
+		readers: &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
 	}
-	s.step((*replication.Replica).Tick)
+	f.readers.start()
+	s.tasks.Go(func() { f.subscribers.run(s.tasks.ctx, holder.Now) })
+	wire.RegisterMetaServer(holder.Server, f)
+	wire.RegisterIssuerServer(holder.Server, certs.NewIssuer(s.grid, holder.Dialer.Cred, s.admitToCertificate, certs.Clocks{Wall: clocks.Wall, Steady: clocks.Steady}, holder.Log))
+	wire.RegisterClocksServer(holder.Server, gridclock.Service{Table: &clocks.Grid.Table, Wall: clocks.Wall})
+	s.registerTools()
+}
+
+// startUpkeep starts what looks after the server's clock and disk.
+func (s *server) startUpkeep() {
+	s.tasks.start(s.rules.Clocks.Grid.Run)
+	s.checkpointer = &checkpointer{
+		database: s.database, site: s.holder.ID.Site(), log: s.holder.Log, wake: wait.NewNotifier(),
+		leased: func() bool { return s.driver.Standing().Current(s.holder.Now()) },
+	}
+	s.tasks.start(s.checkpointer.run)
+	s.damagedDatabases.Store(new(damagedDatabases(s.holder)))
+	s.tasks.Go(s.listDamagedDatabases)
+	s.tasks.Go(func() { s.database.Scrub(s.tasks.ctx, s.grid.Tuning.ScrubRate, s.grid.Tuning.ScrubRest) })
 }
 
 func (s *server) deliver(m *wire.PeerMessage) {
-	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.standing.Load().Epoch {
-		s.clocks.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
+	if at := m.Append.GetGrantTime(); at != 0 && m.Append.Epoch >= s.driver.Standing().Epoch {
+		s.rules.Clocks.Grid.Follow(gridclock.Reading{Clock: m.Append.GrantClock, Now: at})
 	}
-	if m.Append != nil && !s.checkpointer.admit(m.Append) {
-		return
+	if m.Append == nil || s.checkpointer.admit(m.Append) {
+		s.driver.deliver(m)
 	}
-	s.step(func(r *replication.Replica, now time.Duration) {
-		if m.Ack != nil {
-			s.noteLag(r, now, membership.ID(m.From))
-		}
-		r.Step(now, m)
-	})
 }
 
 // handoverPatience is how long followers have to give back their read leases. One
@@ -221,14 +220,14 @@ const handoverPatience = 4 * membership.Beat
 // dropped, or it is clear that it will not be.
 func (s *server) retireOn(stop context.Context) {
 	select {
-	case <-s.ctx.Done():
+	case <-s.tasks.ctx.Done():
 		return
 	case <-stop.Done():
 	}
-	defer s.fail(nil)
-	s.step((*replication.Replica).Retire)
+	defer s.tasks.fail(nil)
+	s.driver.step((*replication.Replica).Retire)
 	for awaited, deadline := true, time.Now().Add(handoverPatience); awaited && time.Now().Before(deadline); {
 		time.Sleep(membership.Tick)
-		s.step(func(r *replication.Replica, now time.Duration) { awaited = !r.Standing(now).LeftOut })
+		s.driver.step(func(r *replication.Replica, now time.Duration) { awaited = !r.Standing(now).LeftOut })
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/cluster/gridclock"
-	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/rules"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -18,12 +18,13 @@ import (
 func TestAFollowerDatesGrantsByThePrimarysClock(t *testing.T) {
 	dialer := testgrid.New(t).Dialer(config.Admin)
 	synctest.Test(t, func(t *testing.T) {
-		s := &server{holder: &voter.Process{Dialer: dialer}, wall: time.Now, clocks: gridclock.NewAsker(dialer)}
-		s.standing.Store(&standing{Standing: replication.Standing{Epoch: 2}})
+		clocks := rules.Clocks{Wall: time.Now, Grid: gridclock.NewAsker(dialer)}
+		s := &server{rules: &rules.Runner{Clocks: clocks}, driver: &driver{}, checkpointer: &checkpointer{}}
+		s.driver.standing.Store(&standing{Standing: replication.Standing{Epoch: 2}})
 		primary := time.Now().Add(3 * time.Hour)
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 2, GrantTime: primary.UnixNano()}})
 		s.deliver(&wire.PeerMessage{Append: &wire.Append{Epoch: 1, GrantTime: 1}}) // from one that is deposed
-		env := s.env(auth.Identity{}, wire.BothSites)
+		env := s.rules.Env(auth.Identity{}, wire.BothSites, 0)
 		if got := time.Unix(0, env.Now+env.GrantSkew); !got.Equal(primary) {
 			t.Errorf("grants are dated %v, when the primary's clock says %v", got, primary)
 		}

@@ -2,8 +2,12 @@ package meta
 
 import (
 	"context"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/base/procs"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/rules"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,17 +19,30 @@ const (
 	maxBundle      = 16
 )
 
-// startReaders starts the goroutines that answer reads. There are more of them
-// than processors, since some wait for the disk.
-func (s *server) startReaders() {
+// The readers answer reads from the database.
+type readers struct {
+	driver   *driver
+	database *metadb.DB
+	rules    *rules.Runner
+	turns    *limits.Pool
+	now      func() time.Duration
+	tasks    *tasks
+
+	queue chan []call
+	cold  coldness
+}
+
+// start starts their goroutines. There are more of them than processors, since some wait for the disk.
+func (r *readers) start() {
+	r.queue = make(chan []call, readQueue)
 	for range 4 * procs.Most() {
-		s.tasks.Go(func() {
-			ctx, cancel := context.WithCancel(s.ctx) // a shared one's channel would be contended
+		r.tasks.start(func(ctx context.Context) {
+			ctx, cancel := context.WithCancel(ctx) // a shared one's channel would be contended
 			defer cancel()
 			for {
 				select {
-				case reads := <-s.reads:
-					s.answerReads(reads)
+				case reads := <-r.queue:
+					r.answerReads(reads)
 				case <-ctx.Done():
 					return
 				}
@@ -35,18 +52,18 @@ func (s *server) startReaders() {
 }
 
 // answerReads ends the turn that they share.
-func (s *server) answerReads(reads []call) {
-	defer s.limits.turns.Release(reads[0].person(), 1)
+func (r *readers) answerReads(reads []call) {
+	defer r.turns.Release(reads[0].person(), 1)
 	for _, c := range reads {
-		s.answerRead(c)
+		r.answerRead(c)
 	}
 }
 
 // A bundler gathers one person's reads from one batch.
 type bundler struct {
-	*server
-	batch int // requests
-	reads []call
+	readers *readers
+	batch   int // requests
+	reads   []call
 }
 
 func (b *bundler) add(c call) {
@@ -58,7 +75,8 @@ func (b *bundler) add(c call) {
 	if b.reads == nil {
 		b.reads = make([]call, 0, size)
 	}
-	if b.reads = append(b.reads, c); listing || len(b.reads) == size {
+	b.reads = append(b.reads, c)
+	if listing || len(b.reads) == size {
 		b.handOver()
 	}
 }
@@ -67,26 +85,27 @@ func (b *bundler) add(c call) {
 // unless it is likely to wait for the disk.
 func (b *bundler) handOver() {
 	reads := b.reads
-	if b.reads = nil; len(reads) == 0 {
+	b.reads = nil
+	if len(reads) == 0 {
 		return
 	}
-	s, ctx, who := b.server, reads[0].from.ctx, reads[0].person()
+	r, ctx, who := b.readers, reads[0].from.Ctx, reads[0].person()
 	switch {
-	case !s.limits.turns.TryAcquire(who, 1):
-		s.tasks.Go(func() { // the stream may have others' requests behind these
-			if s.limits.turns.Acquire(ctx, who, 1) == nil {
-				s.answerReads(reads)
+	case !r.turns.TryAcquire(who, 1):
+		r.tasks.Go(func() { // the stream may have others' requests behind these
+			if r.turns.Acquire(ctx, who, 1) == nil {
+				r.answerReads(reads)
 			} else {
 				refuseAll(reads)
 			}
 		})
-	case b.batch == 1 && reads[0].GetReadDir() == nil && !s.readsCold.holds():
-		s.answerReads(reads)
+	case b.batch == 1 && reads[0].GetReadDir() == nil && !r.cold.holds():
+		r.answerReads(reads)
 	default:
 		select {
-		case s.reads <- reads:
+		case r.queue <- reads:
 		case <-ctx.Done():
-			s.limits.turns.Release(who, 1)
+			r.turns.Release(who, 1)
 			refuseAll(reads)
 		}
 	}

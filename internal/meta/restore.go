@@ -2,61 +2,55 @@ package meta
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc"
 
-	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/cluster/membership"
-	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/snapshot"
 	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-func (h *host) Restore(from membership.ID) {
-	s, since := (*server)(h), h.database.Committed()
-	// A membership that lists this server is out of date, and says nothing of its neighbour.
-	self, inSync := s.holder.ID, membership.InSync(s.replica.Membership())
-	together := from.Site() != self.Site() && (inSync.Has(self) || !inSync.Has(self^1))
-	s.tasks.Go(func() {
-		began := time.Now()
-		if err := s.restore(from, since, together); err != nil {
-			s.log.Warn("fetching the state failed", "error", err)
-			wait.Sleep(s.ctx, membership.Lease/4)
-		} else {
-			s.log.Info("fetched the state", "since", since, "seq", s.database.Committed(), "took", time.Since(began))
-		}
-		s.step((*replication.Replica).Restored)
-	})
+// snapshots sends the database's state to servers that are too far behind for the journal, and
+// fetches it when this one is.
+type snapshots struct {
+	wire.UnimplementedStateServer
+
+	holder   *voter.Process
+	database *metadb.DB
+	relay    *snapshot.Relay
+	link     *link
+	tasks    *tasks
 }
 
 // restore imports a server's state, together with the neighbour if that may need it too.
-func (s *server) restore(from membership.ID, since uint64, together bool) error {
+func (s *snapshots) restore(from membership.ID, since uint64, together bool) error {
 	self := s.holder.ID
 	first := self < self^1
 	if together && !first {
 		subscribe := &wire.SnapshotRequest{Since: since, From: uint32(from)}
 		err := s.importFrom(self^1, wire.StateClient.Relay, subscribe, since, &snapshot.Transfer{})
-		if err == nil || s.ctx.Err() != nil {
+		if err == nil || s.tasks.ctx.Err() != nil {
 			return err
 		}
-		s.log.Info("fetching the state across the link", "because", err)
+		s.holder.Log.Info("fetching the state across the link", "because", err)
 	}
-	crossing := s.relay.Begin(s.ctx, from, since, together && first)
+	crossing := s.relay.Begin(s.tasks.ctx, from, since, together && first)
 	defer crossing.Close()
 	return s.importFrom(from, wire.StateClient.Export, &wire.SnapshotRequest{Since: crossing.Since, Packed: true}, since, crossing)
 }
 
 type stateCall func(wire.StateClient, context.Context, *wire.SnapshotRequest, ...grpc.CallOption) (wire.State_ExportClient, error)
 
-func (s *server) importFrom(from membership.ID, call stateCall, req *wire.SnapshotRequest, since uint64, crossing *snapshot.Transfer) error {
+func (s *snapshots) importFrom(from membership.ID, call stateCall, req *wire.SnapshotRequest, since uint64, crossing *snapshot.Transfer) error {
 	conn, err := s.holder.Dial(from, transport.State)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	ctx, watchdog := snapshot.NewWatchdog(s.ctx)
+	ctx, watchdog := snapshot.NewWatchdog(s.tasks.ctx)
 	defer watchdog.Close()
 	stream, err := call(wire.NewStateClient(conn), ctx, req)
 	if err != nil {
@@ -66,7 +60,7 @@ func (s *server) importFrom(from membership.ID, call stateCall, req *wire.Snapsh
 }
 
 // Export implements wire.StateServer.
-func (s *server) Export(req *wire.SnapshotRequest, stream wire.State_ExportServer) error {
+func (s *snapshots) Export(req *wire.SnapshotRequest, stream wire.State_ExportServer) error {
 	to, err := s.importerOf(stream.Context())
 	if err != nil {
 		return transport.Error(err)
@@ -78,7 +72,7 @@ func (s *server) Export(req *wire.SnapshotRequest, stream wire.State_ExportServe
 	done := make(chan error, 1)
 	s.tasks.Go(func() {
 		done <- s.export(ctx, req, func(chunk *wire.StateChunk) error {
-			if err := s.paceCatchUp(ctx, to, chunk.SizeVT()); err != nil {
+			if err := s.link.paceCatchUp(ctx, to, chunk.SizeVT()); err != nil {
 				return err
 			}
 			return watchdog.Await(func() error { return stream.Send(chunk) })
@@ -92,7 +86,7 @@ func (s *server) Export(req *wire.SnapshotRequest, stream wire.State_ExportServe
 	return transport.Error(err)
 }
 
-func (s *server) export(ctx context.Context, req *wire.SnapshotRequest, send func(*wire.StateChunk) error) error {
+func (s *snapshots) export(ctx context.Context, req *wire.SnapshotRequest, send func(*wire.StateChunk) error) error {
 	export := func(ctx context.Context, send func(*wire.StateChunk) error) error {
 		return s.database.Export(ctx, req.Since, send)
 	}
@@ -103,14 +97,14 @@ func (s *server) export(ctx context.Context, req *wire.SnapshotRequest, send fun
 }
 
 // Relay implements wire.StateServer.
-func (s *server) Relay(req *wire.SnapshotRequest, stream wire.State_RelayServer) error {
+func (s *snapshots) Subscribe(req *wire.SnapshotRequest, stream wire.State_RelayServer) error {
 	if _, err := s.importerOf(stream.Context()); err != nil {
 		return transport.Error(err)
 	}
 	return transport.Error(s.relay.Subscribe(stream.Context(), membership.ID(req.From), req.Since, stream.Send))
 }
 
-func (s *server) importerOf(ctx context.Context) (membership.ID, error) {
+func (s *snapshots) importerOf(ctx context.Context) (membership.ID, error) {
 	member, err := s.holder.IDOf(ctx)
 	if err != nil || member == membership.Witness {
 		return 0, wire.Errorf(wire.Unauthorized, "only a metadata server may fetch the state")

@@ -27,8 +27,8 @@ type subscribers struct {
 	callers map[*caller]bool
 }
 
-func newSubscribers() *subscribers {
-	return &subscribers{news: wait.NewNotifier(), callers: map[*caller]bool{}}
+func newSubscribers(news wait.Notifier) *subscribers {
+	return &subscribers{news: news, callers: map[*caller]bool{}}
 }
 
 func (a *subscribers) join(c *caller) {
@@ -68,7 +68,7 @@ func (a *subscribers) run(ctx context.Context, now func() time.Duration) {
 		}
 		next := untold[:min(atOnce, len(untold))]
 		for _, c := range next {
-			c.wake.Notify()
+			c.Wake.Notify()
 		}
 		clear(next)
 		untold = untold[len(next):]
@@ -78,7 +78,7 @@ func (a *subscribers) run(ctx context.Context, now func() time.Duration) {
 func wakeThoseAtWork(callers []*caller, now time.Duration) (others []*caller) {
 	for _, c := range callers {
 		if c.waiting.Load() > 0 || now < time.Duration(c.worksUntil.Load()) {
-			c.wake.Notify()
+			c.Wake.Notify()
 		} else {
 			others = append(others, c)
 		}

@@ -49,15 +49,15 @@ func (c call) countAndAudit(failure *wire.Failure) {
 	case outcome == monitor.Denied:
 		// A mount's guess that groups do not matter, and access(2), only ask.
 		if !c.Caller.GetGroupsLeftOut() && c.GetAccess() == nil {
-			audit.Refusal(c.from.peer.Holder(), func() string { return c.describe(t.kind, act) }, failure.Err())
+			audit.Refusal(c.from.Peer.Holder(), func() string { return c.describe(t.kind, act) }, failure.Err())
 		}
 	case act == nil, outcome == monitor.Redirected:
-	case c.from.peer.Role != auth.RoleAdmin:
+	case c.from.Peer.Role != auth.RoleAdmin:
 		// It did not happen, even if it borrowed the id, and so the outcome, of a change
 		// that did. As an act it would forge the record, or push true acts out of it.
-		audit.Refusal(c.from.peer.Holder(), func() string { return t.kind }, wire.Unauthorized)
+		audit.Refusal(c.from.Peer.Holder(), func() string { return t.kind }, wire.Unauthorized)
 	default:
-		audit.Act(c.from.peer.Holder(), c.describe(t.kind, act), failure.Err())
+		audit.Act(c.from.Peer.Holder(), c.describe(t.kind, act), failure.Err())
 	}
 }
 

@@ -1,0 +1,210 @@
+package meta
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/membership/voter"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/primary"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// standing is a replication.Standing, published for goroutines that take no lock.
+type standing struct {
+	replication.Standing
+	// edition rises when anything but the end of the lease changes.
+	edition uint64
+}
+
+type outgoing struct {
+	to      membership.ID
+	message *wire.PeerMessage
+}
+
+// A driver runs the replica, which is for one caller at a time. It publishes the outcome of
+// each step, and starts and stops the server's primaries.
+type driver struct {
+	holder       *voter.Process
+	fail         func(error) // stops the server
+	startPrimary func(epoch uint64) *primary.Primary
+
+	standing atomic.Pointer[standing]
+	news     wait.Notifier                   // rings when the standing's edition rises
+	primary  atomic.Pointer[primary.Primary] // nil unless the server is primary
+	commits  commitWatch
+
+	mu          sync.Mutex
+	replica     *replication.Replica // nil before it starts and after it stops
+	cacheLeases primary.CacheLeases  // of the present primary, or the last
+	outbox      []outgoing           // what the present step has sent
+	lags        [membership.Witness]lagGauge
+}
+
+// step gives the replica one input, and carries out what follows from it.
+func (d *driver) step(input func(*replication.Replica, time.Duration)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.replica == nil {
+		return
+	}
+	now := d.holder.Now()
+	bug := invariant.Run(func() {
+		input(d.replica, now)
+		if err := d.replica.Err(); err != nil {
+			d.fail(err)
+		}
+		d.publish(now)
+		d.commits.advance(d.replica.AtBothSites())
+	})
+	if bug != nil {
+		d.abandonReplica(bug)
+		return
+	}
+	for _, out := range d.outbox {
+		d.holder.Send(out.to, out.message)
+	}
+	clear(d.outbox)
+	d.outbox = d.outbox[:0]
+}
+
+// abandonReplica stops a server whose replica was left half way through a step. It takes no
+// further input, and nothing that the step produced is sent. To the others that is a crash.
+func (d *driver) abandonReplica(bug error) {
+	d.replica, d.outbox = nil, nil
+	old := d.standing.Load()
+	d.standing.Store(&standing{replication.Standing{Epoch: old.Epoch, Primary: old.Primary, Sites: old.Sites}, old.edition + 1})
+	d.fail(bug)
+}
+
+// request is step for an input that can be refused, as all are by a server that is stopping.
+func (d *driver) request(input func(*replication.Replica, time.Duration) error) error {
+	var err error = wire.WrongServer
+	d.step(func(r *replication.Replica, now time.Duration) { err = input(r, now) })
+	return err
+}
+
+// publish brings the primary and the standing into line with the replica.
+func (d *driver) publish(now time.Duration) {
+	epoch := d.replica.Office()
+	if p := d.primary.Load(); p != nil && p.Epoch() != epoch {
+		p.Stop()
+		d.primary.Store(nil)
+	}
+	if d.primary.Load() == nil && epoch != 0 {
+		p := d.startPrimary(epoch)
+		d.primary.Store(p)
+		d.cacheLeases = p.CacheLeases()
+	}
+
+	old, next := d.standing.Load(), d.replica.Standing(now)
+	if old == nil {
+		d.standing.Store(&standing{next, 0})
+		return
+	}
+	renewed := old.Standing
+	renewed.Until = next.Until
+	switch {
+	case old.Standing == next:
+	case renewed == next:
+		d.standing.Store(&standing{next, old.edition})
+	default:
+		d.standing.Store(&standing{next, old.edition + 1})
+		d.news.Notify()
+	}
+}
+
+func (d *driver) setReplica(r *replication.Replica) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.replica = r
+	if r != nil {
+		d.publish(d.holder.Now())
+	}
+}
+
+func (d *driver) tick() {
+	if p := d.primary.Load(); p != nil {
+		p.CacheLeases().Tick(d.holder.Now())
+	}
+	d.step((*replication.Replica).Tick)
+}
+
+// deliver gives the replica a peer's message.
+func (d *driver) deliver(m *wire.PeerMessage) {
+	d.step(func(r *replication.Replica, now time.Duration) {
+		if m.Ack != nil {
+			d.noteLag(r, now, membership.ID(m.From))
+		}
+		r.Step(now, m)
+	})
+}
+
+// endCacheLeases is for the replica, which must not hand over while a client has one.
+func (d *driver) endCacheLeases(now time.Duration) (end time.Duration) {
+	if d.cacheLeases == nil {
+		return 0
+	}
+	return d.cacheLeases.Close(now)
+}
+
+// Begin implements primary.Replica.
+func (d *driver) Begin(epoch uint64) (sites wire.Sites, err error) {
+	err = wire.WrongServer
+	d.step(func(r *replication.Replica, now time.Duration) { sites, err = r.Begin(now, epoch) })
+	return sites, err
+}
+
+// Propose implements primary.Replica.
+func (d *driver) Propose(epoch uint64, changes []byte) (seq uint64, at time.Duration, err error) {
+	err = wire.WrongServer
+	d.step(func(r *replication.Replica, now time.Duration) {
+		at, err = now, wire.Deposed // which stands if the step is abandoned half way
+		seq, err = r.Propose(now, epoch, changes)
+	})
+	return seq, at, err
+}
+
+// Standing implements primary.Replica.
+func (d *driver) Standing() *replication.Standing { return &d.standing.Load().Standing }
+
+// AwaitStep implements primary.Replica.
+func (d *driver) AwaitStep() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+}
+
+// stillCurrent reports whether the lease under which a read began covers it yet.
+// The time is read first, so a pause between the two can only refuse.
+func (d *driver) stillCurrent(before *standing) bool {
+	now, after := d.holder.Now(), d.standing.Load()
+	return after.edition == before.edition && after.Current(now)
+}
+
+// describe is the standing as clients are told it.
+func (d *driver) describe(st *standing, l *metadb.DB) *wire.Standing {
+	epoch, seq := l.Last()
+	described := &wire.Standing{
+		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
+		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
+		InlineLimit: d.inlineLimit(), Full: st.Full,
+		Lagging: st.Lagging, Checkpoint: l.OldestCheckpoint(),
+	}
+	if st.Role > wire.Standing_STALE && !st.Current(d.holder.Now()) {
+		described.Role, described.Writable = wire.Standing_STALE, false
+	}
+	return described
+}
+
+// inlineLimit returns the most bytes that this server wants to go inline in a save.
+func (d *driver) inlineLimit() uint32 {
+	if p := d.primary.Load(); p != nil {
+		return p.InlineLimit()
+	}
+	return 0
+}

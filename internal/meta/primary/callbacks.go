@@ -1,0 +1,115 @@
+package primary
+
+import (
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/leases"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file connects the table of leases to the clients' streams and to the sequencer.
+
+// A leaseholder is a stream's place in one epoch's table.
+type leaseholder struct {
+	*leases.Holder
+	table *leases.Table[*job]
+	lease writeLease // no cache lease outlasts it
+	seal  *auth.Seal
+}
+
+// HandleLease acts on a client's request about its leases. p is the server's present primary, or nil:
+// a client may still give back what an earlier one granted.
+//
+// It runs on the goroutine that reads the stream, so a client's release of a
+// callback takes effect before the change that it was made for.
+func (c *Client) HandleLease(p *Primary, req *wire.LeaseRequest) {
+	if p != nil && p.Epoch() == req.Epoch {
+		c.joinLeases(p)
+	}
+	h := c.leaseholder.Load()
+	if h == nil || h.table.Epoch != req.Epoch {
+		return // the standing tells it that this epoch is over
+	}
+	for _, want := range req.Wanted {
+		if want.On != nil && want.On.Seal != h.seal.Dependencies(c.Peer.Holder(), want.On) {
+			want.On.AsOf = nil // which no table grants
+		}
+	}
+	h.table.Handle(h.lease.now(), h.lease.end(), h.Holder, req)
+}
+
+func (c *Client) joinLeases(p *Primary) {
+	if h := c.leaseholder.Load(); h == nil || h.table != p.leases {
+		c.LeaveLeases()
+		holder := p.leases.Join(c.Peer.Account(), c.Peer.Role == auth.RoleUser, c.Wake.Notify)
+		c.leaseholder.Store(&leaseholder{holder, p.leases, p.lease, p.rules.Seal})
+	}
+}
+
+// LeaveLeases tells the table that the stream will say no more.
+func (c *Client) LeaveLeases() {
+	if h := c.leaseholder.Load(); h != nil {
+		h.table.Leave(h.lease.now(), h.Holder) // its jobs may still need to know which it was
+	}
+}
+
+// LeaseReply takes the grants and recalls that are to be sent, or returns nil.
+func (c *Client) LeaseReply() *wire.LeaseReply {
+	if h := c.leaseholder.Load(); h != nil {
+		return h.table.Outbox(h.Holder)
+	}
+	return nil
+}
+
+// CacheLeases is the clients' leases of one epoch, which may outlast its primary.
+type CacheLeases interface {
+	// Tick tells the time.
+	Tick(now time.Duration)
+	// Close grants no more, and returns when the last will be over.
+	Close(now time.Duration) time.Duration
+}
+
+// CacheLeases returns those of this epoch.
+func (p *Primary) CacheLeases() CacheLeases { return p.leases }
+
+// jobCallbacks implements namespace.Callbacks for one run of a client's job.
+type jobCallbacks struct {
+	leases *leases.Table[*job]
+	now    func() time.Duration
+	job    *job
+	record uint64
+}
+
+func (c *jobCallbacks) Admit(touched []wire.Subject) bool {
+	j := c.job
+	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed}
+	j.putAside = !c.leases.Admit(c.now(), change)
+	return !j.putAside
+}
+
+func (c *jobCallbacks) MayHold(dir uint64) bool {
+	h := c.job.from.leaseholder.Load()
+	return h != nil && h.table == c.leases && h.table.MayHold(c.now(), h.Holder, dir, c.job.from.Number)
+}
+
+func (c *jobCallbacks) Vacate(dir uint64) { c.leases.Vacate(dir) }
+
+func (c *jobCallbacks) Bind(session uint64) {
+	if h := c.job.from.leaseholder.Load(); h != nil && h.table == c.leases {
+		h.table.Bind(c.now(), h.Holder, session, c.job.from.Number)
+	}
+}
+
+func (c *jobCallbacks) AdmitWrite(ino uint64, inTheWay []wire.RangeHolder, mapper bool) bool {
+	admit := c.leases.AdmitWrite
+	if mapper {
+		admit = c.leases.AdmitMappersWrite
+	}
+	c.job.putAside = !admit(c.now(), c.job, ino, inTheWay)
+	return !c.job.putAside
+}
+
+func (c *jobCallbacks) Waited() bool { return c.job.resumed }
+
+func (c *jobCallbacks) EndRanges(ino, lease uint64) { c.leases.EndRanges(ino, lease) }

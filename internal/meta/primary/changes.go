@@ -1,0 +1,190 @@
+package primary
+
+import (
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Change takes a client's change, and answers it in due course. It is for the goroutine that reads the stream.
+func (p *Primary) Change(c Call) {
+	if takesRange(c.Request) && !p.limits.Ranges.Allow(c.From.Who, 1) {
+		// No later change depends on this one, so it waits apart from them.
+		p.spawn(func() {
+			if p.limits.Ranges.Wait(c.From.Ctx, c.From.Who, 1) != nil {
+				c.TurnAway(wire.WrongServer)
+				return
+			}
+			p.submit(c, maxRepairs)
+		})
+		return
+	}
+	if wire.HearsRecalls(c.Request) && p.ctx.Err() == nil {
+		c.From.joinLeases(p)
+	}
+	p.prefetch(c)
+	if u := awaitedUpload(c.Request); u != nil {
+		p.submitWithReceipts(c, u)
+	} else {
+		p.submit(c, maxRepairs)
+	}
+}
+
+func takesRange(req *wire.Request) bool {
+	return req.GetOpenSession() != nil || req.GetTakeInodes() != nil
+}
+
+// prefetch brings a change's keys into the database's cache, if the sequencer is busy.
+// Most of a change's time goes in looking them up, and streams can do that side by side.
+// A creation's are known. Any other change is run, and its result thrown away, which
+// is worth it only when the sequencer is far behind.
+func (p *Primary) prefetch(c Call) {
+	farBehind := p.sequencer.jobs.Len() >= batchJobs/2 && c.Cost <= batchBytes
+	began := p.clocks.Now()
+	worthwhile := farBehind || c.GetCreate() != nil && p.sequencer.inFlight()
+	if !worthwhile || began < c.From.prefetchFrom {
+		return
+	}
+	if !p.limits.Turns.TryAcquire(c.Person(), 1) {
+		return
+	}
+	defer func() {
+		p.limits.Turns.Release(c.Person(), 1)
+		// The stream goes unread meanwhile, so costly changes are mostly left to the sequencer.
+		if took := p.clocks.Now() - began; took > batchTime {
+			c.From.prefetchFrom = began + 100*took
+		}
+	}()
+	view := p.database.View(metadb.Latest)
+	defer view.Close()
+	p.rules.Contain(c.From.Peer, func() *wire.Reply {
+		if !namespace.Prefetch(view, c.Request) {
+			return namespace.Change(kv.NewDraft(view), p.env(c.From.Peer), c.Request)
+		}
+		if uploads := c.GetCreate().GetSave().GetUploads(); len(uploads) > 0 {
+			catalog.PrefetchUpload(view, uploads[0]) // a new file seldom has more
+		}
+		return nil
+	})
+}
+
+// awaitedUpload returns a change's upload, if its receipts are to come from the stores.
+func awaitedUpload(req *wire.Request) *wire.Upload {
+	if uploads := wire.SaveIn(req).GetUploads(); len(uploads) == 1 && uploads[0].GetReceiptsFollow() {
+		return uploads[0]
+	}
+	return nil
+}
+
+// submitWithReceipts runs a save once its receipts have come. If they do not, it is run all the
+// same: it may be a retry of one that was committed, and otherwise the rules refuse it.
+func (p *Primary) submitWithReceipts(c Call, u *wire.Upload) {
+	p.receipts.Await(u.Id, func(receipts []*wire.Receipt) {
+		if receipts == nil {
+			receiptsLate.Inc()
+		} else {
+			receiptsCame.Inc()
+		}
+		u.Receipts, c.awaitedReceipts = receipts, time.Since(c.Arrived)
+		p.submit(c, maxRepairs)
+	})
+}
+
+// maxRepairs is how often one save may wait for its base to be repaired.
+const maxRepairs = 4
+
+// submit queues a client's change, and answers it once that is safe.
+func (p *Primary) submit(c Call, repairs int) {
+	// A retry goes through, as it may have happened already.
+	if p.lease.replica.Standing().Full && !c.Retry && takesSpace(c.Request) {
+		c.refuse(wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full"))
+		return
+	}
+	var reply *wire.Reply
+	var sites wire.Sites
+	var provisional func(*wire.Position)
+	if c.Provisional {
+		provisional = func(record *wire.Position) { c.answerProvisionally(reply, sites, record) }
+	}
+	began := time.Now()
+	p.sequencer.submit(&job{
+		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional,
+		run: func(tx kv.Txn, env namespace.Env) {
+			env.Peer, env.NoInline = c.From.Peer, !p.admission.Take(c.Request)
+			reply, sites = p.rules.Change(tx, env, c.Request), env.Sites
+			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)
+			if c.GetSetLock() != nil && reply.Failure == nil {
+				p.sessions.Heard(c.Session) // so that a lock is good for the whole of session_timeout
+			}
+		},
+		done: func(err error) {
+			p.changes.took.Add(int64(time.Since(began)))
+			p.changes.count.Add(1)
+			switch {
+			case err != nil:
+				c.refuse(err)
+			case errors.Is(reply.Failure.Err(), wire.NeedsRepair) && repairs > 0:
+				p.spawn(func() { p.repairFirst(c, reply.Attr.GetIno(), repairs-1) })
+			case namespace.Overtaken(c.Request, reply, p.lease.sites()):
+				p.spawn(func() { p.copyFirst(c, reply) })
+			case c.GetOpenSession() != nil && reply.Failure == nil:
+				p.sessions.Keep(reply.Session, nil)
+				c.From.session.Store(reply.Session)
+				c.answer(reply)
+			default:
+				reply.Narrow(sites, p.lease.sites())
+				c.answer(reply)
+			}
+		},
+	})
+}
+
+// answerProvisionally sends a reply that will be final if its record is committed. That is not
+// so of one which the primary has yet to act on, or whose contents may be at only one site.
+func (c Call) answerProvisionally(reply *wire.Reply, sites wire.Sites, record *wire.Position) {
+	if reply.Failure == nil && sites == wire.BothSites && !takesRange(c.Request) && !namespace.Overtaken(c.Request, reply, sites) {
+		early := reply.CloneVT()
+		early.Id, early.OnceCommitted = c.Id, record
+		c.From.Replies.AnswerProvisionally(early)
+	}
+}
+
+func takesSpace(req *wire.Request) bool {
+	return req.GetCreate() != nil || req.GetLink() != nil || len(req.GetSave().GetUploads()) > 0 ||
+		len(req.GetSetXattr().GetValue()) > 0
+}
+
+// repairFirst copies the generation that a save builds on, then tries the save
+// again: a change is not safe until what it leaves unchanged is safe too.
+func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
+	ctx, cancel := p.during(c.From.Ctx)
+	defer cancel()
+	if p.repairer.Urge(ctx, ino) != nil {
+		// Another attempt at the same change may have worked meanwhile. The rules
+		// know, so they have the last word.
+		repairs = 0
+	}
+	p.submit(c, repairs)
+}
+
+// copyFirst confirms a save once its contents have reached a site that joined while
+// it was on its way.
+func (p *Primary) copyFirst(c Call, reply *wire.Reply) {
+	ctx, cancel := p.during(c.From.Ctx)
+	defer cancel()
+	sites := p.lease.sites()
+	switch err := p.repairer.Urge(ctx, reply.Attr.GetIno()); {
+	case err == nil:
+		reply.Layout.Sites |= uint32(sites & p.lease.sites())
+		c.answer(reply)
+	case p.lease.holds():
+		c.refuse(wire.Errorf(wire.Unknown, "the save is at only one site so far: %v", err))
+	default:
+		c.TurnAway(wire.Deposed)
+	}
+}

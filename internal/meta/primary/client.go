@@ -1,0 +1,77 @@
+package primary
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// echoMargin is how much of its echo a change needs left, to reach the sequencer.
+const echoMargin = time.Second
+
+// A Client is what primaries know of one client's stream. The server makes it, and sets the exported fields.
+type Client struct {
+	Ctx     context.Context // ends with the stream
+	Peer    auth.Identity
+	Who     limits.Person
+	Number  uint64 // tells it from the server's other streams
+	Replies Replier
+	Wake    wait.Notifier // rings when there is something to send
+
+	session atomic.Uint64 // the last that it has shown to be its own
+	// turnedAway says that one of its changes has been, so that none which was sent later may overtake it.
+	turnedAway atomic.Bool
+	echo       atomic.Int64 // the newest of the server's stamps that it is known to have had
+
+	// Only the goroutine that reads the stream changes these.
+	leaseholder  atomic.Pointer[leaseholder] // nil unless it caches
+	prefetchFrom time.Duration               // when keys may next be prefetched for its changes
+}
+
+// A Replier sends replies down a stream. Its methods do not block.
+type Replier interface {
+	// Answer is called once for each call.
+	Answer(Call, *wire.Reply)
+	AnswerProvisionally(*wire.Reply)
+}
+
+// NoteEcho takes the echo of the client's latest batch.
+func (c *Client) NoteEcho(echo int64) { c.echo.Store(echo) }
+
+// EchoIsOld reports whether a change that was sent to the sequencer now would probably be too late.
+func (c *Client) EchoIsOld(now time.Duration) bool { return c.mayHaveGivenUp(now + echoMargin) }
+
+// mayHaveGivenUp reports whether the client could by now have told its callers that their
+// changes failed. Run later, they would undo what others have saved in that belief.
+func (c *Client) mayHaveGivenUp(now time.Duration) bool {
+	echo := time.Duration(c.echo.Load())
+	return c.Ctx.Err() != nil || echo != 0 && now-echo >= wire.EchoLasts
+}
+
+// A Call is a request that has yet to be answered.
+type Call struct {
+	*wire.Request
+	From    *Client
+	Cost    int64 // what the server has charged for its memory
+	Arrived time.Time
+
+	awaitedReceipts time.Duration
+}
+
+// Person returns whom the call counts against.
+func (c Call) Person() limits.Person { return c.From.Who.For(c.Caller.GetUid()) }
+
+func (c Call) answer(reply *wire.Reply) { c.From.Replies.Answer(c, reply) }
+
+func (c Call) refuse(err error) { c.answer(&wire.Reply{Failure: wire.FailureOf(err)}) }
+
+// TurnAway refuses a change that another primary must see to, and so all that follow it on its stream.
+func (c Call) TurnAway(err error) {
+	c.From.turnedAway.Store(true)
+	c.refuse(err)
+}

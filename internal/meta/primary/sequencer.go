@@ -1,0 +1,282 @@
+package primary
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/cluster/replication"
+	"github.com/twinfs/twinfs/internal/meta/admission"
+	"github.com/twinfs/twinfs/internal/meta/fairqueue"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/leases"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/rules"
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+const (
+	batchQueue = 16384
+	// Transactions that are waiting together share a record, up to these limits.
+	batchJobs  = 64
+	batchBytes = 256 << 10
+	batchTime  = 4 * time.Millisecond // the first in a batch waits for all the others
+	// recordGap is the least time between records while several are in flight. Each
+	// costs four syncs and six messages, however little it holds.
+	recordGap = time.Millisecond
+	// byteCost is what a byte of journal counts for beside the sequencer's time, since
+	// everyone shares the window too.
+	byteCost = 10 * time.Nanosecond
+)
+
+// The sequencer puts the jobs in order. Three goroutines pass each batch along:
+//
+//	jobs ──▶ sequence ──numbered──▶ announce ──announced──▶ confirm
+//	         runs them,             sends provisional       waits for the commit,
+//	         proposes a record      replies                 ends the jobs
+type sequencer struct {
+	ctx       context.Context
+	fail      func(error) // stops the server
+	now       func() time.Duration
+	lease     writeLease
+	replica   Replica
+	database  *metadb.DB
+	rules     *rules.Runner
+	admission *admission.Controller
+
+	leases    *leases.Table[*job] // keeps the jobs that wait for a recall
+	resumable wait.Notifier       // rings when a recall has ended
+
+	jobs                *fairqueue.Queue[job]
+	numbered, announced chan *batch
+
+	// These are for sequence alone.
+	draft   kv.Draft // the record that is being made
+	resumed []*job   // to be run before any in the queue
+}
+
+// inFlight reports whether batches are queueing for their commits.
+func (s *sequencer) inFlight() bool { return len(s.announced) > 0 }
+
+// A job is one transaction.
+type job struct {
+	from *Client       // nil for the server's own
+	who  limits.Person // fairqueue.Server for the server's own
+	save *wire.Save    // if it has one
+	run  func(kv.Txn, namespace.Env)
+	// done is called once: with nil when all that run read and wrote is committed,
+	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
+	done func(error)
+	// provisional, if set, is called before done, once the job is part of a numbered record.
+	provisional func(record *wire.Position)
+
+	// putAside says that its last run changed nothing, and that the table of leases keeps it
+	// until a recall is over.
+	putAside bool
+	// resumed says that it has been put aside before.
+	resumed bool
+}
+
+// turnAway ends a job that cannot be confirmed, and with it its stream's turn.
+func (j *job) turnAway(err error) {
+	if j.from != nil {
+		j.from.turnedAway.Store(true)
+	}
+	j.done(err)
+}
+
+// A batch is the jobs of one record, waiting for it to be committed.
+type batch struct {
+	jobs     []*job
+	seq      uint64 // zero if they wrote nothing
+	view     *metadb.View
+	numbered time.Duration
+}
+
+func (s *sequencer) submit(j *job) {
+	if s.ctx.Err() != nil || !s.jobs.Put(j.who, j) {
+		j.turnAway(wire.WrongServer)
+	}
+}
+
+// sequence runs the jobs, one after another, until the primary ends. It never
+// waits for the link, unless the window is full.
+func (s *sequencer) sequence() {
+	defer close(s.numbered)
+	var last time.Time
+	for s.ctx.Err() == nil {
+		if j := s.next(s.now()); j != nil {
+			if s.inFlight() && s.jobs.Len() < batchJobs {
+				time.Sleep(time.Until(last.Add(recordGap)))
+			}
+			last = time.Now()
+			s.runBatch(j)
+			continue
+		}
+		var restEnds <-chan time.Time
+		if at, resting := s.jobs.NextRestEnds(); resting {
+			restEnds = time.After(at - s.now())
+		}
+		select {
+		case <-s.jobs.Filled():
+		case <-s.resumable:
+		case <-restEnds:
+		case <-s.ctx.Done():
+		}
+	}
+	s.jobs.Close()
+	for _, j := range append(s.resumed, s.leases.Abandon()...) {
+		j.turnAway(wire.WrongServer)
+	}
+	for j := s.jobs.Take(0); j != nil; j = s.jobs.Take(0) {
+		j.turnAway(wire.WrongServer)
+	}
+}
+
+// next returns the job to run, or nil. Those that were put aside come first, or a later
+// change to the same file could overtake them.
+func (s *sequencer) next(now time.Duration) *job {
+	if len(s.resumed) == 0 {
+		s.resumed = s.leases.Resume()
+	}
+	if len(s.resumed) == 0 {
+		return s.jobs.Take(now)
+	}
+	j := s.resumed[0]
+	s.resumed[0], s.resumed = nil, s.resumed[1:]
+	j.putAside, j.resumed = false, true
+	return j
+}
+
+func (s *sequencer) runBatch(first *job) {
+	sites, err := s.begin()
+	if err != nil {
+		first.turnAway(wire.WrongServer)
+		return
+	}
+	b := &batch{view: s.database.View(metadb.Latest)}
+	tx, env := &s.draft, s.rules.Env(auth.Identity{}, sites, s.replica.Standing().Parted)
+	env.Record = b.view.Seq() + 1
+	env.Committed.Epoch, env.Committed.Seq = s.lease.epoch, b.view.Seq() // as it will be, by any reply
+	tx.Restart(b.view)
+	defer tx.Restart(nil)
+	closesAt := s.now() + batchTime
+	for j := first; j != nil; j = s.nextInBatch(b, tx, closesAt) {
+		if j.from != nil && (j.from.turnedAway.Load() || j.from.mayHaveGivenUp(s.now())) {
+			j.turnAway(wire.WrongServer)
+			continue
+		}
+		s.runJob(j, tx, env)
+		if !j.putAside {
+			b.jobs = append(b.jobs, j)
+		}
+	}
+	if err := s.propose(b, tx); err != nil {
+		for _, j := range b.jobs {
+			j.turnAway(err)
+		}
+		return
+	}
+	s.numbered <- b
+}
+
+// propose makes a record of what the batch's jobs wrote, if what they read was sound.
+func (s *sequencer) propose(b *batch, tx *kv.Draft) (err error) {
+	if err := b.view.Close(); err != nil {
+		s.fail(err) // another server's disk may be sound
+		return wire.WrongServer
+	}
+	b.seq, b.numbered, err = s.replica.Propose(s.lease.epoch, tx.Changes())
+	return err
+}
+
+// runJob charges the job's person for it, whatever its outcome.
+func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
+	began, size := s.now(), tx.Size()
+	metered := &meter{Txn: tx, explained: perEdit * time.Duration(len(j.save.GetEdits()))}
+	if j.from != nil {
+		env.Callbacks = &jobCallbacks{s.leases, s.now, j, env.Record}
+	}
+	j.run(metered, env)
+	if j.resumed {
+		return // its first run was charged
+	}
+	took := s.now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
+	// Admission control limits the contents that go inline in the journal, for a client that heeds it.
+	bytes := metered.written - min(inlineBytes(j.save), int(s.admission.Limit()))
+	s.jobs.Charge(fairqueue.Cost{Took: took, Own: min(took, metered.explained), Bytes: max(bytes, 0)})
+}
+
+func inlineBytes(save *wire.Save) (n int) {
+	for _, u := range save.GetUploads() {
+		n += len(u.GetInline())
+	}
+	return n
+}
+
+func (s *sequencer) nextInBatch(b *batch, tx *kv.Draft, closesAt time.Duration) *job {
+	if now := s.now(); len(b.jobs) < batchJobs && tx.Size() < batchBytes && now < closesAt {
+		return s.next(now)
+	}
+	return nil
+}
+
+// begin reserves the next record, waiting for room in the window.
+func (s *sequencer) begin() (sites wire.Sites, err error) {
+	for {
+		next := s.database.Committed() + 1
+		sites, err = s.replica.Begin(s.lease.epoch)
+		if !errors.Is(err, replication.ErrWindowFull) || s.ctx.Err() != nil {
+			return sites, err
+		}
+		// Either a commit or the time-out is a reason to look again.
+		ctx, cancel := context.WithTimeout(s.ctx, membership.Beat)
+		s.database.WaitCommitted(ctx, s.lease.epoch, next)
+		cancel()
+	}
+}
+
+// announce sends the provisional replies of each batch, and passes it on to be confirmed.
+// With one, a client at the far site can learn of the commit from a server there.
+func (s *sequencer) announce() {
+	defer close(s.announced)
+	for b := range s.numbered {
+		for _, j := range b.jobs {
+			if j.provisional != nil && b.seq != 0 {
+				j.provisional(&wire.Position{Epoch: s.lease.epoch, Seq: b.seq})
+			}
+		}
+		s.announced <- b
+	}
+}
+
+// confirm ends each batch's jobs when its record is committed.
+func (s *sequencer) confirm() {
+	for b := range s.announced {
+		var err error
+		// The lease is checked last. A paused primary may wake to find its record
+		// committed, in a grid that has since come to ask more of a save.
+		switch {
+		case b.seq != 0 && (s.database.WaitCommitted(s.ctx, s.lease.epoch, b.seq) != nil || !s.lease.holdsAfterStep()):
+			err = wire.Deposed
+		case b.seq == 0 && (b.view.Wait(s.ctx) != nil || !s.lease.holds()):
+			err = wire.WrongServer
+		case b.seq != 0:
+			took := s.now() - b.numbered
+			commitSeconds.Observe(took.Seconds())
+			s.admission.Committed(took)
+		}
+		for _, j := range b.jobs {
+			if err != nil {
+				j.turnAway(err)
+			} else {
+				j.done(nil)
+			}
+		}
+	}
+}

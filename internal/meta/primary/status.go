@@ -1,0 +1,74 @@
+package primary
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+var (
+	commitSeconds = monitor.New.NewHistogram(prometheus.HistogramOpts{
+		Name: "twinfs_commit_seconds", Help: "From numbering a record to its commit.", Buckets: monitor.LatencyBuckets,
+	})
+	receiptWaits = monitor.New.NewCounterVec(prometheus.CounterOpts{
+		Name: "twinfs_receipt_waits_total", Help: "Saves that waited for the stores' receipts. If those were late, the client sends the save again.",
+	}, []string{"outcome"})
+	receiptsCame, receiptsLate = receiptWaits.WithLabelValues("ok"), receiptWaits.WithLabelValues("late")
+)
+
+// rollCall is how long stores that restarted during a failover take to tell the new
+// primary. Until then it would count the copies on their disks, though they be empty.
+const rollCall = 300 * time.Millisecond
+
+// AwaitStores returns once the primary can tell how the stores are.
+func (p *Primary) AwaitStores() { time.Sleep(rollCall - time.Since(p.began)) }
+
+// AddStatus adds what only a primary knows.
+func (p *Primary) AddStatus(ctx context.Context, status *wire.Status) {
+	status.LinkUse = p.link.uses()
+	// Before the missing copies, which a store's return can add to.
+	for name, stream := range p.storeStreams.Range {
+		if stream.(context.Context).Err() != nil {
+			status.HungUpStores = append(status.HungUpStores, name.(string))
+		}
+	}
+	if backlog, err := p.repairer.Backlog(ctx); err == nil { // with the rates, which the catalog lacks
+		status.Backlog = backlog
+	}
+}
+
+// Figures writes the primary's metrics, given the sites' names.
+func (p *Primary) Figures(sheet monitor.Sheet, sites [2]string) {
+	p.leaseFigures(sheet)
+	for site, usable := range p.repairer.UsableStores() {
+		sheet.Gauge("twinfs_usable_stores", "Stores that could take a new copy.", float64(usable), "site", sites[site])
+	}
+	sheet.Flag("twinfs_stores_suffice", "1 if there are the stores that a save needs.", p.repairer.CanDestage(p.lease.sites()))
+	d, err := p.repairer.Backlog(p.ctx)
+	if err != nil {
+		return
+	}
+	sheet.Gauge("twinfs_single_site_files", "Files that are not whole at both sites.", float64(d.SingleSiteFiles))
+	sheet.Gauge("twinfs_unreachable_files", "Files with a part that no running store holds.", float64(d.UnreachableFiles))
+	sheet.Gauge("twinfs_inline_files", "Files whose contents are still in the journal.", float64(d.InlineFiles))
+	sheet.Gauge("twinfs_underreplicated_files", "Files that are short of a copy.", float64(d.Files))
+	sheet.Gauge("twinfs_underreplicated_bytes", "The size of the missing copies.", float64(d.Bytes))
+	sheet.Gauge("twinfs_dead_copies", "Copies that await deletion.", float64(d.DeadCopies))
+}
+
+func (p *Primary) leaseFigures(sheet monitor.Sheet) {
+	stats := p.leases.Stats()
+	sheet.Gauge("twinfs_lease_holders", "Clients that have asked this primary for a cache lease.", float64(stats.Holders))
+	sheet.Gauge("twinfs_callbacks", "Promises to tell a client before something that it has cached changes.", float64(stats.Callbacks))
+	sheet.Gauge("twinfs_changes_awaiting_recall", "Changes that wait for a client to release a callback.", float64(stats.Waiting))
+	sheet.Counter("twinfs_callbacks_granted_total", "Callbacks granted in this epoch.", float64(stats.Granted))
+	sheet.Counter("twinfs_callbacks_refused_total", "Callbacks refused in this epoch, mostly on what was changing.", float64(stats.Refused))
+	sheet.Counter("twinfs_recalls_total", "Callbacks recalled in this epoch.", float64(stats.Recalled))
+	for account, late := range stats.Late {
+		sheet.Counter("twinfs_recalls_late_total", "Recalls that a credential's clients did not answer in time.", float64(late), "account", account)
+	}
+}

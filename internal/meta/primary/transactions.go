@@ -1,0 +1,101 @@
+package primary
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/meta/rules"
+	"github.com/twinfs/twinfs/internal/meta/sessions"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// transactions is how the primary's own work, which is that of sessions and repair, reaches the state.
+type transactions struct {
+	lease     writeLease
+	database  *metadb.DB
+	sequencer *sequencer
+	rules     *rules.Runner
+}
+
+// View reads the committed state. It fails unless the lease held throughout.
+func (t transactions) View(ctx context.Context, do func(kv.Reader) error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	view := t.database.View(metadb.Committed)
+	err := t.rules.Background(func() error { return do(view) })
+	if err := view.Close(); err != nil {
+		return err
+	}
+	if !t.lease.holds() {
+		return wire.WrongServer
+	}
+	return err
+}
+
+// Update runs a transaction, and returns once it is committed. Even if ctx ends,
+// it does not return while do may still be called.
+func (t transactions) Update(ctx context.Context, do func(kv.Txn, catalog.Env) error) error {
+	var failed error
+	ran, done := make(chan struct{}), make(chan error, 1)
+	t.sequencer.submit(&job{
+		run: func(tx kv.Txn, env namespace.Env) {
+			defer close(ran)
+			draft := kv.NewDraft(tx)
+			if failed = ctx.Err(); failed == nil {
+				failed = t.rules.Background(func() error { return do(draft, env.Env) })
+			}
+			if failed == nil {
+				failed = namespace.CheckSize(draft)
+			}
+			if failed == nil {
+				draft.MergeInto(tx)
+			}
+		},
+		done: func(err error) { done <- err },
+	})
+	select {
+	case err := <-done:
+		return cmp.Or(err, failed)
+	case <-ran:
+	}
+	select {
+	case err := <-done:
+		return cmp.Or(err, failed)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// forSessions implements sessions.Primary.
+type forSessions struct {
+	transactions
+	rules.Clocks
+}
+
+// forRepair implements repair.Primary.
+type forRepair struct {
+	transactions
+	sessions *sessions.Manager
+	changes  *changeTotals
+}
+
+// changeTotals counts the clients' changes that have been answered, and their nanoseconds.
+type changeTotals struct{ count, took atomic.Int64 }
+
+func (r forRepair) Epoch() uint64     { return r.lease.epoch }
+func (r forRepair) Sites() wire.Sites { return r.lease.sites() }
+
+func (r forRepair) Retains(ctx context.Context, store uint32, d catalog.Dead) bool {
+	return r.sessions.Retains(ctx, store, d)
+}
+
+func (r forRepair) Changes() (uint64, time.Duration) {
+	return uint64(r.changes.count.Load()), time.Duration(r.changes.took.Load())
+}

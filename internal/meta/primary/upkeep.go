@@ -1,0 +1,97 @@
+package primary
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file has the requests that only a primary can answer, but which are not changes.
+
+// fewHolds is how many held files a KeepAlive can list and still be quick.
+const fewHolds = 64
+
+// IsQuick reports whether a request is a KeepAlive that is not worth a goroutine.
+func IsQuick(req *wire.Request) bool {
+	keep := req.GetKeepAlive()
+	return keep != nil && len(keep.Holds) <= fewHolds
+}
+
+// Excuse keeps a client's session alive until the function that it returns is called.
+func (p *Primary) Excuse(c *Client) (end func()) { return p.sessions.Excuse(c.session.Load()) }
+
+// KeepAlive renews a client's session, and notes the files that it has open.
+func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
+	env, holds := p.env(c.From.Peer), c.GetKeepAlive().GetHolds()
+	tooMany := len(holds) > fewHolds && !p.limits.Holds.Allow(c.From.Who, len(holds))
+	err = p.own.View(c.From.Ctx, func(r kv.Reader) error {
+		reply = namespace.KeepAlive(r, env, c.Request)
+		if reply.Failure == nil && !tooMany {
+			namespace.CheckHolds(r, env, c.Session, holds)
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, wire.WrongServer
+	case reply.Failure != nil:
+		return reply, nil
+	}
+	c.From.session.Store(c.Session)
+	if tooMany {
+		// It is a sign of life all the same, and the last list stands.
+		p.sessions.Excuse(c.Session)()
+		return nil, wire.Errorf(wire.OverLimit, "the clients of %v have too many files open", c.From.Who)
+	}
+	return reply, p.sessions.Keep(c.Session, holds)
+}
+
+// Upkeep answers a store, or an administrator's request about stores.
+func (p *Primary) Upkeep(c Call) (*wire.Reply, error) {
+	ctx, cancel := p.during(c.From.Ctx)
+	defer cancel()
+	answer, err := p.repairer.Handle(ctx, c.From.Peer, c.GetUpkeep())
+	if !p.lease.holds() || errors.Is(err, wire.Deposed) {
+		return nil, wire.WrongServer
+	}
+	if op := c.GetUpkeep(); err == nil && !answer.GetRegister() && (op.GetHeartbeat() != nil || op.GetRegister() != nil) {
+		p.storeStreams.Store(c.From.Peer.Name, c.From.Ctx)
+	}
+	if answer != nil {
+		steady := p.clocks.Steady()
+		answer.Clock, answer.Now = steady.Clock, steady.Now
+		answer.Revoked = p.revokedAmong(c.GetUpkeep().GetHeartbeat().GetVisitors())
+	}
+	return &wire.Reply{Upkeep: answer}, err
+}
+
+// revokedAmong tells a store whose grants it is to stop honouring.
+func (p *Primary) revokedAmong(visitors []*wire.Visitor) []*wire.Visitor {
+	if len(visitors) == 0 {
+		return nil
+	}
+	view := p.database.View(metadb.Committed)
+	revoked := slices.DeleteFunc(visitors, func(v *wire.Visitor) bool {
+		id := auth.Identity{Role: auth.Role(v.Role), Name: v.Name, Serial: v.Serial, TokenIssued: v.TokenIssued}
+		return !errors.Is(namespace.Admit(view, id), wire.Unauthorized)
+	})
+	if view.Close() != nil {
+		return nil
+	}
+	return revoked
+}
+
+// TakeReceipts accepts receipts from a store that is in good standing with this primary.
+func (p *Primary) TakeReceipts(from *Client, receipts []*wire.Receipt) {
+	if stream, _ := p.storeStreams.Load(from.Peer.Name); stream != from.Ctx {
+		return
+	}
+	for _, r := range receipts {
+		p.receipts.Add(r)
+	}
+}

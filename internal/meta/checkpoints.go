@@ -73,9 +73,9 @@ func (c *checkpointer) run(ctx context.Context) {
 			c.mu.Unlock()
 		case <-time.After(wait.Lull(time.Second)):
 			leased := c.noteLease()
-			if c.database.OldestCheckpoint() > 0 && (leased && c.siteCaughtUp() || c.database.NearlyFull()) {
+			if c.database.Checkpoints.Oldest() > 0 && (leased && c.siteCaughtUp() || c.database.NearlyFull()) {
 				c.log.Info("dropping the checkpoints", "disk_nearly_full", c.database.NearlyFull())
-				c.database.DropCheckpoints()
+				c.database.Checkpoints.Drop()
 			}
 		}
 	}
@@ -84,7 +84,7 @@ func (c *checkpointer) run(ctx context.Context) {
 // checkpoint gives up at an error: catching up matters more.
 func (c *checkpointer) checkpoint() {
 	began := time.Now()
-	if err := c.database.Checkpoint(); err != nil {
+	if err := c.database.Checkpoints.Add(); err != nil {
 		c.log.Error("cannot keep a checkpoint; if this site is cut off while it catches up, some files may be unreadable here", "error", err)
 		return
 	}

@@ -61,7 +61,7 @@ func (r *readers) answerStale(c call, st *standing) {
 	began := r.now()
 	var reply *wire.Reply
 	view := r.database.View(metadb.Latest)
-	err := r.database.ReadCheckpoints(func(older []kv.Reader) {
+	err := r.database.Checkpoints.Read(func(older []kv.Reader) {
 		reply = r.rules.ReadStale(append([]kv.Reader{view}, older...), r.env(c, st), c.Request)
 	})
 	r.cold.observe(r.now() - began)

@@ -86,7 +86,7 @@ func BenchmarkRestart(b *testing.B) {
 		l.Append(fileRecord(file+1, file, keysPerFile))
 	}
 	settle(b, l)
-	must(b, l.writeAll())
+	must(b, l.writer.writeAll())
 	for b.Loop() {
 		b.StopTimer()
 		fs := disk.crash(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -17,65 +18,65 @@ type Builder struct {
 	database *DB
 
 	mu     sync.Mutex
-	sealed *staging
+	sealed *engine.Staging
 }
 
 // A Run takes keys in rising order. No key of another run may lie between two of them.
 type Run struct {
 	builder *Builder
-	staging *staging
+	staging *engine.Staging
 }
 
 // NewBuilder begins a database in a folder that holds none.
 func NewBuilder(fs vfs.FS, dir string) (*Builder, error) {
-	l, err := Open(fs, dir, Options{CacheBytes: 64 << 20})
+	d, err := Open(fs, dir, Options{CacheBytes: 64 << 20})
 	if err != nil {
 		return nil, err
 	}
-	return &Builder{database: l, sealed: l.newStaging()}, nil
+	return &Builder{database: d, sealed: d.engine.NewStaging()}, nil
 }
 
 // NewRun may be called from any goroutine.
-func (b *Builder) NewRun() *Run { return &Run{b, b.database.newStaging()} }
+func (b *Builder) NewRun() *Run { return &Run{b, b.database.engine.NewStaging()} }
 
 // Put adds a key. A failure is kept for Close.
-func (r *Run) Put(key, value []byte) { r.staging.put(key, value) }
+func (r *Run) Put(key, value []byte) { r.staging.Put(key, value) }
 
 // Close hands the run to its builder.
 func (r *Run) Close() error {
-	err := r.staging.seal()
+	err := r.staging.Seal()
 	r.builder.mu.Lock()
 	defer r.builder.mu.Unlock()
-	r.builder.sealed.paths = append(r.builder.sealed.paths, r.staging.paths...)
+	r.builder.sealed.Adopt(r.staging)
 	return err
 }
 
 // Finish adds a few more keys, which may lie anywhere, and marks the database whole.
 func (b *Builder) Finish(head *wire.StateHead, rest kv.Changes) error {
-	l := b.database
-	p, err := l.admit(head)
+	d := b.database
+	p, err := d.admit(head)
 	if err == nil {
-		err = b.sealed.ingest()
+		err = b.sealed.Ingest()
 	}
 	if err != nil {
 		return err
 	}
 	// As a table they would span all the runs, and one compaction would rewrite them all.
-	batch := l.db.NewBatch()
+	batch := d.engine.NewBatch()
 	defer batch.Close()
 	err = rest.Each(func(key, value []byte) { _ = batch.Set(key, value, nil) })
 	if err := errors.Join(err, batch.Commit(pebble.NoSync)); err != nil {
 		return err
 	}
-	s := l.newStaging()
-	s.begin(p, head.Epochs)
-	if err := s.seal(); err != nil {
+	s := d.engine.NewStaging()
+	stageBookkeeping(s, p, head.Epochs)
+	if err := s.Seal(); err != nil {
 		return err
 	}
-	if err := l.install(s, p, head.Epochs); err != nil {
+	if err := d.install(s, p, head.Epochs); err != nil {
 		return err
 	}
-	return l.SetWhole()
+	return d.SetWhole()
 }
 
 // Close closes the database, whether it was finished or not.

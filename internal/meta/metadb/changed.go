@@ -3,11 +3,8 @@ package metadb
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 )
@@ -16,20 +13,20 @@ import (
 // have written, until visit returns false. It fails with ErrTrimmed, before any
 // visit, if they are not known. It is for a database that was opened read-only, and
 // its memory follows the size of the journal.
-func (l *DB) ChangedKeys(since uint64, lo, hi []byte, visit func(key []byte) bool) error {
-	l.keepMu.Lock()
-	defer l.keepMu.Unlock()
-	indexed := l.First() > since+1
-	if indexed && !l.indexReaches(since) {
+func (d *DB) ChangedKeys(since uint64, lo, hi []byte, visit func(key []byte) bool) error {
+	d.trimmer.mu.Lock()
+	defer d.trimmer.mu.Unlock()
+	indexed := d.First() > since+1
+	if indexed && !d.trimmer.index.reaches(since) {
 		return ErrTrimmed
 	}
-	recent, err := l.journalKeys(max(since+1, l.First()), lo, hi)
+	recent, err := d.journalKeys(max(since+1, d.First()), lo, hi)
 	if err != nil {
 		return err
 	}
 	if indexed {
 		stopped := false
-		err := l.indexedKeys(since, lo, hi, func(key []byte) bool {
+		err := d.trimmer.index.keys(since, lo, hi, func(key []byte) bool {
 			stopped = !recent[string(key)] && !visit(key)
 			return !stopped
 		})
@@ -45,10 +42,10 @@ func (l *DB) ChangedKeys(since uint64, lo, hi []byte, visit func(key []byte) boo
 	return nil
 }
 
-func (l *DB) journalKeys(from uint64, lo, hi []byte) (map[string]bool, error) {
+func (d *DB) journalKeys(from uint64, lo, hi []byte) (map[string]bool, error) {
 	keys := map[string]bool{}
-	for _, last := l.Last(); from <= last; {
-		records, err := l.Read(from, applyBytes)
+	for _, last := d.Last(); from <= last; {
+		records, err := d.Read(from, applyBytes)
 		if err != nil || len(records) == 0 {
 			return nil, cmp.Or(err, error(ErrTrimmed))
 		}
@@ -65,17 +62,4 @@ func (l *DB) journalKeys(from uint64, lo, hi []byte) (map[string]bool, error) {
 		}
 	}
 	return keys, nil
-}
-
-func (l *DB) indexedKeys(since uint64, lo, hi []byte, visit func(key []byte) bool) error {
-	index, err := l.db.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(indexStart, lo), UpperBound: slices.Concat(indexStart, hi)})
-	if err != nil {
-		return err
-	}
-	for more := index.First(); more; more = index.Next() {
-		if seq, _ := binary.Uvarint(index.Value()); seq > since && !visit(index.Key()[len(indexStart):]) {
-			break
-		}
-	}
-	return index.Close()
 }

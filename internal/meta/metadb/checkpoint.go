@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"slices"
 	"strconv"
@@ -13,9 +14,11 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -26,10 +29,18 @@ const (
 	checkpointCacheBytes = 8 << 20
 )
 
-// checkpoints are earlier states of the keys, each a Pebble of its own that shares its
+// Checkpoints are earlier states of the keys, each a Pebble of its own that shares its
 // tables with the database's through hard links. No change depends on one, so trouble in
 // reading one never stops the database: that checkpoint is dropped.
-type checkpoints struct {
+type Checkpoints struct {
+	fs         vfs.FS
+	dir        string
+	stagingDir string
+	history    *history
+	source     *engine.Engine
+	life       *engine.Lifetime
+	log        *slog.Logger
+
 	changing sync.Mutex   // held while one is made or removed
 	mu       sync.RWMutex // held for reading while any is read
 	list     []checkpoint // oldest first
@@ -37,7 +48,7 @@ type checkpoints struct {
 }
 
 // set needs changing, unless the database is being opened.
-func (c *checkpoints) set(list []checkpoint) {
+func (c *Checkpoints) set(list []checkpoint) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.list = list
@@ -53,59 +64,55 @@ type checkpoint struct {
 	db   *pebble.DB
 }
 
-// OldestCheckpoint returns the last record of the oldest, or zero. It never waits.
-func (l *DB) OldestCheckpoint() uint64 { return l.checkpoints.oldest.Load() }
+// Oldest returns the last record of the oldest, or zero. It never waits.
+func (c *Checkpoints) Oldest() uint64 { return c.oldest.Load() }
 
-// Checkpoint durably keeps the keys as the Latest view shows them, until DropCheckpoints.
+// Add durably keeps the keys as the Latest view shows them, until Drop.
 // The history must not be changed meanwhile.
-func (l *DB) Checkpoint() error {
-	if err := l.enter(); err != nil {
+func (c *Checkpoints) Add() error {
+	if err := c.life.Enter(); err != nil {
 		return err
 	}
-	defer l.users.Done()
-	c := &l.checkpoints
+	defer c.life.Leave()
 	c.changing.Lock()
 	defer c.changing.Unlock()
 
-	l.mu.Lock()
-	end := position{era: l.base.era, seq: l.tail.last()}
-	unapplied := l.tail.records(l.base.seq+1, end.seq, math.MaxInt)
-	l.mu.Unlock()
+	end, unapplied := c.history.unapplied()
 	name := checkpointName(end.seq)
 	if slices.ContainsFunc(c.list, func(old checkpoint) bool { return old.name == name }) {
 		return nil
 	}
 	// It is built where a crash leaves nothing behind.
-	staged := l.fs.PathJoin(l.path(stagingDir), name)
-	err := l.buildCheckpoint(staged, end, unapplied)
-	if err = cmp.Or(l.reason(), err); err != nil {
-		return errors.Join(err, l.fs.RemoveAll(staged))
+	staged := c.fs.PathJoin(c.stagingDir, name)
+	err := c.build(staged, end, unapplied)
+	if err = cmp.Or(c.life.Err(), err); err != nil {
+		return errors.Join(err, c.fs.RemoveAll(staged))
 	}
-	if err := l.fs.Rename(staged, l.checkpointPath(name)); err != nil {
-		return errors.Join(err, l.fs.RemoveAll(staged))
+	if err := c.fs.Rename(staged, c.path(name)); err != nil {
+		return errors.Join(err, c.fs.RemoveAll(staged))
 	}
-	if err := errors.Join(durable.SyncDirVia(l.fs.OpenDir, l.path(checkpointDir)), l.openCheckpoint(name)); err != nil {
+	if err := errors.Join(durable.SyncDirVia(c.fs.OpenDir, c.dir), c.open(name)); err != nil {
 		return err
 	}
 	if len(c.list) > maxCheckpoints {
 		// The oldest is the one that has every file. The next is the likeliest to have been overtaken.
-		l.removeCheckpoint(c.list[1].name)
+		c.remove(c.list[1].name)
 	}
 	return nil
 }
 
-// buildCheckpoint adds to Pebble's own checkpoint the records that it may lack. The last
+// build adds to Pebble's own checkpoint the records that it may lack. The last
 // of those are not known to be committed, but their writers may have been told so.
-func (l *DB) buildCheckpoint(dir string, end position, unapplied []*wire.Record) (err error) {
-	if err := l.flush(); err != nil {
+func (c *Checkpoints) build(dir string, end position, unapplied []*wire.Record) (err error) {
+	if err := c.source.Flush(); err != nil {
 		return err
 	}
-	if err := l.db.Checkpoint(dir); err != nil {
+	if err := c.source.Checkpoint(dir); err != nil {
 		return err
 	}
 	failed := make(chan error, 1)
-	options := l.checkpointOptions()
-	options.ReadOnly, options.FS = false, l.tuning.FS
+	options := c.options()
+	options.ReadOnly, options.FS = false, c.source.NewOptions().FS // which is guarded
 	options.EventListener.BackgroundError = func(err error) {
 		select {
 		case failed <- err:
@@ -147,11 +154,11 @@ func (l *DB) buildCheckpoint(dir string, end position, unapplied []*wire.Record)
 	}
 }
 
-func (l *DB) checkpointOptions() *pebble.Options {
-	o := l.pebbleOptions()
+func (c *Checkpoints) options() *pebble.Options {
+	o := c.source.NewOptions()
 	o.ReadOnly, o.DisableAutomaticCompactions, o.DisableTableStats = true, true, true
 	o.CacheSize, o.MemTableSize, o.MaxOpenFiles = checkpointCacheBytes, checkpointCacheBytes/2, 128
-	o.L0StopWritesThreshold, o.FS = math.MaxInt32, l.fs
+	o.L0StopWritesThreshold, o.FS = math.MaxInt32, c.fs
 	// Damage also fails the read that meets it, which is enough.
 	o.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	return o
@@ -159,28 +166,28 @@ func (l *DB) checkpointOptions() *pebble.Options {
 
 func checkpointName(seq uint64) string { return fmt.Sprintf("%016x", seq) }
 
-func (l *DB) checkpointPath(name string) string {
-	return l.fs.PathJoin(l.path(checkpointDir), name)
+func (c *Checkpoints) path(name string) string {
+	return c.fs.PathJoin(c.dir, name)
 }
 
-// loadCheckpoints opens those that the last process left.
-func (l *DB) loadCheckpoints() error {
-	names, err := l.fs.List(l.path(checkpointDir))
+// load opens those that the last process left.
+func (c *Checkpoints) load() error {
+	names, err := c.fs.List(c.dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return errors.Join(l.fs.MkdirAll(l.path(checkpointDir), 0o700), durable.SyncDirVia(l.fs.OpenDir, l.dir))
+		return errors.Join(c.fs.MkdirAll(c.dir, 0o700), durable.SyncDirVia(c.fs.OpenDir, c.fs.PathDir(c.dir)))
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		if err := l.openCheckpoint(name); err != nil {
-			l.options.Log.Error("a checkpoint cannot be opened, and is dropped", "name", name, "error", err)
-			l.removeCheckpoint(name)
+		if err := c.open(name); err != nil {
+			c.log.Error("a checkpoint cannot be opened, and is dropped", "name", name, "error", err)
+			c.remove(name)
 		}
 	}
 	return err
 }
 
-func (l *DB) openCheckpoint(name string) error {
-	db, err := pebble.Open(l.checkpointPath(name), l.checkpointOptions())
+func (c *Checkpoints) open(name string) error {
+	db, err := pebble.Open(c.path(name), c.options())
 	if err != nil {
 		return err
 	}
@@ -188,53 +195,50 @@ func (l *DB) openCheckpoint(name string) error {
 	if p, err := readFlushed(db, positionKey, decodePosition); err != nil || checkpointName(p.seq) != name {
 		return errors.Join(cmp.Or(err, fmt.Errorf("it ends at record %d", p.seq)), db.Close())
 	}
-	l.checkpoints.set(append(l.checkpoints.list, checkpoint{name, db}))
+	c.set(append(c.list, checkpoint{name, db}))
 	return nil
 }
 
-// DropCheckpoints removes them all.
-func (l *DB) DropCheckpoints() {
-	if l.enter() != nil {
+// Drop removes them all.
+func (c *Checkpoints) Drop() {
+	if err := c.life.Enter(); err != nil {
 		return
 	}
-	defer l.users.Done()
-	c := &l.checkpoints
+	defer c.life.Leave()
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	for len(c.list) > 0 {
-		l.removeCheckpoint(c.list[0].name)
+		c.remove(c.list[0].name)
 	}
 }
 
-// removeCheckpoint needs checkpoints.changing. What a failure or a crash leaves of one
+// remove needs changing. What a failure or a crash leaves of one
 // cannot be opened, and so goes at the next start.
-func (l *DB) removeCheckpoint(name string) {
-	c := &l.checkpoints
+func (c *Checkpoints) remove(name string) {
 	var err error
 	if i := slices.IndexFunc(c.list, func(old checkpoint) bool { return old.name == name }); i >= 0 {
 		db := c.list[i].db
 		c.set(slices.Concat(c.list[:i], c.list[i+1:]))
 		err = db.Close()
 	}
-	if err := errors.Join(err, l.fs.RemoveAll(l.checkpointPath(name))); err != nil {
-		l.options.Log.Warn("a checkpoint cannot be removed", "name", name, "error", err)
+	if err := errors.Join(err, c.fs.RemoveAll(c.path(name))); err != nil {
+		c.log.Warn("a checkpoint cannot be removed", "name", name, "error", err)
 	}
 }
 
-func (l *DB) closeCheckpoints() {
-	for _, c := range l.checkpoints.list {
-		_ = c.db.Close() // it was only read
+func (c *Checkpoints) close() {
+	for _, each := range c.list {
+		_ = each.db.Close() // it was only read
 	}
 }
 
-// ReadCheckpoints calls read with the checkpoints, newest first. If it returns an error,
+// Read calls read with the checkpoints, newest first. If it returns an error,
 // nothing read may be believed, and the checkpoint that was at fault has been dropped.
-func (l *DB) ReadCheckpoints(read func([]kv.Reader)) error {
-	if err := l.enter(); err != nil {
+func (c *Checkpoints) Read(read func([]kv.Reader)) error {
+	if err := c.life.Enter(); err != nil {
 		return err
 	}
-	defer l.users.Done()
-	c := &l.checkpoints
+	defer c.life.Leave()
 	var readers []kv.Reader
 	c.mu.RLock()
 	for _, each := range slices.Backward(c.list) {
@@ -247,7 +251,7 @@ func (l *DB) ReadCheckpoints(read func([]kv.Reader)) error {
 		if r := r.(*checkpointReader); r.err != nil {
 			c.changing.Lock()
 			defer c.changing.Unlock()
-			l.removeCheckpoint(r.name)
+			c.remove(r.name)
 			return fmt.Errorf("reading checkpoint %s, which has been dropped: %w", r.name, r.err)
 		}
 	}
@@ -288,7 +292,8 @@ func (r *checkpointReader) Scan(lo, hi []byte, visit func(key, value []byte) boo
 	}
 	for more := it.First(); more; more = it.Next() {
 		value, err := it.ValueAndErr()
-		if r.err = cmp.Or(r.err, err); err != nil || !visit(it.Key(), notNil(value)) {
+		r.err = cmp.Or(r.err, err)
+		if err != nil || !visit(it.Key(), notNil(value)) {
 			break
 		}
 	}

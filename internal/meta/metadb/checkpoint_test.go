@@ -13,7 +13,7 @@ import (
 // kept returns what each checkpoint holds, newest first.
 func kept(t *testing.T, l *DB) (states []map[string]string) {
 	t.Helper()
-	must(t, l.ReadCheckpoints(func(readers []kv.Reader) {
+	must(t, l.Checkpoints.Read(func(readers []kv.Reader) {
 		for _, r := range readers {
 			states = append(states, dump(r))
 		}
@@ -27,7 +27,7 @@ func TestACheckpointOutlastsRecordsImportsAndPowerLosses(t *testing.T) {
 	fill(t, l, "a", 50)
 	propose(l, "a000001", "-", "tail", "perhaps confirmed", "empty", "")
 	want := contents(t, l, Latest)
-	must(t, l.Checkpoint())
+	must(t, l.Checkpoints.Add())
 	check := func(l *DB) {
 		t.Helper()
 		states := kept(t, l)
@@ -45,11 +45,11 @@ func TestACheckpointOutlastsRecordsImportsAndPowerLosses(t *testing.T) {
 	other := openDatabase(t, vfs.NewMem(), small)
 	fill(t, other, "c", 20)
 	must(t, l.Import(t.Context(), stream(export(t, other, 0))))
-	must(t, l.db.Compact(t.Context(), stateStart, stateEnd, false))
+	must(t, l.engine.Compact(t.Context(), stateStart, stateEnd, false))
 	check(l)
 	check(openDatabase(t, disk.crash(vfs.CrashCloneCfg{}), small))
 
-	l.DropCheckpoints()
+	l.Checkpoints.Drop()
 	if left, _ := disk.List(l.path(checkpointDir)); len(left)+len(kept(t, l)) > 0 {
 		t.Errorf("dropping left %v", left)
 	}
@@ -60,8 +60,8 @@ func TestTooManyCheckpointsLeaveTheOldestAndTheNewest(t *testing.T) {
 	const made = maxCheckpoints + 3
 	for i := range made {
 		propose(l, "n", fmt.Sprint(i))
-		must(t, l.Checkpoint())
-		must(t, l.Checkpoint()) // the same state is kept once
+		must(t, l.Checkpoints.Add())
+		must(t, l.Checkpoints.Add()) // the same state is kept once
 	}
 	states := kept(t, l)
 	if len(states) != maxCheckpoints || states[0]["n"] != fmt.Sprint(made-1) || states[maxCheckpoints-1]["n"] != "0" {
@@ -74,8 +74,8 @@ func TestADamagedCheckpointIsDroppedAndTheDatabaseGoesOn(t *testing.T) {
 		disk := vfs.NewMem()
 		l := openDatabase(t, disk, small)
 		fill(t, l, "a", 50)
-		must(t, l.Checkpoint())
-		dir := l.checkpointPath(l.checkpoints.list[0].name)
+		must(t, l.Checkpoints.Add())
+		dir := l.Checkpoints.path(l.Checkpoints.list[0].name)
 		must(t, l.Close())
 		names, _ := disk.List(dir)
 		for _, name := range names {
@@ -93,15 +93,15 @@ func TestADamagedCheckpointIsDroppedAndTheDatabaseGoesOn(t *testing.T) {
 
 		l = openDatabase(t, disk, small)
 		believed := 0
-		if l.ReadCheckpoints(func(readers []kv.Reader) {
+		if l.Checkpoints.Read(func(readers []kv.Reader) {
 			for _, r := range readers {
 				dump(r)
 			}
 			believed = len(readers)
-		}) == nil && believed > 0 || l.OldestCheckpoint() > 0 {
+		}) == nil && believed > 0 || l.Checkpoints.Oldest() > 0 {
 			t.Errorf("a checkpoint with a damaged %s is still used", kind)
 		}
 		fill(t, l, "b", 5)
-		must(t, l.reason())
+		must(t, l.life.Err())
 	}
 }

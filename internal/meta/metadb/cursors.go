@@ -22,7 +22,8 @@ func (v *View) ExpectWalk() {
 
 func (v *View) seek(key []byte) ([]byte, bool) {
 	c := v.cursors
-	if c.reads++; c.reads%cursorReads == 0 {
+	c.reads++
+	if c.reads%cursorReads == 0 {
 		v.closeCursors()
 	}
 	cursor := c.open[key[0]]

@@ -191,11 +191,11 @@ func TestSyncedIsHeldWhilePebbleLags(t *testing.T) {
 		l.Append([]*wire.Record{{Epoch: 1, Seq: seq + 1, Changes: large}})
 	}
 	l.Commit(records)
-	if run(l.writeBatch); l.Synced() == records {
+	if run(l.writer.step); l.Synced() == records {
 		t.Fatal("nothing was held back")
 	}
-	run(l.applyBatch)
-	if run(l.writeBatch); l.Synced() != records {
+	run(l.applier.step)
+	if run(l.writer.step); l.Synced() != records {
 		t.Fatalf("only %d records are synced", l.Synced())
 	}
 }

@@ -19,17 +19,17 @@ type pin struct {
 // ViewAt waits until seq is committed, and returns the keys as of exactly that
 // record, or ErrTrimmed if later ones have been applied. Servers can be compared
 // under load by asking each for the same record, a little ahead of them all.
-func (l *DB) ViewAt(ctx context.Context, seq uint64) (*View, error) {
+func (h *history) ViewAt(ctx context.Context, seq uint64) (*View, error) {
 	p := &pin{seq: seq, ready: make(chan struct{})}
-	l.mu.Lock()
-	l.pins = append(l.pins, p)
-	l.servePins()
-	l.mu.Unlock()
+	h.mu.Lock()
+	h.pins = append(h.pins, p)
+	h.servePins()
+	h.mu.Unlock()
 
-	err := l.await(ctx, p.ready)
-	l.mu.Lock()
-	l.pins = slices.DeleteFunc(l.pins, func(q *pin) bool { return q == p })
-	l.mu.Unlock()
+	err := h.life.Await(ctx, p.ready)
+	h.mu.Lock()
+	h.pins = slices.DeleteFunc(h.pins, func(q *pin) bool { return q == p })
+	h.mu.Unlock()
 	switch {
 	case p.view != nil:
 		return p.view, nil
@@ -40,13 +40,13 @@ func (l *DB) ViewAt(ctx context.Context, seq uint64) (*View, error) {
 }
 
 // servePins needs mu.
-func (l *DB) servePins() {
-	l.pins = slices.DeleteFunc(l.pins, func(p *pin) bool {
-		if p.seq > l.committed {
+func (h *history) servePins() {
+	h.pins = slices.DeleteFunc(h.pins, func(p *pin) bool {
+		if p.seq > h.committed {
 			return false
 		}
-		if p.seq >= l.base.seq {
-			p.view = l.viewAt(p.seq)
+		if p.seq >= h.base.seq {
+			p.view = h.viewAt(p.seq)
 		}
 		close(p.ready)
 		return true

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -15,22 +16,22 @@ const chunkBytes = 128 << 10
 // Export sends the committed state to a server that has the history through
 // since: only the keys that changed afterwards if those are known, and otherwise,
 // or if since is zero, all of them. Send may keep the chunks.
-func (l *DB) Export(ctx context.Context, since uint64, send func(*wire.StateChunk) error) error {
-	if err := l.enter(); err != nil {
+func (d *DB) Export(ctx context.Context, since uint64, send func(*wire.StateChunk) error) error {
+	if err := d.life.Enter(); err != nil {
 		return err
 	}
-	defer l.users.Done()
-	if err := l.waitApplied(ctx); err != nil {
+	defer d.life.Leave()
+	if err := d.waitApplied(ctx); err != nil {
 		return err
 	}
-	view, changed, err := l.beginExport(ctx, since)
+	view, changed, err := d.beginExport(ctx, since)
 	if err != nil {
 		return err
 	}
 	defer view.Close()
 
 	head := &wire.StateHead{Seq: view.seq, Epochs: view.epochs.through(view.seq)}
-	out := &exporter{database: l, ctx: ctx, send: send, limit: int(min(chunkBytes, l.options.segmentBytes()))}
+	out := &exporter{life: d.life, sent: d.noteExport, ctx: ctx, send: send, limit: int(min(chunkBytes, d.options.segmentBytes()))}
 	state, err := view.base.snapshot.NewIter(&pebble.IterOptions{LowerBound: stateStart, UpperBound: stateEnd})
 	if changed != nil {
 		defer changed.Close()
@@ -56,12 +57,10 @@ func (l *DB) Export(ctx context.Context, since uint64, send func(*wire.StateChun
 
 // beginExport returns a view that is all in Pebble and, if the index can be made
 // to cover the records from since to there, an iterator over that.
-func (l *DB) beginExport(ctx context.Context, since uint64) (*View, *pebble.Iterator, error) {
-	l.keepMu.Lock()
-	defer l.keepMu.Unlock()
-	l.mu.Lock()
-	view := l.viewAt(l.base.seq)
-	l.mu.Unlock()
+func (d *DB) beginExport(ctx context.Context, since uint64) (*View, *pebble.Iterator, error) {
+	d.trimmer.mu.Lock()
+	defer d.trimmer.mu.Unlock()
+	view := d.viewApplied()
 	var changed *pebble.Iterator
 	err := view.err
 	switch {
@@ -69,11 +68,11 @@ func (l *DB) beginExport(ctx context.Context, since uint64) (*View, *pebble.Iter
 	case since > view.seq:
 		err = wire.Errorf(wire.Invalid, "asked for the changes since record %d, but only %d is committed", since, view.seq)
 	default:
-		err = l.indexThrough(ctx, since, view.seq)
+		err = d.trimmer.index.extend(ctx, since, view.seq)
 		if err == nil {
-			changed, err = l.db.NewIter(&pebble.IterOptions{LowerBound: indexStart, UpperBound: indexKey})
+			changed, err = d.engine.NewIter(&pebble.IterOptions{LowerBound: indexStart, UpperBound: indexKey})
 		} else if errors.Is(err, ErrTrimmed) || errors.Is(err, ErrDamaged) {
-			l.options.Log.Info("exporting the whole state", "since", since, "because", err)
+			d.options.Log.Info("exporting the whole state", "since", since, "because", err)
 			err = nil
 		}
 	}
@@ -84,9 +83,16 @@ func (l *DB) beginExport(ctx context.Context, since uint64) (*View, *pebble.Iter
 	return view, changed, nil
 }
 
+func (d *DB) noteExport(keysRead uint64, bytes int) {
+	d.transfers.exportKeys.Add(keysRead)
+	d.transfers.exportBytes.Add(uint64(bytes))
+	d.trimmer.awaitFollower()
+}
+
 // An exporter cuts keys into chunks.
 type exporter struct {
-	database *DB
+	life     *engine.Lifetime
+	sent     func(keysRead uint64, bytes int)
 	ctx      context.Context
 	send     func(*wire.StateChunk) error
 	limit    int
@@ -138,7 +144,8 @@ func (e *exporter) addChanged(state, changed *pebble.Iterator, head *wire.StateH
 }
 
 func (e *exporter) add(key, value []byte) error {
-	if e.changes = e.changes.Append(key, value); len(e.changes) < e.limit {
+	e.changes = e.changes.Append(key, value)
+	if len(e.changes) < e.limit {
 		return nil
 	}
 	chunk := &wire.StateChunk{Changes: e.changes}
@@ -147,15 +154,13 @@ func (e *exporter) add(key, value []byte) error {
 }
 
 func (e *exporter) emit(chunk *wire.StateChunk) error {
-	if err := errors.Join(e.ctx.Err(), e.database.reason()); err != nil {
+	if err := errors.Join(e.ctx.Err(), e.life.Err()); err != nil {
 		return err
 	}
 	e.checksum = extendChecksum(e.checksum, chunk)
 	chunk.Checksum = e.checksum
-	e.database.counters.exportKeys.Add(e.keysRead)
-	e.database.counters.exportBytes.Add(uint64(chunk.SizeVT()))
+	e.sent(e.keysRead, chunk.SizeVT())
 	e.keysRead = 0
-	e.database.awaitFollower()
 	return e.send(chunk)
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 )
 
 func valueOf(seq uint64) string { return strings.Repeat(fmt.Sprint(seq, " "), 60) }
@@ -24,15 +25,15 @@ func valueOf(seq uint64) string { return strings.Repeat(fmt.Sprint(seq, " "), 60
 // extend commits records that each add a key, until it has added enough or the database has
 // stopped. It returns how far the history was said to be synced.
 func extend(l *DB, records int) (synced uint64) {
-	for i := 0; i < records && l.reason() == nil; i++ {
+	for i := 0; i < records && l.life.Err() == nil; i++ {
 		_, last := l.Last()
 		l.Commit(propose(l, fmt.Sprint("k", last+1), valueOf(last+1)))
 		if i%10 != 9 {
 			continue
 		}
-		for _, step := range []func() (bool, error){l.writeBatch, l.applyBatch, l.keep} {
+		for _, step := range []func() (bool, error){l.writer.step, l.applier.step, l.trimmer.step} {
 			if _, err := step(); err != nil {
-				l.stop(err) // as work does
+				l.life.Stop(err) // as work does
 				break
 			}
 		}
@@ -85,7 +86,7 @@ func TestTheDiskMayFailAtAnyMoment(t *testing.T) {
 						l.SetWhole()
 						synced = max(synced, extend(l, 300))
 						start := time.Now()
-						if err = l.Close(); time.Since(start) >= closeTimeout {
+						if err = l.Close(); time.Since(start) >= engine.CloseTimeout {
 							t.Fatalf("operation %d: the database was abandoned", at)
 						}
 					}
@@ -129,7 +130,7 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 	must(t, l.SetWhole())
 	extend(l, 305)
 	checkpointed := contents(t, l, Latest)
-	must(t, l.Checkpoint())
+	must(t, l.Checkpoints.Add())
 	extend(l, 100)
 	random := rand.New(rand.NewPCG(1, 1))
 	image := func() *vfs.MemFS { return whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}) }
@@ -164,11 +165,11 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 				got := dump(v)
 				if v.Close() == nil {
 					wantPrefix(t, l, got, 0)
-				} else if l.reason() == nil {
+				} else if l.life.Err() == nil {
 					t.Errorf("%s %s: a read failed, and the database went on: %v", path, how, v.Err())
 				}
 				var kept map[string]string
-				unread := l.ReadCheckpoints(func(readers []kv.Reader) {
+				unread := l.Checkpoints.Read(func(readers []kv.Reader) {
 					for _, r := range readers {
 						kept = dump(r)
 					}
@@ -211,7 +212,7 @@ type noRoomToCompact struct {
 }
 
 func (d *noRoomToCompact) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionWrites {
+	if category == engine.CompactionWrites {
 		d.refused.Store(true)
 		return nil, syscall.ENOSPC
 	}
@@ -226,17 +227,17 @@ func TestTheScrubFindsRotThatNobodyReadsAndNothingElse(t *testing.T) {
 	fill(t, l, "a", 2000)
 	tidy(t, l)
 	passes := l.Stats().Scrubs
-	eventually(t, "two more passes", func() bool { must(t, l.reason()); return l.Stats().Scrubs > passes+1 })
+	eventually(t, "two more passes", func() bool { must(t, l.life.Err()); return l.Stats().Scrubs > passes+1 })
 
 	eventually(t, "the rot is found", func() bool {
 		// A compaction may be replacing the table, so it may take another.
-		if f, err := disk.OpenReadWrite(l.tables()[0], vfs.WriteCategoryUnspecified); err == nil {
+		if f, err := disk.OpenReadWrite(l.engine.Tables()[0], vfs.WriteCategoryUnspecified); err == nil {
 			f.WriteAt([]byte("rot"), 10)
 			f.Close()
 		}
-		return l.reason() != nil
+		return l.life.Err() != nil
 	})
-	if !errors.Is(l.reason(), ErrDamaged) {
-		t.Fatal(l.reason())
+	if !errors.Is(l.life.Err(), ErrDamaged) {
+		t.Fatal(l.life.Err())
 	}
 }

@@ -94,14 +94,14 @@ func fill(t tester, l *DB, prefix string, n int) {
 // tidy does all the keeper's work now.
 func tidy(t tester, l *DB) {
 	t.Helper()
-	l.keepMu.Lock()
-	defer l.keepMu.Unlock()
+	l.trimmer.mu.Lock()
+	defer l.trimmer.mu.Unlock()
 	for more := true; more; {
 		var err error
-		more, err = l.dropSegment()
+		more, err = l.trimmer.dropSegment()
 		must(t, err)
 	}
-	must(t, l.pruneIndex())
+	must(t, l.trimmer.index.prune(l.Retained()))
 }
 
 func dump(r kv.Reader) map[string]string {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -24,103 +25,83 @@ const importWriters = 6
 //
 // A whole state replaces any history, even a longer one. A list of changes is
 // refused unless it continues this one. Import keeps the chunks for a while.
-func (l *DB) Import(ctx context.Context, recv func() (*wire.StateChunk, error)) error {
-	if err := l.enter(); err != nil {
+func (d *DB) Import(ctx context.Context, recv func() (*wire.StateChunk, error)) error {
+	if err := d.life.Enter(); err != nil {
 		return err
 	}
-	defer l.users.Done()
-	if err := l.Cut(l.Committed()); err != nil {
+	defer d.life.Leave()
+	if err := d.Cut(d.Committed()); err != nil {
 		return err
 	}
-	if err := l.waitApplied(ctx); err != nil {
+	if err := d.waitApplied(ctx); err != nil {
 		return err
 	}
-	in := &importer{database: l, ctx: ctx, recv: recv, staging: l.newStaging()}
-	defer in.staging.discard()
+	in := &importer{db: d.engine, life: d.life, received: &d.transfers.importBytes, ctx: ctx, recv: recv, staging: d.engine.NewStaging()}
+	defer in.staging.Discard()
 
 	chunk, err := in.next()
 	if err != nil {
 		return err
 	}
 	head := chunk.Head
-	p, err := l.admit(head)
+	p, err := d.admit(head)
 	if err != nil {
 		return err
 	}
-	in.staging.begin(p, head.Epochs)
+	stageBookkeeping(in.staging, p, head.Epochs)
 	if err := in.stage(chunk, head.Since == 0); err != nil {
 		return err
 	}
-	return l.install(in.staging, p, head.Epochs)
+	return d.install(in.staging, p, head.Epochs)
 }
 
-// begin stages the bookkeeping of a state that comes from elsewhere.
-func (s *staging) begin(p position, history epochs) {
-	s.put(epochsKey, history.encode())
-	s.put(positionKey, p.encode())
+// stageBookkeeping is for a state that comes from elsewhere.
+func stageBookkeeping(s *engine.Staging, p position, history epochs) {
+	s.Put(epochsKey, history.encode())
+	s.Put(positionKey, p.encode())
 	// The keys that arrive say nothing of when they changed, so the index starts over.
-	s.clear(indexStart, indexKey)
-	s.put(indexKey, indexSpan{}.encode())
-}
-
-// admit checks that a snapshot fits this database, and returns where it leads.
-func (l *DB) admit(head *wire.StateHead) (position, error) {
-	if head == nil || head.Seq > math.MaxInt64 || !epochs(head.Epochs).describes(head.Seq) {
-		return position{}, wire.Errorf(wire.Invalid, "the snapshot has no valid head")
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	own := l.committed
-	if head.Since != 0 && (head.Since > own || head.Seq < own || epochs(head.Epochs).of(own) != l.epochs.of(own)) {
-		return position{}, wire.Errorf(wire.Invalid,
-			"the changes from record %d to %d do not continue this history, which is at %d", head.Since, head.Seq, own)
-	}
-	return position{era: l.base.era + 1, seq: head.Seq, retained: min(l.retained, head.Seq)}, nil
+	s.Clear(indexStart, indexKey)
+	s.Put(indexKey, indexSpan{}.encode())
 }
 
 // install makes the staged state the database's. The ingestion is the point of no
 // return: Open finishes the rest, since it finds the journal an era behind.
-func (l *DB) install(s *staging, p position, history epochs) error {
-	l.keepMu.Lock()
-	defer l.keepMu.Unlock()
-	l.writeMu.Lock()
-	defer l.writeMu.Unlock()
+func (d *DB) install(s *engine.Staging, p position, history epochs) error {
+	d.trimmer.mu.Lock()
+	defer d.trimmer.mu.Unlock()
+	d.writer.mu.Lock()
+	defer d.writer.mu.Unlock()
 	// Ingest would flush too, but could not give up if the disk were full.
-	if err := cmp.Or(l.reason(), l.flush()); err != nil {
+	if err := cmp.Or(d.life.Err(), d.engine.Flush()); err != nil {
 		return err
 	}
-	if err := s.ingest(); err != nil {
+	if err := s.Ingest(); err != nil {
 		return err
 	}
-	if err := l.journal.Reset(p.era, p.seq); err != nil {
-		return l.stop(err)
+	if err := d.journal.Reset(p.era, p.seq); err != nil {
+		return d.life.Stop(err)
 	}
-	l.index, l.marked = indexSpan{}, p.seq
+	d.trimmer.index.span, d.writer.marked = indexSpan{}, p.seq
 
-	next := l.newBase(p)
-	l.mu.Lock()
-	previous := l.setBase(next)
-	l.overlay, l.epochs, l.tail = nil, history, tail{before: p.seq}
-	l.durable, l.synced, l.committed, l.retained = p.seq, p.seq, p.seq, p.retained
-	l.servePins()
-	l.mu.Unlock()
-	l.release(previous)
-	l.wakeStoreWorker.Notify()
+	d.restart(newBase(d.engine, d.life, p), history)
+	d.trimmer.wake.Notify()
 	return nil
 }
 
 // An importer checks a stream of chunks and stages their keys.
 type importer struct {
-	database *DB
+	db       *engine.Engine
+	life     *engine.Lifetime
+	received *atomic.Uint64 // bytes
 	ctx      context.Context
 	recv     func() (*wire.StateChunk, error)
-	staging  *staging
+	staging  *engine.Staging
 	stream   SnapshotChecker
 	lastKey  []byte
 }
 
 func (in *importer) next() (*wire.StateChunk, error) {
-	if err := errors.Join(in.ctx.Err(), in.database.reason()); err != nil {
+	if err := errors.Join(in.ctx.Err(), in.life.Err()); err != nil {
 		return nil, err
 	}
 	chunk, err := in.recv()
@@ -132,7 +113,7 @@ func (in *importer) next() (*wire.StateChunk, error) {
 	if err := in.stream.Check(chunk); err != nil {
 		return nil, err
 	}
-	in.database.counters.importBytes.Add(uint64(chunk.SizeVT()))
+	in.received.Add(uint64(chunk.SizeVT()))
 	return chunk, nil
 }
 
@@ -141,11 +122,11 @@ func (in *importer) next() (*wire.StateChunk, error) {
 func (in *importer) stage(chunk *wire.StateChunk, whole bool) (err error) {
 	var writers errgroup.Group
 	writers.SetLimit(importWriters)
-	var parts []*staging
+	var parts []*engine.Staging
 	defer func() {
-		err = cmp.Or(err, writers.Wait(), in.staging.seal())
+		err = cmp.Or(err, writers.Wait(), in.staging.Seal())
 		for _, part := range parts {
-			in.staging.paths = append(in.staging.paths, part.paths...)
+			in.staging.Adopt(part)
 		}
 	}()
 	var failed atomic.Bool
@@ -154,22 +135,23 @@ func (in *importer) stage(chunk *wire.StateChunk, whole bool) (err error) {
 		if keys, chunk, err = in.gather(chunk); err != nil {
 			return err
 		}
-		part, from, to := in.database.newStaging(), lo, stateEnd
+		part, from, to := in.db.NewStaging(), lo, stateEnd
 		if chunk != nil {
 			to = append(bytes.Clone(in.lastKey), 0)
 		}
 		parts, lo = append(parts, part), to
 		writers.Go(func() error {
 			if whole {
-				part.clear(from, to)
+				part.Clear(from, to)
 			}
 			for _, some := range keys {
-				_ = some.Each(part.put) // gather has checked them
+				_ = some.Each(part.Put) // gather has checked them
 			}
-			if part.seal() != nil {
+			err := part.Seal()
+			if err != nil {
 				failed.Store(true)
 			}
-			return part.err
+			return err
 		})
 	}
 	return nil
@@ -178,7 +160,7 @@ func (in *importer) stage(chunk *wire.StateChunk, whole bool) (err error) {
 // gather checks about a table's worth of chunks, from the given one on. It returns
 // their keys and the next chunk, which is nil after the last.
 func (in *importer) gather(chunk *wire.StateChunk) (keys []kv.Changes, next *wire.StateChunk, err error) {
-	for size := uint64(0); size < in.staging.tableBytes; {
+	for size := uint64(0); size < in.staging.TableBytes; {
 		ordered := true
 		err = kv.Changes(chunk.Changes).Each(func(key, _ []byte) {
 			ordered = ordered && kv.ValidKey(key) && bytes.Compare(in.lastKey, key) < 0
@@ -196,4 +178,19 @@ func (in *importer) gather(chunk *wire.StateChunk) (keys []kv.Changes, next *wir
 		}
 	}
 	return keys, chunk, nil
+}
+
+// admit checks that a snapshot fits this database, and returns where it leads.
+func (h *history) admit(head *wire.StateHead) (position, error) {
+	if head == nil || head.Seq > math.MaxInt64 || !epochs(head.Epochs).describes(head.Seq) {
+		return position{}, wire.Errorf(wire.Invalid, "the snapshot has no valid head")
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	own := h.committed
+	if head.Since != 0 && (head.Since > own || head.Seq < own || epochs(head.Epochs).of(own) != h.epochs.of(own)) {
+		return position{}, wire.Errorf(wire.Invalid,
+			"the changes from record %d to %d do not continue this history, which is at %d", head.Since, head.Seq, own)
+	}
+	return position{era: h.base.era + 1, seq: head.Seq, retained: min(h.retained, head.Seq)}, nil
 }

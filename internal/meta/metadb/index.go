@@ -5,15 +5,20 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
+	"github.com/twinfs/twinfs/internal/meta/metadb/journal"
 )
 
 // The index of changed keys maps each key to the last record that wrote it, and to
 // what that wrote. It stands in for journal records that are gone, and puts those that
-// remain in order of key. Everything in this file needs keepMu.
+// remain in order of key. The trimmer owns it, and guards it with its lock.
 
 const (
 	// foldBytes bounds the memory for the writes that go into one table of the index.
@@ -33,7 +38,8 @@ const (
 )
 
 func appendEntry(b []byte, seq uint64, value []byte) []byte {
-	switch b = binary.AppendUvarint(b, seq); {
+	b = binary.AppendUvarint(b, seq)
+	switch {
 	case value == nil:
 		return append(b, entryDeleted)
 	case len(value) <= maxIndexedValue:
@@ -69,16 +75,26 @@ func decodeIndexSpan(b []byte) (s indexSpan, err error) {
 	return s, err
 }
 
-// indexReaches reports whether the index, with the journal after it, has every
-// key written after the given record.
-func (l *DB) indexReaches(after uint64) bool {
-	return l.index.through > 0 && l.index.after <= after && l.index.through+1 >= l.journal.First()
+type changeIndex struct {
+	db      *engine.Engine
+	journal *journal.Journal
+	log     *slog.Logger
+	// allowance is a size that it may reach, however small the state is.
+	allowance uint64
+
+	span indexSpan
 }
 
-// indexThrough durably makes the index cover (after, through], which must have
+// reaches reports whether the index, with the journal after it, has every
+// key written after the given record.
+func (x *changeIndex) reaches(after uint64) bool {
+	return x.span.through > 0 && x.span.after <= after && x.span.through+1 >= x.journal.First()
+}
+
+// extend durably makes the index cover (after, through], which must have
 // been applied. It returns ErrTrimmed if nothing tells what changed that long ago.
-func (l *DB) indexThrough(ctx context.Context, after, through uint64) error {
-	span, afresh := l.index, !l.indexReaches(after)
+func (x *changeIndex) extend(ctx context.Context, after, through uint64) error {
+	span, afresh := x.span, !x.reaches(after)
 	if afresh {
 		span = indexSpan{after: after, through: after}
 	}
@@ -87,7 +103,7 @@ func (l *DB) indexThrough(ctx context.Context, after, through uint64) error {
 			return err
 		}
 		var err error
-		if span, err = l.foldSome(span, through, afresh); err != nil {
+		if span, err = x.foldSome(span, through, afresh); err != nil {
 			return err
 		}
 	}
@@ -95,19 +111,19 @@ func (l *DB) indexThrough(ctx context.Context, after, through uint64) error {
 }
 
 // foldSome extends the index towards a record, and returns its new span.
-func (l *DB) foldSome(span indexSpan, through uint64, afresh bool) (indexSpan, error) {
+func (x *changeIndex) foldSome(span indexSpan, through uint64, afresh bool) (indexSpan, error) {
 	var folds []*fold
 	var sorters sync.WaitGroup
 	defer func() {
 		sorters.Wait()
 		for _, f := range folds {
-			f.discard()
+			f.Discard()
 		}
 	}()
 	for after := span.through; after < through && len(folds) < foldsAtOnce; afresh = false {
-		f := l.newFold(afresh)
+		f := x.newFold(afresh)
 		folds = append(folds, f)
-		if err := f.read(after, through); err != nil {
+		if err := f.read(x.journal, after, through); err != nil {
 			return span, err
 		}
 		after = f.through
@@ -116,7 +132,7 @@ func (l *DB) foldSome(span indexSpan, through uint64, afresh bool) (indexSpan, e
 	sorters.Wait()
 	for _, f := range folds {
 		span.through, span.bytes = f.through, span.bytes+f.bytes
-		if err := f.install(span); err != nil {
+		if err := x.install(f, span); err != nil {
 			return span, err
 		}
 	}
@@ -125,7 +141,7 @@ func (l *DB) foldSome(span indexSpan, through uint64, afresh bool) (indexSpan, e
 
 // A fold turns a stretch of the journal into part of the index.
 type fold struct {
-	*staging
+	*engine.Staging
 	writes  []write
 	through uint64
 	bytes   uint64
@@ -138,20 +154,20 @@ type write struct {
 }
 
 // newFold begins a fold that adds to the index, or replaces it.
-func (l *DB) newFold(afresh bool) *fold {
-	f := &fold{staging: l.newStaging()}
+func (x *changeIndex) newFold(afresh bool) *fold {
+	f := &fold{Staging: x.db.NewStaging()}
 	if afresh {
-		f.clear(indexStart, indexKey)
+		f.Clear(indexStart, indexKey)
 	}
 	return f
 }
 
 // read collects the writes of as many records in (after, through] as fit.
-func (f *fold) read(after, through uint64) error {
+func (f *fold) read(from *journal.Journal, after, through uint64) error {
 	const perWrite = 64
 	f.through = after
 	for size := 0; f.through < through && size+perWrite*len(f.writes) < foldBytes; {
-		records, err := f.database.journal.Read(f.through+1, applyBytes)
+		records, err := from.Read(f.through+1, applyBytes)
 		if err != nil {
 			return err
 		}
@@ -174,45 +190,58 @@ func (f *fold) stage() {
 	key, entry := bytes.Clone(indexStart), []byte(nil)
 	for _, w := range slices.CompactFunc(f.writes, func(a, b write) bool { return bytes.Equal(a.key, b.key) }) {
 		key, entry = append(key[:len(indexStart)], w.key...), appendEntry(entry[:0], w.seq, w.value)
-		f.put(key, entry)
+		f.Put(key, entry)
 		f.bytes += uint64(len(w.key) + len(entry))
 	}
 	f.writes = nil
 }
 
 // install changes the index in one atomic and durable step.
-func (f *fold) install(span indexSpan) error {
-	f.put(indexKey, span.encode())
-	if err := f.seal(); err != nil {
+func (x *changeIndex) install(f *fold, span indexSpan) error {
+	f.Put(indexKey, span.encode())
+	if err := f.Seal(); err != nil {
 		return err
 	}
-	if err := f.ingest(); err != nil {
+	if err := f.Ingest(); err != nil {
 		return err
 	}
-	f.database.index = span
+	x.span = span
 	return nil
 }
 
-// pruneIndex drops the index when nobody needs it, or when it has grown so large
+// prune drops the index when nobody needs it, or when it has grown so large
 // that the whole state is as cheap to send.
-func (l *DB) pruneIndex() error {
-	if l.index.through == 0 {
+func (x *changeIndex) prune(retained uint64) error {
+	if x.span.through == 0 {
 		return nil
 	}
-	if l.Retained() < l.index.through && l.indexReaches(l.index.after) {
-		indexBytes, err := l.db.EstimateDiskUsage(indexStart, indexKey)
+	if retained < x.span.through && x.reaches(x.span.after) {
+		indexBytes, err := x.db.EstimateDiskUsage(indexStart, indexKey)
 		if err != nil {
 			return err
 		}
 		// The estimate also counts an earlier index that has not been compacted away.
-		indexBytes = min(indexBytes, l.index.bytes)
-		stateBytes, err := l.db.EstimateDiskUsage(stateStart, stateEnd)
-		if err != nil || indexBytes <= max(stateBytes, uint64(l.options.JournalBytes)) {
+		indexBytes = min(indexBytes, x.span.bytes)
+		stateBytes, err := x.db.EstimateDiskUsage(stateStart, stateEnd)
+		if err != nil || indexBytes <= max(stateBytes, x.allowance) {
 			return err
 		}
-		l.options.Log.Warn("too many keys have changed; absent servers will need the whole state", "index_bytes", indexBytes)
+		x.log.Warn("too many keys have changed; absent servers will need the whole state", "index_bytes", indexBytes)
 	}
-	empty := l.newFold(true)
-	defer empty.discard()
-	return empty.install(indexSpan{})
+	empty := x.newFold(true)
+	defer empty.Discard()
+	return x.install(empty, indexSpan{})
+}
+
+func (x *changeIndex) keys(since uint64, lo, hi []byte, visit func(key []byte) bool) error {
+	index, err := x.db.NewIter(&pebble.IterOptions{LowerBound: slices.Concat(indexStart, lo), UpperBound: slices.Concat(indexStart, hi)})
+	if err != nil {
+		return err
+	}
+	for more := index.First(); more; more = index.Next() {
+		if seq, _ := binary.Uvarint(index.Value()); seq > since && !visit(index.Key()[len(indexStart):]) {
+			break
+		}
+	}
+	return index.Close()
 }

@@ -59,14 +59,14 @@ func TestJournalOutlastsAnExportButNotAFollowerThatHasGone(t *testing.T) {
 		propose(l, string(fileKey(0, uint64(i))), string(value))
 	}
 	settle(t, l)
-	must(t, l.flush())
+	must(t, l.engine.Flush())
 	tidy(t, l)
 	exported := export(t, l, 0)[0].Head.Seq
 	fill(t, l, "b", 600)
 	if tidy(t, l); l.First() > exported+1 {
 		t.Fatal("the records after the snapshot are gone")
 	}
-	l.followerSeen.Store(new(time.Now().Add(-followerPatience)))
+	l.trimmer.followerSeen.Store(new(time.Now().Add(-followerPatience)))
 	if tidy(t, l); l.First() <= exported+1 {
 		t.Fatal("the journal stayed over its limit")
 	}
@@ -80,14 +80,14 @@ func TestSpareFilesGoWhenTheJournalsLimitFalls(t *testing.T) {
 		propose(l, string(fileKey(0, uint64(i))), string(value))
 	}
 	settle(t, l)
-	must(t, l.flush())
+	must(t, l.engine.Flush())
 	export(t, l, 0)
 	fill(t, l, "b", 600)
 	l.Retain(l.Committed()) // the follower has caught up
 	fill(t, l, "c", 1)
-	must(t, l.flush())
+	must(t, l.engine.Flush())
 	tidy(t, l)
-	l.followerSeen.Store(new(time.Now().Add(-followerPatience)))
+	l.trimmer.followerSeen.Store(new(time.Now().Add(-followerPatience)))
 	if tidy(t, l); l.journal.Extent().Bytes > small.JournalBytes {
 		t.Fatalf("the journal stayed over its limit: %+v", l.journal.Extent())
 	}

@@ -9,12 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/meta/kv/compactor"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/meta/metadb/journal"
 )
 
@@ -26,9 +25,6 @@ const (
 	stagingDir    = "staging"
 	wholeFile     = "whole"
 )
-
-// closeTimeout bounds how long Close waits for a disk that has failed.
-const closeTimeout = 5 * time.Second
 
 // Options say how to run a database. The callbacks come from its own goroutines,
 // with none of its locks held, and must not call Close.
@@ -72,16 +68,16 @@ func (o Options) segmentBytes() int64 { return min(max(o.JournalBytes/32, 8<<10)
 // Open opens the database in dir, or begins one. Records that are not known to be
 // committed come back as pending, and all are durable on return.
 func Open(fs vfs.FS, dir string, o Options) (*DB, error) {
-	l, err := open(fs, dir, o.withDefaults())
+	d, err := open(fs, dir, o.withDefaults())
 	if err != nil {
 		return nil, err
 	}
-	l.workers.Go(func() { l.work(l.wakeWriter, nil, l.writeBatch) })
-	l.workers.Go(func() { l.work(l.wakeApplier, time.Tick(gatherTime), l.applyBatch) })
-	l.workers.Go(func() { l.work(l.wakeStoreWorker, time.Tick(time.Second), l.keep) })
-	l.workers.Go(l.report)
-	l.wakeStoreWorker.Notify()
-	return l, nil
+	d.workers.Go(func() { d.work(d.wakeWriter, nil, d.writer.step) })
+	d.workers.Go(func() { d.work(d.wakeApplier, time.Tick(gatherTime), d.applier.step) })
+	d.workers.Go(func() { d.work(d.trimmer.wake, time.Tick(time.Second), d.trimmer.step) })
+	d.workers.Go(d.report)
+	d.trimmer.wake.Notify()
+	return d, nil
 }
 
 // OpenReadOnly opens the database of a server that is not running, for its views,
@@ -91,103 +87,117 @@ func OpenReadOnly(fs vfs.FS, dir string) (*DB, error) {
 }
 
 func open(fs vfs.FS, dir string, o Options) (*DB, error) {
-	l := &DB{
-		fs: fs, dir: dir, options: o, rows: newRows(o.rowBytes()), stopped: make(chan struct{}),
-		wakeWriter: wait.NewNotifier(), wakeApplier: wait.NewNotifier(), wakeStoreWorker: wait.NewNotifier(),
+	d := &DB{fs: fs, dir: dir, options: o, history: &history{
+		life: engine.NewLifetime(), rows: newRows(o.rowBytes()), gatherBytes: o.gatherBytes(),
+		wakeWriter: wait.NewNotifier(), wakeApplier: wait.NewNotifier(),
+	}}
+	err := d.load()
+	if err := cmp.Or(d.life.Err(), err); err != nil {
+		d.life.Stop(err)
+		return nil, errors.Join(fmt.Errorf("opening the database in %s: %w", dir, err), d.closeFiles())
 	}
-	err := l.load()
-	if err = cmp.Or(l.reason(), err); err != nil {
-		l.stop(err)
-		return nil, errors.Join(fmt.Errorf("opening the database in %s: %w", dir, err), l.closeFiles())
-	}
-	return l, nil
+	return d, nil
 }
 
-func (l *DB) path(name string) string { return l.fs.PathJoin(l.dir, name) }
+func (d *DB) path(name string) string { return d.fs.PathJoin(d.dir, name) }
 
-func (l *DB) load() (err error) {
-	if !l.options.readOnly {
-		if err := l.fs.MkdirAll(l.path(journalDir), 0o700); err != nil {
+func (d *DB) load() error {
+	o, wakeTrimmer := d.options, wait.NewNotifier()
+	if err := d.openFiles(wakeTrimmer); err != nil {
+		return err
+	}
+	span, spanErr := readFlushed(d.engine.DB, indexKey, decodeIndexSpan)
+	begun, epochsErr := readFlushed(d.engine.DB, epochsKey, decodeEpochs)
+	flushed, positionErr := readFlushed(d.engine.DB, positionKey, decodePosition)
+	if err := cmp.Or(spanErr, epochsErr, positionErr); err != nil {
+		return err
+	}
+	d.trimmer = &trimmer{
+		history: d.history, journal: d.journal, db: d.engine, life: d.life, options: o, wake: wakeTrimmer,
+		index: changeIndex{db: d.engine, journal: d.journal, log: o.Log, allowance: uint64(o.JournalBytes), span: span},
+	}
+	d.writer = &writer{
+		history: d.history, journal: d.journal, life: d.life, batchBytes: min(writeBytes, int(o.segmentBytes()/2)),
+		onSynced: o.OnSynced, onWritten: d.trimmer.written,
+	}
+	d.applier = &applier{history: d.history, db: d.engine, life: d.life, recentBytes: int(min(16<<20, o.CacheBytes/16))}
+	d.restart(newBase(d.engine, d.life, flushed), begun)
+	return d.replay(flushed)
+}
+
+func (d *DB) openFiles(flushed wait.Notifier) (err error) {
+	o := d.options
+	if !o.readOnly {
+		if err := d.fs.MkdirAll(d.path(journalDir), 0o700); err != nil {
 			return err
 		}
 	}
-	if err := l.loadWhole(); err != nil {
+	if err := d.loadWhole(); err != nil {
 		return err
 	}
 	// Pebble's lock keeps a second process away from the rest too.
-	l.tuning, l.compactions = l.pebbleOptions(), compactor.New()
-	l.tuning.Experimental.CompactionScheduler = l.compactions
-	if l.db, err = pebble.Open(l.path(stateDir), l.tuning); err != nil {
-		return l.blame(err)
+	d.engine, err = engine.Open(engine.Config{
+		FS: d.fs, Dir: d.path(stateDir), StagingDir: d.path(stagingDir), ReadOnly: o.readOnly, MustExist: d.Whole(),
+		CacheBytes: o.CacheBytes - o.rowBytes(), MemtableBytes: o.memtableBytes(), StagedBytes: o.JournalBytes / 16,
+		OnFlush: flushed.Notify, Log: o.Log,
+	}, d.life)
+	if err != nil {
+		return err
 	}
-	l.compactions.Start()
-	if !l.options.readOnly {
-		err := errors.Join(l.fs.RemoveAll(l.path(stagingDir)), l.fs.MkdirAll(l.path(stagingDir), 0o700),
-			durable.SyncDirVia(l.fs.OpenDir, l.dir), durable.SyncDirVia(l.fs.OpenDir, l.fs.PathDir(l.dir)))
+	if !o.readOnly {
+		err := errors.Join(d.fs.RemoveAll(d.path(stagingDir)), d.fs.MkdirAll(d.path(stagingDir), 0o700),
+			durable.SyncDirVia(d.fs.OpenDir, d.dir), durable.SyncDirVia(d.fs.OpenDir, d.fs.PathDir(d.dir)))
 		if err != nil {
 			return err
 		}
-		if err := l.loadCheckpoints(); err != nil {
+		d.Checkpoints = &Checkpoints{
+			fs: d.fs, dir: d.path(checkpointDir), stagingDir: d.path(stagingDir), history: d.history, source: d.engine, life: d.life, log: o.Log,
+		}
+		if err := d.Checkpoints.load(); err != nil {
 			return err
 		}
 	}
-	l.journal, err = journal.Open(l.fs, l.path(journalDir),
-		journal.Options{SegmentBytes: l.options.segmentBytes(), ReadOnly: l.options.readOnly})
-	if err != nil {
-		return err
-	}
-	if l.index, err = readFlushed(l.db, indexKey, decodeIndexSpan); err != nil {
-		return err
-	}
-	if l.epochs, err = readFlushed(l.db, epochsKey, decodeEpochs); err != nil {
-		return err
-	}
-	flushed, err := readFlushed(l.db, positionKey, decodePosition)
-	if err != nil {
-		return err
-	}
-	return l.replay(flushed)
+	d.journal, err = journal.Open(d.fs, d.path(journalDir), journal.Options{SegmentBytes: o.segmentBytes(), ReadOnly: o.readOnly})
+	return err
 }
 
 // replay brings back the records after the position that Pebble had flushed.
-func (l *DB) replay(p position) error {
-	l.base, l.tail, l.retained = l.newBase(p), tail{before: p.seq}, p.retained
-	l.committed, l.durable, l.synced = p.seq, p.seq, p.seq
-	e := l.journal.Extent()
+func (d *DB) replay(p position) error {
+	e := d.journal.Extent()
 	switch {
-	case e.Era+1 == p.era && l.options.readOnly:
+	case e.Era+1 == p.era && d.options.readOnly:
 		return nil
 	case e.Era+1 == p.era: // an import was cut short after the point of no return
-		return l.journal.Reset(p.era, p.seq)
+		return d.journal.Reset(p.era, p.seq)
 	case e.Era != p.era || e.First > p.seq+1 || e.Last < p.seq:
 		return fmt.Errorf("%w: it has records %d to %d, but the namespace is at %d", ErrDamaged, e.First, e.Last, p.seq)
 	}
-	l.marked, l.committed = e.Commit, max(e.Commit, p.seq)
-	l.durable, l.synced = e.Last, e.Last
-	for l.tail.last() < e.Last {
-		records, err := l.journal.Read(l.tail.last()+1, applyBytes)
+	d.writer.marked, d.committed = e.Commit, max(e.Commit, p.seq)
+	d.durable, d.synced = e.Last, e.Last
+	for d.tail.last() < e.Last {
+		records, err := d.journal.Read(d.tail.last()+1, applyBytes)
 		if err != nil {
 			return err
 		}
 		for _, r := range records {
 			// No other server took it in this form, so they have what it should have been.
-			if err := l.Check(r); err != nil {
+			if err := d.Check(r); err != nil {
 				return fmt.Errorf("%w: record %d: %v", ErrDamaged, r.Seq, err)
 			}
 		}
-		if n := min(uint64(len(records)), l.committed-l.base.seq); n > 0 && !l.options.readOnly {
+		if n := min(uint64(len(records)), d.committed-d.base.seq); n > 0 && !d.options.readOnly {
 			// Going straight to Pebble spares building an overlay that nobody reads.
 			for _, r := range records[:n] {
-				l.epochs = l.epochs.with(r)
-				l.tail.push(r)
+				d.epochs = d.epochs.with(r)
+				d.tail.push(r)
 			}
-			if err := l.apply(records[:n]); err != nil {
+			if err := d.applier.apply(records[:n]); err != nil {
 				return err
 			}
 			records = records[n:]
 		}
 		for _, r := range records {
-			if err := l.add(r); err != nil {
+			if err := d.add(r); err != nil {
 				return err
 			}
 		}
@@ -196,118 +206,96 @@ func (l *DB) replay(p position) error {
 }
 
 // Whole reports whether SetWhole has ever been called on this disk.
-func (l *DB) Whole() bool { return l.whole.Load() }
+func (d *DB) Whole() bool { return d.whole.Load() }
 
-func (l *DB) loadWhole() error {
-	if _, err := l.fs.Stat(l.path(wholeFile)); errors.Is(err, fs.ErrNotExist) {
+func (d *DB) loadWhole() error {
+	if _, err := d.fs.Stat(d.path(wholeFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if names, err := l.fs.List(l.path(journalDir)); err != nil || !slices.ContainsFunc(names, journal.IsSegment) {
+	if names, err := d.fs.List(d.path(journalDir)); err != nil || !slices.ContainsFunc(names, journal.IsSegment) {
 		return cmp.Or(err, fmt.Errorf("%w: its files are missing", ErrDamaged))
 	}
-	l.whole.Store(true)
+	d.whole.Store(true)
 	return nil
 }
 
 // SetWhole syncs the history, then durably notes that it is whole.
-func (l *DB) SetWhole() error {
-	if l.Whole() {
+func (d *DB) SetWhole() error {
+	if d.Whole() {
 		return nil
 	}
-	if err := l.writeAll(); err != nil {
+	if err := d.writer.writeAll(); err != nil {
 		return err
 	}
-	file, err := l.fs.Create(l.path(wholeFile), vfs.WriteCategoryUnspecified)
+	file, err := d.fs.Create(d.path(wholeFile), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		err = errors.Join(file.Sync(), file.Close(), durable.SyncDirVia(l.fs.OpenDir, l.dir))
+		err = errors.Join(file.Sync(), file.Close(), durable.SyncDirVia(d.fs.OpenDir, d.dir))
 	}
 	if err != nil {
-		return l.stop(err)
+		return d.life.Stop(err)
 	}
-	l.whole.Store(true)
+	d.whole.Store(true)
 	return nil
-}
-
-// enter keeps Close waiting until the caller calls users.Done.
-func (l *DB) enter() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.err == nil {
-		l.users.Add(1)
-	}
-	return l.err
 }
 
 // Close syncs what was appended, waits for open views and transfers, and closes
 // the files. It returns the failure, if the database had stopped for one.
-func (l *DB) Close() error {
-	l.mu.Lock()
-	again := l.closed
-	l.closed = true
-	l.mu.Unlock()
-	if again {
+func (d *DB) Close() error {
+	if again := d.closed.Swap(true); again {
 		return nil
 	}
 	done := make(chan error, 1)
 	go func() {
-		if !l.options.readOnly && l.reason() == nil {
-			l.stop(cmp.Or(l.finish(), ErrClosed))
+		if !d.options.readOnly && d.life.Err() == nil {
+			d.life.Stop(cmp.Or(d.finish(), ErrClosed))
 		}
-		l.stop(ErrClosed)
-		l.workers.Wait()
-		done <- l.closeFiles()
+		d.life.Stop(ErrClosed)
+		d.workers.Wait()
+		done <- d.closeFiles()
 	}()
-	<-l.stopped
-	failure := l.reason()
+	<-d.life.Stopped()
+	failure := d.life.Err()
 	if failure == ErrClosed {
 		return <-done
 	}
 	// Work that waits for a disk that hangs has to be abandoned.
 	select {
 	case <-done:
-	case <-time.After(closeTimeout):
+	case <-time.After(engine.CloseTimeout):
 	}
 	return failure
 }
 
 // finish leaves the next Open little to replay.
-func (l *DB) finish() error {
-	if err := l.writeAll(); err != nil {
+func (d *DB) finish() error {
+	if err := d.writer.finish(); err != nil {
 		return err
 	}
-	l.writeMu.Lock()
-	// An empty batch vouches for the last records, so damage to them is noticed.
-	err := l.journal.Write(nil, l.marked)
-	if err == nil {
-		err = l.journal.Sync()
-	}
-	if err != nil {
-		l.stop(err)
-	}
-	l.writeMu.Unlock()
-	if err != nil {
-		return err
-	}
-	return l.flush()
+	return d.engine.Flush()
 }
 
-func (l *DB) closeFiles() (err error) {
-	l.keepMu.Lock() // an import may be replacing the base
-	if l.base != nil {
-		l.release(l.base)
+// closeFiles closes as much as has been opened.
+func (d *DB) closeFiles() (err error) {
+	if d.trimmer != nil {
+		d.trimmer.mu.Lock() // an import may be replacing the base
+		d.history.close()
+		d.trimmer.mu.Unlock()
 	}
-	l.keepMu.Unlock()
-	l.users.Wait()
-	l.closeCheckpoints()
-	if l.journal != nil {
-		l.writeMu.Lock()
-		err = l.journal.Close()
-		l.writeMu.Unlock()
+	d.life.AwaitUsers()
+	if d.Checkpoints != nil {
+		d.Checkpoints.close()
 	}
-	if l.db != nil {
-		err = errors.Join(err, l.db.Close())
+	if d.writer != nil {
+		d.writer.mu.Lock() // a cut may be under way
+		defer d.writer.mu.Unlock()
+	}
+	if d.journal != nil {
+		err = d.journal.Close()
+	}
+	if d.engine != nil {
+		err = errors.Join(err, d.engine.Close())
 	}
 	return err
 }

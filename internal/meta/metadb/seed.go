@@ -14,12 +14,12 @@ import (
 // yields every key in rising order, a batch at a time, and says which batch is the
 // last. A failure leaves the database as it was.
 func Seed(ctx context.Context, fs vfs.FS, dir string, head *wire.StateHead, next func() (keys kv.Changes, last bool, err error)) error {
-	l, err := Open(fs, dir, Options{CacheBytes: 64 << 20})
+	d, err := Open(fs, dir, Options{CacheBytes: 64 << 20})
 	if err != nil {
 		return err
 	}
 	var sum uint32
-	err = l.Import(ctx, func() (*wire.StateChunk, error) {
+	err = d.Import(ctx, func() (*wire.StateChunk, error) {
 		keys, last, err := next()
 		chunk := &wire.StateChunk{Head: head, Changes: keys, Last: last}
 		head, sum = nil, extendChecksum(sum, chunk)
@@ -27,9 +27,9 @@ func Seed(ctx context.Context, fs vfs.FS, dir string, head *wire.StateHead, next
 		return chunk, err
 	})
 	if err == nil {
-		err = l.SetWhole()
+		err = d.SetWhole()
 	}
-	return errors.Join(err, l.Close())
+	return errors.Join(err, d.Close())
 }
 
 // A SnapshotChecker checks a snapshot that goes somewhere other than to Import. The
@@ -38,7 +38,8 @@ type SnapshotChecker struct{ sum uint32 }
 
 // Check fails unless the chunk is sound and follows those that came before.
 func (c *SnapshotChecker) Check(chunk *wire.StateChunk) error {
-	if c.sum = extendChecksum(c.sum, chunk); c.sum != chunk.Checksum {
+	c.sum = extendChecksum(c.sum, chunk)
+	if c.sum != chunk.Checksum {
 		return wire.Errorf(wire.Damaged, "the snapshot fails its checksum")
 	}
 	return nil

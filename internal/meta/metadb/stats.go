@@ -5,13 +5,7 @@ import (
 	"time"
 )
 
-type counters struct {
-	syncs, syncNanos                     atomic.Uint64
-	exportKeys, exportBytes, importBytes atomic.Uint64
-	viewKeys                             atomic.Uint64
-	lastSyncNanos                        atomic.Uint64
-	scrubs, tables                       atomic.Uint64
-}
+type transferCounters struct{ exportKeys, exportBytes, importBytes atomic.Uint64 }
 
 // Stats are a database's figures. The totals count from when it was opened.
 type Stats struct {
@@ -35,30 +29,30 @@ type Stats struct {
 }
 
 // LastSync returns how long the latest records took to write and sync.
-func (l *DB) LastSync() time.Duration { return time.Duration(l.counters.lastSyncNanos.Load()) }
+func (d *DB) LastSync() time.Duration { return time.Duration(d.writer.lastSyncNanos.Load()) }
 
 // Stats returns the figures. It is too slow for a hot path.
-func (l *DB) Stats() Stats {
-	e := l.journal.Extent()
-	l.mu.Lock()
+func (d *DB) Stats() Stats {
+	e := d.journal.Extent()
+	d.mu.Lock()
 	s := Stats{
-		First: e.First, Last: l.tail.last(), Synced: l.synced, Committed: l.committed,
-		Applied: l.base.seq, Retained: l.retained,
+		First: e.First, Last: d.tail.last(), Synced: d.synced, Committed: d.committed,
+		Applied: d.base.seq, Retained: d.retained,
 
-		UnappliedBytes:  int64(l.tail.bytes(l.base.seq, l.tail.last())),
+		UnappliedBytes:  int64(d.tail.bytes(d.base.seq, d.tail.last())),
 		JournalBytes:    e.Bytes,
-		Syncs:           l.counters.syncs.Load(),
-		SyncTime:        time.Duration(l.counters.syncNanos.Load()),
-		KeysRead:        l.counters.viewKeys.Load() + l.counters.exportKeys.Load(),
-		ExportKeysRead:  l.counters.exportKeys.Load(),
-		ExportBytesSent: l.counters.exportBytes.Load(),
-		ImportBytes:     l.counters.importBytes.Load(),
-		Scrubs:          l.counters.scrubs.Load(),
+		Syncs:           d.writer.syncs.Load(),
+		SyncTime:        time.Duration(d.writer.syncNanos.Load()),
+		KeysRead:        d.keysViewed.Load() + d.transfers.exportKeys.Load(),
+		ExportKeysRead:  d.transfers.exportKeys.Load(),
+		ExportBytesSent: d.transfers.exportBytes.Load(),
+		ImportBytes:     d.transfers.importBytes.Load(),
+		Scrubs:          d.engine.Scrubs(),
 	}
-	l.mu.Unlock()
-	if l.enter() == nil {
-		defer l.users.Done()
-		m := l.db.Metrics()
+	d.mu.Unlock()
+	if err := d.life.Enter(); err == nil {
+		defer d.life.Leave()
+		m := d.engine.Metrics()
 		s.StateBytes, s.CompactionDebt = m.DiskSpaceUsage(), m.Compact.EstimatedDebt
 		s.CompactedBytes = m.Total().TableBytesCompacted
 		s.CacheBytes, s.CacheHits, s.CacheMisses = m.BlockCache.Size, m.BlockCache.Hits, m.BlockCache.Misses
@@ -68,4 +62,4 @@ func (l *DB) Stats() Stats {
 
 // NearlyFull reports that the disk is down to its reserve. A full disk stops the
 // database, so from then on only changes that free space should be made. It is cheap.
-func (l *DB) NearlyFull() bool { return l.options.NearlyFull() }
+func (d *DB) NearlyFull() bool { return d.options.NearlyFull() }

@@ -44,7 +44,7 @@ func TestCatchUpCostsOnlyWhatChanged(t *testing.T) {
 
 		primary.Retain(away.Committed())
 		tidy(t, primary)
-		if span, err := readFlushed(primary.db, indexKey, decodeIndexSpan); err != nil || span.through != 0 {
+		if span, err := readFlushed(primary.engine.DB, indexKey, decodeIndexSpan); err != nil || span.through != 0 {
 			t.Fatalf("the index outlived its use: %v, %v", span, err)
 		}
 	}
@@ -89,8 +89,8 @@ func TestOversizedIndexGivesWayToWholeExports(t *testing.T) {
 		propose(primary, "k"+string(key), "-")
 	}
 	settle(t, primary)
-	must(t, primary.flush())
-	must(t, primary.db.Compact(t.Context(), stateStart, stateEnd, false))
+	must(t, primary.engine.Flush())
+	must(t, primary.engine.Compact(t.Context(), stateStart, stateEnd, false))
 	tidy(t, primary)
 	if head := catchUp(t, primary, away); head.Since != 0 {
 		t.Fatal("the index was kept")

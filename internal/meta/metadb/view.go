@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 )
 
 // A base is a snapshot of Pebble, shared by all the views that begin between one
@@ -17,20 +18,22 @@ type base struct {
 	snapshot *pebble.Snapshot
 	position
 	holders atomic.Int64
+	life    *engine.Lifetime
 }
 
 // newBase must be called while nothing else writes the state's keys.
-func (l *DB) newBase(p position) *base {
-	l.users.Add(1)
-	b := &base{snapshot: l.db.NewSnapshot(), position: p}
+func newBase(db *engine.Engine, life *engine.Lifetime, p position) *base {
+	life.Extend()
+	b := &base{snapshot: db.NewSnapshot(), position: p, life: life}
 	b.holders.Store(1)
 	return b
 }
 
-func (l *DB) release(b *base) {
-	if b.holders.Add(-1) == 0 {
+// release does nothing if there is no base yet.
+func (b *base) release() {
+	if b != nil && b.holders.Add(-1) == 0 {
 		_ = b.snapshot.Close() // it cannot fail
-		l.users.Done()
+		b.life.Leave()
 	}
 }
 
@@ -47,7 +50,7 @@ const (
 // A View is a kv.Reader of the keys as of one record. It is for one goroutine at
 // a time, and must be closed.
 type View struct {
-	database  *DB
+	history   *history
 	base      *base // nil once closed, or if the database had stopped
 	overlay   overlay
 	epochs    epochs
@@ -60,20 +63,27 @@ type View struct {
 }
 
 // View returns the keys as they are now.
-func (l *DB) View(h Horizon) *View {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if h == Latest {
-		return l.viewAt(l.tail.last())
+func (h *history) View(horizon Horizon) *View {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if horizon == Latest {
+		return h.viewAt(h.tail.last())
 	}
-	return l.viewAt(l.committed)
+	return h.viewAt(h.committed)
+}
+
+// viewApplied returns a view that is all in Pebble.
+func (h *history) viewApplied() *View {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.viewAt(h.base.seq)
 }
 
 // viewAt needs mu, and a seq that is not before the base.
-func (l *DB) viewAt(seq uint64) *View {
-	v := &View{database: l, epochs: l.epochs, seq: seq, committed: min(seq, l.committed), err: l.err}
-	if l.err == nil {
-		v.base, v.overlay = l.base, l.overlay
+func (h *history) viewAt(seq uint64) *View {
+	v := &View{history: h, epochs: h.epochs, seq: seq, committed: min(seq, h.committed), err: h.life.Err()}
+	if v.err == nil {
+		v.base, v.overlay = h.base, h.overlay
 		v.base.holders.Add(1)
 	}
 	return v
@@ -110,7 +120,7 @@ func (v *View) get(key []byte, seq uint64) ([]byte, bool) {
 	if v.cursors != nil {
 		return v.seek(key)
 	}
-	rows := v.database.rows
+	rows := v.history.rows
 	if value, known := rows.find(key, v.base.position); known {
 		return value, value != nil
 	}
@@ -148,7 +158,8 @@ func (v *View) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 		v.keysRead++
 		if more && (found == nil || bytes.Compare(stored.Key(), key) < 0) {
 			value, err := stored.ValueAndErr()
-			if v.fail(err); err != nil || !visit(stored.Key(), notNil(value)) {
+			v.fail(err)
+			if err != nil || !visit(stored.Key(), notNil(value)) {
 				return
 			}
 			more = stored.Next()
@@ -186,8 +197,8 @@ func (v *View) Err() error { return v.err }
 func (v *View) Close() error {
 	if v.base != nil {
 		v.closeCursors()
-		v.database.counters.viewKeys.Add(v.keysRead)
-		v.database.release(v.base)
+		v.history.keysViewed.Add(v.keysRead)
+		v.base.release()
 		v.base, v.overlay = nil, nil
 	}
 	return v.err
@@ -199,50 +210,38 @@ func (v *View) Wait(ctx context.Context) error {
 	if v.needs == 0 {
 		return nil
 	}
-	return v.database.WaitCommitted(ctx, v.epochs.of(v.needs), v.needs)
+	return v.history.WaitCommitted(ctx, v.epochs.of(v.needs), v.needs)
 }
 
 // WaitCommitted returns once a record that has been appended is committed, or
 // with ErrCut if it is no longer in the history.
-func (l *DB) WaitCommitted(ctx context.Context, epoch, seq uint64) error {
+func (h *history) WaitCommitted(ctx context.Context, epoch, seq uint64) error {
 	for {
-		settled, err := l.watch(epoch, seq)
+		settled, err := h.watch(epoch, seq)
 		if settled == nil {
 			return err
 		}
-		if err := l.await(ctx, settled); err != nil {
+		if err := h.life.Await(ctx, settled); err != nil {
 			return err
 		}
 	}
 }
 
 // watch returns a record's fate, or else a channel that closes when it has one.
-func (l *DB) watch(epoch, seq uint64) (<-chan struct{}, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+func (h *history) watch(epoch, seq uint64) (<-chan struct{}, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	switch {
 	case seq == 0:
 		return nil, nil
-	case seq > l.tail.last() || l.epochs.of(seq) != epoch:
+	case seq > h.tail.last() || h.epochs.of(seq) != epoch:
 		return nil, ErrCut
-	case seq <= l.committed:
+	case seq <= h.committed:
 		return nil, nil
 	}
-	e := l.tail.at(seq)
+	e := h.tail.at(seq)
 	if e.settled == nil {
 		e.settled = make(chan struct{})
 	}
 	return e.settled, nil
-}
-
-// await waits for an event, unless ctx ends or the database stops first.
-func (l *DB) await(ctx context.Context, event <-chan struct{}) error {
-	select {
-	case <-event:
-		return nil
-	case <-l.stopped:
-		return l.reason()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

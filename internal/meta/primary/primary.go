@@ -179,15 +179,15 @@ func (p *Primary) regulate() {
 			return
 		case <-ticker.C:
 		}
-		var unsettled uint64
+		var undestaged uint64
 		err := p.own.View(p.ctx, func(r kv.Reader) (err error) {
-			unsettled, err = catalog.InlineBytes(r)
+			undestaged, err = catalog.InlineBytes(r)
 			return err
 		})
 		if elapsed := time.Since(last); err == nil {
 			last = last.Add(elapsed)
 			p.admission.Adjust(elapsed, admission.Conditions{
-				Unsettled: unsettled, CanDestage: p.repairer.CanDestage(p.lease.sites()), FullLinkRate: p.link.fullRate(),
+				Undestaged: undestaged, CanDestage: p.repairer.CanDestage(p.lease.sites()), FullLinkRate: p.link.fullRate(),
 			})
 		}
 	}

@@ -1,4 +1,4 @@
-package metadb
+package engine
 
 import (
 	"bytes"
@@ -14,11 +14,11 @@ import (
 // block, and must stay small beside one shard of the cache.
 const tableBytes = 32 << 20
 
-// A staging turns changes, given in order of key, into tables that Pebble takes
-// in one atomic and durable step. Its first error is kept for seal.
-type staging struct {
-	database   *DB
-	tableBytes uint64
+// A Staging turns changes, given in order of key, into tables that Pebble takes
+// in one atomic and durable step. Its first error is kept for Seal.
+type Staging struct {
+	engine     *Engine
+	TableBytes uint64 // where a table is ended
 	paths      []string
 	table      *sstable.Writer
 	clearFrom  []byte // the part of a cleared range that no finished table covers
@@ -26,24 +26,26 @@ type staging struct {
 	err        error
 }
 
-func (l *DB) newStaging() *staging {
-	return &staging{database: l, tableBytes: uint64(min(tableBytes, l.options.JournalBytes/16))}
+// NewStaging returns an empty one.
+func (e *Engine) NewStaging() *Staging {
+	return &Staging{engine: e, TableBytes: uint64(min(tableBytes, e.config.StagedBytes))}
 }
 
-// clear deletes what Pebble holds from lo up to hi, but not what is staged there.
+// Clear deletes what Pebble holds from lo up to hi, but not what is staged there.
 // It uses range tombstones: excising the range would take it from open views too.
-func (s *staging) clear(lo, hi []byte) {
+func (s *Staging) Clear(lo, hi []byte) {
 	s.finishTable(nil)
 	s.clearFrom, s.clearTo = lo, hi
 	s.startTable()
 }
 
-// put stages a value, or a delete if that is nil.
-func (s *staging) put(key, value []byte) {
-	if s.table != nil && s.table.Raw().EstimatedSize() >= s.tableBytes {
+// Put stages a value, or a delete if that is nil.
+func (s *Staging) Put(key, value []byte) {
+	if s.table != nil && s.table.Raw().EstimatedSize() >= s.TableBytes {
 		s.finishTable(key)
 	}
-	switch s.startTable(); {
+	s.startTable()
+	switch {
 	case s.err != nil:
 	case value == nil:
 		s.err = s.table.Delete(key)
@@ -52,27 +54,27 @@ func (s *staging) put(key, value []byte) {
 	}
 }
 
-func (s *staging) startTable() {
+func (s *Staging) startTable() {
 	if s.table != nil || s.err != nil {
 		return
 	}
-	l := s.database
-	path := l.fs.PathJoin(l.path(stagingDir), fmt.Sprintf("%d.sst", l.counters.tables.Add(1)))
+	e := s.engine
+	path := e.config.FS.PathJoin(e.config.StagingDir, fmt.Sprintf("%d.sst", e.staged.Add(1)))
 	var file vfs.File
-	if file, s.err = l.fs.Create(path, vfs.WriteCategoryUnspecified); s.err != nil {
+	if file, s.err = e.config.FS.Create(path, vfs.WriteCategoryUnspecified); s.err != nil {
 		return
 	}
 	s.paths = append(s.paths, path)
 	// Syncing as it goes keeps the journal's syncs from queueing behind a whole table.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: l.tuning.BytesPerSync})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
 	// Not the last level's options: with those, readers skip the table's deletes.
-	options := l.tuning.MakeWriterOptions(0, l.db.TableFormat())
+	options := e.options.MakeWriterOptions(0, e.TableFormat())
 	s.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 }
 
 // finishTable ends the table before the next key, which is nil if none follows.
 // Tables must not overlap, so each gets its own share of the cleared range.
-func (s *staging) finishTable(next []byte) {
+func (s *Staging) finishTable(next []byte) {
 	if s.table == nil {
 		return
 	}
@@ -90,26 +92,29 @@ func (s *staging) finishTable(next []byte) {
 	s.table = nil
 }
 
-// seal finishes the tables.
-func (s *staging) seal() error {
+// Seal finishes the tables.
+func (s *Staging) Seal() error {
 	s.finishTable(nil)
 	return s.err
 }
 
-// ingest hands the sealed tables to Pebble. After a failure nobody knows whether
+// Adopt takes over the tables of one that has been sealed, whose keys must lie apart from its own.
+func (s *Staging) Adopt(part *Staging) { s.paths = append(s.paths, part.paths...) }
+
+// Ingest hands the sealed tables to Pebble. After a failure nobody knows whether
 // it has them, so the database stops.
-func (s *staging) ingest() error {
-	if err := s.database.db.Ingest(context.Background(), s.paths); err != nil {
-		return s.database.stop(err)
+func (s *Staging) Ingest() error {
+	if err := s.engine.Ingest(context.Background(), s.paths); err != nil {
+		return s.engine.life.Stop(err)
 	}
 	s.paths = nil
-	return s.database.reason()
+	return s.engine.life.Err()
 }
 
-// discard removes whatever was not ingested. What it misses goes at the next Open.
-func (s *staging) discard() {
+// Discard removes whatever was not ingested. What it misses goes at the next Open.
+func (s *Staging) Discard() {
 	s.finishTable(nil)
 	for _, path := range s.paths {
-		_ = s.database.fs.Remove(path)
+		_ = s.engine.config.FS.Remove(path)
 	}
 }

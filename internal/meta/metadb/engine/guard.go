@@ -1,4 +1,4 @@
-package metadb
+package engine
 
 import (
 	"errors"
@@ -20,23 +20,23 @@ import (
 // has not stopped by the time that it was given.
 type guardedFS struct {
 	vfs.FS
-	database *DB
+	life *Lifetime
 }
 
-// compactionWrites marks the files of a compaction, which can fail and leave no harm.
-const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+// CompactionWrites marks the files of a compaction, which can fail and leave no harm.
+const CompactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 
 // change makes a change whose failure Pebble could not bear.
 func (g guardedFS) change(do func() error) error {
 	if err := g.attempt(do); err != nil {
-		g.database.stop(err)
+		g.life.Stop(err)
 	}
 	return nil
 }
 
 // attempt makes a change whose failure Pebble deals with.
 func (g guardedFS) attempt(do func() error) error {
-	if g.database.failed.Load() {
+	if g.life.failed.Load() {
 		return nil
 	}
 	return do()
@@ -46,13 +46,13 @@ func (g guardedFS) attempt(do func() error) error {
 // of the error is not taken for damage. A file that is missing or short is damage.
 func (g guardedFS) watch(err error) error {
 	if err != nil && err != io.EOF && !errors.Is(err, fs.ErrNotExist) {
-		g.database.stop(err)
+		g.life.Stop(err)
 	}
 	return err
 }
 
 func (g guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f := &guardedFile{guard: g, expendable: category == compactionWrites}
+	f := &guardedFile{guard: g, expendable: category == CompactionWrites}
 	err := f.change(func() error {
 		created, err := g.FS.Create(name, category)
 		if err == nil {

@@ -81,7 +81,7 @@ func BenchmarkRebuildAndAuditFiles(b *testing.B) {
 	d, err := Open(vfs.Default, dir, Options{})
 	check(err)
 	f := d.volume.Load().folder
-	check(errors.Join(d.Close(), os.RemoveAll(f.path(indexDir))))
+	check(errors.Join(d.Close(), os.RemoveAll(f.Path(indexDir))))
 	for n := range uint64(b.N) {
 		p := place{Copy: Copy{Name: Name{Blob{n, 1, n}, 1<<wire.IncarnationShift + n}, Size: 1 << 20}}
 		check(os.MkdirAll(f.groupPath(p.Serial>>groupShift), 0o700))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // A specimen is a small disk with something of every kind on it.
@@ -77,9 +78,9 @@ func (f *fixture) rewrite(path string, change func([]byte) []byte) {
 	b := change(slices.Clone(old))
 	var file vfs.File
 	if len(b) < len(old) { // a MemFS cannot truncate
-		file, err = f.mem.Create(path, writeCategory)
+		file, err = f.mem.Create(path, device.WriteCategory)
 	} else {
-		file, err = f.mem.OpenReadWrite(path, writeCategory)
+		file, err = f.mem.OpenReadWrite(path, device.WriteCategory)
 	}
 	f.check(err)
 	_, err = file.WriteAt(b, 0)
@@ -316,7 +317,7 @@ func TestAnOldIndexCatchesUp(t *testing.T) {
 func TestAnIndexThatRotsInUseIsRebuilt(t *testing.T) {
 	f := newFixture(t)
 	copies := []Copy{f.add(100), f.add(large)}
-	f.check(f.v().flushIndex(t.Context()))
+	f.check(flushIndex(t.Context(), f.v().index, f.v().space))
 	for _, path := range filesUnder(f.mem, "/data/index") {
 		if strings.HasSuffix(path, ".sst") {
 			f.rewrite(path, func(b []byte) []byte { clear(b); return b })
@@ -343,7 +344,7 @@ func TestABadSectorCostsOnlyWhatIsInIt(t *testing.T) {
 		copies = append(copies, f.add(1000))
 	}
 	f.check(f.v().probe())
-	bad := span{2 * sectorSize, 3 * sectorSize}
+	bad := span{2 * device.SectorSize, 3 * device.SectorSize}
 	var spared []Copy
 	for _, c := range copies {
 		if _, start := f.locate(c); start+storedSize(c.Size) <= bad.from || bad.to <= start-headerSize {

@@ -6,6 +6,12 @@
 // large copy is a file of its own, whose name says what it is. The index, on Pebble
 // with no log of its own, trails both and can be rebuilt from them.
 //
+// A Disk outlasts faults by opening one volume after another. A volume's parts, each on those before it:
+//   - package device does the I/O, and a folder names one disk's files on it;
+//   - the index says where each copy is, and the copySet reads them and notes their damage;
+//   - the packLog and largeFiles write them;
+//   - the replayer, reclaimer, auditor and scrubber keep the index and the files in agreement.
+//
 // Invariants:
 //   - A serial is handed out only when its copy is durable, and never names another blob.
 //   - A copy is removed by nothing but a Delete that names it. One that is found missing
@@ -15,7 +21,7 @@
 //   - A pack is removed only when the index on disk has taken in all of it, and no copy
 //     lives in it.
 //
-// Lock order: volume.chores, volume.deleting, packLog.mu, index.writing, the rest.
+// Lock order: reclaimer.mu, copySet.deleting, packLog.mu, index.writing, the rest.
 // journal/a-disk-that-describes-itself.md says why it is built this way.
 package disk
 
@@ -31,6 +37,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // MaxPacked is the size of the largest copy that is kept in a pack.
@@ -73,7 +80,7 @@ type Options struct {
 // Its owner calls Check, Tend, Audit and Scrub over and over, each from one goroutine.
 // A Disk is safe for concurrent use, but Close must come after all other calls.
 type Disk struct {
-	device device
+	device device.Device
 	opts   Options
 
 	volume   atomic.Pointer[volume] // nil while the disk is closed
@@ -102,7 +109,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Disk, error) {
 	if o.OnDamage == nil {
 		o.OnDamage = func(Name) {}
 	}
-	d := &Disk{device: device{fs: fs, dir: dir, logger: o.Log}, opts: o}
+	d := &Disk{device: device.Device{FS: fs, Dir: dir, Log: o.Log}, opts: o}
 	v, err := d.open(context.Background())
 	if misconfigured(err) {
 		return nil, err
@@ -117,7 +124,7 @@ func (d *Disk) Close() (err error) {
 	if v := d.volume.Swap(nil); v != nil {
 		err = v.close()
 	}
-	return errors.Join(err, d.device.segments.unmap())
+	return errors.Join(err, d.device.Close())
 }
 
 var errReopening = errors.New("it is being opened again")

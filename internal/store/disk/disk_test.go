@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 	"github.com/twinfs/twinfs/internal/testing/faultfs"
 )
 
@@ -173,7 +174,7 @@ func (f *fixture) locate(c Copy) (string, int64) {
 // flip durably changes a byte, at an offset from the start of a copy.
 func (f *fixture) flip(c Copy, offset int64) {
 	path, start := f.locate(c)
-	file, err := f.mem.OpenReadWrite(path, writeCategory)
+	file, err := f.mem.OpenReadWrite(path, device.WriteCategory)
 	f.check(err)
 	b := make([]byte, 1)
 	_, err = file.ReadAt(b, start+offset)
@@ -418,7 +419,7 @@ func TestLongCopiesReadBackWhicheverWayTheyWent(t *testing.T) {
 	f.check(err)
 	defer func() { f.check(d.Close()) }()
 	f.check(d.Begin(1))
-	const whole = cachedBytes + 3*segmentSize
+	const whole = device.CachedBytes + 3*device.SegmentSize
 	for _, size := range []int64{whole - 1, whole, whole + 1, whole - (storedSize(whole) - whole)} {
 		f.expect(f.add(size), nil)
 	}
@@ -428,11 +429,11 @@ func TestLongCopiesReadBackWhicheverWayTheyWent(t *testing.T) {
 	f.check(err)
 	abandoned.Close()
 	var taken int
-	for d.device.segments.take() != nil {
+	for d.device.Segments.Take() != nil {
 		taken++
 	}
-	if taken != maxSegments {
-		t.Errorf("%d of %d segments were given back", taken, maxSegments)
+	if taken != device.MaxSegments {
+		t.Errorf("%d of %d segments were given back", taken, device.MaxSegments)
 	}
 	f.expect(f.add(whole), nil) // with none to be had
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // The names in a store's data folder.
@@ -32,7 +33,7 @@ const (
 // Every name has the disk's ID in it. So if another disk is mounted over this one,
 // or this one is unmounted, nothing there is overwritten or removed in its place.
 type folder struct {
-	*device
+	*device.Device
 	identity
 
 	mu         sync.Mutex
@@ -77,27 +78,27 @@ func parseFileName(name string) (c Copy, id uint64, ok bool) {
 	return c, id, size <= wire.MaxBlob && id != 0 && name == fileName(c, id)
 }
 
-func (f *folder) packPath(number uint64) string { return f.path(packsDir, packName(number, f.id)) }
+func (f *folder) packPath(number uint64) string { return f.Path(packsDir, packName(number, f.id)) }
 
-func (f *folder) groupPath(group uint64) string { return f.path(filesDir, groupName(group)) }
+func (f *folder) groupPath(group uint64) string { return f.Path(filesDir, groupName(group)) }
 
 func (f *folder) pathOf(p place) string {
 	if p.pack != 0 {
 		return f.packPath(p.pack)
 	}
-	return f.path(filesDir, groupName(p.Serial>>groupShift), fileName(p.Copy, f.id))
+	return f.Path(filesDir, groupName(p.Serial>>groupShift), fileName(p.Copy, f.id))
 }
 
 // makeDir returns once a folder, whose parent exists, is durable.
 func (f *folder) makeDir(dir string) error {
-	if err := f.fs.MkdirAll(dir, 0o700); err != nil {
+	if err := f.FS.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return f.syncDir(f.fs.PathDir(dir))
+	return f.SyncDir(f.FS.PathDir(dir))
 }
 
 func (f *folder) remove(path string) error {
-	if err := f.fs.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+	if err := f.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -108,28 +109,28 @@ func (f *folder) remove(path string) error {
 type Quarantine struct{ Files, Bytes int64 }
 
 // setAside moves what is none of this disk's packs or copies into quarantine.
-func (f *folder) setAside(path, why string) error { return f.enterQuarantine(path, why, f.fs.Rename) }
+func (f *folder) setAside(path, why string) error { return f.enterQuarantine(path, why, f.FS.Rename) }
 
 // preserve gives a pack a second name, in quarantine. Its good copies go on being
 // served, and reclaiming it cannot destroy the rest.
 func (f *folder) preserve(path, why string) error {
-	size, err := f.sizeOf(path)
+	size, err := f.SizeOf(path)
 	if err != nil {
 		return err
 	}
-	if kept, _ := f.sizeOf(f.path(quarantineDir, f.fs.PathBase(path))); kept == size {
+	if kept, _ := f.SizeOf(f.Path(quarantineDir, f.FS.PathBase(path))); kept == size {
 		return nil // an earlier start found the same
 	}
-	return f.enterQuarantine(path, why, func(from, to string) error { return vfs.LinkOrCopy(f.fs, from, to) })
+	return f.enterQuarantine(path, why, func(from, to string) error { return vfs.LinkOrCopy(f.FS, from, to) })
 }
 
 func (f *folder) enterQuarantine(path, why string, enter func(from, to string) error) error {
-	if err := f.makeDir(f.path(quarantineDir)); err != nil {
+	if err := f.makeDir(f.Path(quarantineDir)); err != nil {
 		return err
 	}
-	first := f.path(quarantineDir, f.fs.PathBase(path))
+	first := f.Path(quarantineDir, f.FS.PathBase(path))
 	for to, n := first, 2; ; to, n = fmt.Sprint(first, ".", n), n+1 {
-		if size, err := f.sizeOf(to); err != nil {
+		if size, err := f.SizeOf(to); err != nil {
 			return err
 		} else if size >= 0 {
 			continue
@@ -137,20 +138,20 @@ func (f *folder) enterQuarantine(path, why string, enter func(from, to string) e
 		if err := enter(path, to); err != nil {
 			return err
 		}
-		f.logger.Error("a file is kept in quarantine", "file", path, "as", to, "why", why)
-		return f.syncDir(f.path(quarantineDir))
+		f.Log.Error("a file is kept in quarantine", "file", path, "as", to, "why", why)
+		return f.SyncDir(f.Path(quarantineDir))
 	}
 }
 
 // countQuarantine looks afresh, since an operator may have emptied it.
 func (f *folder) countQuarantine(pace func() error) error {
 	var q Quarantine
-	names, err := f.list(f.path(quarantineDir))
+	names, err := f.List(f.Path(quarantineDir))
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		size, _ := f.sizeOf(f.path(quarantineDir, name)) // it may be here for being unreadable
+		size, _ := f.SizeOf(f.Path(quarantineDir, name)) // it may be here for being unreadable
 		q.Files, q.Bytes = q.Files+1, q.Bytes+max(size, 0)
 		if err := pace(); err != nil {
 			return err
@@ -166,4 +167,21 @@ func (f *folder) quarantined() Quarantine {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.quarantine
+}
+
+// blameDisk returns nil if an error is about one file alone. Otherwise it returns what
+// to tell the caller: no copy may be given up because the whole disk is away, or
+// because the process has run out of memory or descriptors.
+func (f *folder) blameDisk(err error) error {
+	if device.Exhausted(err) {
+		return err
+	}
+	if err := f.present(); err != nil {
+		return errOutOfService(err)
+	}
+	return nil
+}
+
+func errOutOfService(why error) error {
+	return wire.Errorf(wire.Unreachable, "the store's disk is out of service: %v", why)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/diskhealth"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 const (
@@ -30,14 +31,14 @@ var errRebuilding = errors.New("its index is being rebuilt from its data")
 
 // Fault returns what is wrong with the disk, or nil. It never waits for the disk.
 func (d *Disk) Fault() *wire.DiskFault {
-	if stalled := d.Stalled(); stalled > hangLimit || min(stalled, d.device.waits.sinceWrite()) > standstillLimit {
+	if stalled := d.Stalled(); stalled > hangLimit || min(stalled, d.device.Waits.SinceWrite()) > standstillLimit {
 		return wire.NewDiskFault(wire.DiskFault_HUNG, "it has not answered for "+human.Duration(stalled))
 	}
 	return d.fault.Load()
 }
 
 // Stalled returns the longest that any read or write has now been waiting for the disk.
-func (d *Disk) Stalled() time.Duration { return d.device.waits.longest() }
+func (d *Disk) Stalled() time.Duration { return d.device.Waits.Longest() }
 
 // writable leaves it to the space to say whether the disk is still full.
 func (d *Disk) writable() error {
@@ -94,10 +95,10 @@ func (d *Disk) Check(ctx context.Context) {
 
 // diagnose probes the volume. It returns whether to open the disk afresh, and what is wrong.
 func (v *volume) diagnose(rested bool) (reopen bool, fault error) {
-	defer v.waits.end(v.waits.begin())
+	defer v.Waits.End(v.Waits.Begin())
 	if fault = v.probe(); fault != nil {
 		if gone := v.present(); gone != nil {
-			return !exhausted(gone), gone
+			return !device.Exhausted(gone), gone
 		}
 		if v.furnish() == nil { // perhaps only a file or a folder was taken away
 			fault = v.probe()
@@ -120,11 +121,11 @@ func (v *volume) diagnose(rested bool) (reopen bool, fault error) {
 }
 
 func (v *volume) probe() error {
-	if err := v.log.probe(); err != nil || !v.filesFailed.Swap(false) {
+	if err := v.log.probe(); err != nil || !v.files.failed.Swap(false) {
 		return err
 	}
-	if err := v.probeFile(); err != nil {
-		return v.fileFailed(err)
+	if err := v.files.probe(); err != nil {
+		return v.files.fail(err)
 	}
 	return nil
 }
@@ -168,9 +169,9 @@ func (d *Disk) open(ctx context.Context) (_ *volume, err error) {
 // claim returns a volume that has no index yet.
 func (d *Disk) claim() (_ *volume, fresh bool, err error) {
 	dev := &d.device
-	defer dev.waits.end(dev.waits.begin())
+	defer dev.Waits.End(dev.Waits.Begin())
 	// A folder that turns bare under a running store is a mount point without its disk.
-	names, err := dev.list(dev.dir)
+	names, err := dev.List(dev.Dir)
 	if bare := err == nil && len(names) == 0; bare && d.seenDisk {
 		return nil, false, errEmpty
 	} else if !bare {
@@ -180,13 +181,13 @@ func (d *Disk) claim() (_ *volume, fresh bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
-	f := &folder{device: dev}
-	f.identity, err = dev.identify()
+	f := &folder{Device: dev}
+	f.identity, err = identify(dev)
 	fresh = errors.Is(err, errEmpty)
 	if fresh {
 		f.identity = newIdentity()
 		d.opts.Log.Warn("the data folder holds no disk, so it becomes a new one", "disk", formatID(f.id))
-		if err = f.makeDir(dev.dir); err == nil {
+		if err = f.makeDir(dev.Dir); err == nil {
 			err = f.furnish()
 		}
 	} else if err == nil {
@@ -199,18 +200,20 @@ func (d *Disk) claim() (_ *volume, fresh bool, err error) {
 	return newVolume(f, claim, &d.capacity, d.opts.OnDamage), fresh, nil
 }
 
+// recoverIndex brings the index up to date, or fails with errRebuilding if it is beyond that.
 func (d *Disk) recoverIndex(ctx context.Context, v *volume) error {
-	if err := v.loadIndex(); err != nil {
-		if err := v.blameDisk(err); err != nil {
+	unusable := v.loadIndex()
+	if unusable == nil {
+		err := v.replayer.catchUp(ctx)
+		unusable = v.index.brokenBy()
+		if unusable == nil {
 			return err
 		}
-		d.rebuild = err
-	} else if err := v.catchUp(ctx); v.index.brokenBy() != nil {
-		d.rebuild = v.index.brokenBy()
-	} else {
+	} else if err := v.blameDisk(unusable); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: %v", errRebuilding, d.rebuild)
+	d.rebuild = unusable
+	return fmt.Errorf("%w: %v", errRebuilding, unusable)
 }
 
 func (d *Disk) rebuildIndex(ctx context.Context, v *volume, fresh bool) error {

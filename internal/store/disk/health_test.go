@@ -181,7 +181,7 @@ func TestAHungDiskIsNoticed(t *testing.T) {
 func TestOnlyADiskThatFinishesNoWriteIsSoonTakenForHung(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		defer f.device.waits.end(f.device.waits.begin())
+		defer f.device.Waits.End(f.device.Waits.Begin())
 		for range 2 * standstillLimit / time.Second {
 			f.Check(t.Context())
 			time.Sleep(time.Second)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // These stories put an old part of the log beside a newer one.
@@ -21,17 +22,17 @@ func (f *fixture) backUp(path string) (putBack func()) {
 	image, err := durable.ReadFile(f.mem, path)
 	f.check(err)
 	return func() {
-		file, err := f.mem.Create(path, writeCategory)
+		file, err := f.mem.Create(path, device.WriteCategory)
 		f.check(err)
 		_, err = file.Write(slices.Clone(image))
-		f.check(errors.Join(err, file.Sync(), file.Close(), f.v().syncDir(f.mem.PathDir(path))))
+		f.check(errors.Join(err, file.Sync(), file.Close(), f.v().SyncDir(f.mem.PathDir(path))))
 	}
 }
 
 // reclaim moves the copies out of a copy's pack, and removes it.
 func (f *fixture) reclaim(p place) {
-	f.check(f.v().emptyPack(f.t.Context(), p.pack))
-	f.check(f.v().removeEmptyPacks(f.t.Context()))
+	f.check(f.v().reclaimer.emptyPack(f.t.Context(), p.pack))
+	f.check(f.v().reclaimer.removeEmptyPacks(f.t.Context()))
 }
 
 func (f *fixture) placeOf(c Copy) place {
@@ -67,7 +68,7 @@ func TestATornMoveDoesNotTaintALaterOneInARebuild(t *testing.T) {
 	c := f.add(1000)
 	f.reclaim(f.placeOf(c))
 	first := f.placeOf(c)
-	f.check(f.v().emptyPack(t.Context(), first.pack))
+	f.check(f.v().reclaimer.emptyPack(t.Context(), first.pack))
 	// This is what is left if the first move was torn, and the second came from the original.
 	f.rewrite(f.v().pathOf(first), func(b []byte) []byte { return b[:first.offset+500] })
 

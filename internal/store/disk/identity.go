@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 const (
@@ -49,16 +50,16 @@ var (
 )
 
 // identify says which disk is in the folder, or fails with errEmpty.
-func (d *device) identify() (identity, error) {
-	b, unread := d.readUncached(d.path(identityFile), 0, identitySize)
+func identify(d *device.Device) (identity, error) {
+	b, unread := d.ReadUncached(d.Path(identityFile), 0, identitySize)
 	if i, ok := decodeIdentity(b); ok {
 		return i, nil
-	} else if exhausted(unread) {
+	} else if device.Exhausted(unread) {
 		return i, unread
 	} else if errors.Is(unread, fs.ErrNotExist) {
 		unread = nil
 	}
-	i, named, err := d.identityOfPacks()
+	i, named, err := identityOfPacks(d)
 	if err == nil && i.id != 0 {
 		return i, nil
 	}
@@ -67,7 +68,7 @@ func (d *device) identify() (identity, error) {
 		return i, err
 	}
 	if named == 0 {
-		if named, err = d.idOfFiles(); err != nil || named == 0 {
+		if named, err = idOfFiles(d); err != nil || named == 0 {
 			return i, cmp.Or(err, errEmpty)
 		}
 	}
@@ -76,8 +77,8 @@ func (d *device) identify() (identity, error) {
 
 // identityOfPacks takes the marker from the start of a pack, where no user's bytes
 // can be. Failing that, it returns the ID in the packs' names.
-func (d *device) identityOfPacks() (i identity, named uint64, unread error) {
-	names, err := d.list(d.path(packsDir))
+func identityOfPacks(d *device.Device) (i identity, named uint64, unread error) {
+	names, err := d.List(d.Path(packsDir))
 	if err != nil {
 		return i, 0, err
 	}
@@ -88,7 +89,7 @@ func (d *device) identityOfPacks() (i identity, named uint64, unread error) {
 			continue
 		}
 		named = id
-		b, err := d.readUncached(d.path(packsDir, name), 0, headerSize)
+		b, err := d.ReadUncached(d.Path(packsDir, name), 0, headerSize)
 		if len(b) < headerSize {
 			unread = cmp.Or(unread, err)
 		} else if _, ok := (framing{marker(b), number}).decode(b, 0); ok {
@@ -98,8 +99,8 @@ func (d *device) identityOfPacks() (i identity, named uint64, unread error) {
 	return i, named, unread
 }
 
-func (d *device) idOfFiles() (uint64, error) {
-	groups, err := d.list(d.path(filesDir))
+func idOfFiles(d *device.Device) (uint64, error) {
+	groups, err := d.List(d.Path(filesDir))
 	if err != nil {
 		return 0, err
 	}
@@ -107,7 +108,7 @@ func (d *device) idOfFiles() (uint64, error) {
 		if _, ok := parseGroupName(group); !ok {
 			continue
 		}
-		names, err := d.list(d.path(filesDir, group))
+		names, err := d.List(d.Path(filesDir, group))
 		if err != nil {
 			return 0, err
 		}
@@ -123,7 +124,7 @@ func (d *device) idOfFiles() (uint64, error) {
 // present returns nil if this disk is still in the folder, and can be read. It is
 // what tells a bad file from a bad disk.
 func (f *folder) present() error {
-	found, err := f.identify()
+	found, err := identify(f.Device)
 	if err == nil && found.id != f.id {
 		return errSwapped
 	}
@@ -132,18 +133,18 @@ func (f *folder) present() error {
 
 // furnish makes the identity's file and the folders, if they are missing or damaged.
 func (f *folder) furnish() error {
-	b, err := f.readUncached(f.path(identityFile), 0, identitySize)
-	if exhausted(err) {
+	b, err := f.ReadUncached(f.Path(identityFile), 0, identitySize)
+	if device.Exhausted(err) {
 		return err
 	}
 	if !bytes.Equal(b, f.encode()) {
-		f.logger.Info("writing the disk's identity", "disk", formatID(f.id))
-		if err := durable.Replace(f.fs, f.path(identityFile), f.encode()); err != nil {
+		f.Log.Info("writing the disk's identity", "disk", formatID(f.id))
+		if err := durable.Replace(f.FS, f.Path(identityFile), f.encode()); err != nil {
 			return err
 		}
 	}
-	for _, dir := range []string{f.path(packsDir), f.path(filesDir), f.path(filesDir, incomingDir)} {
-		if size, err := f.sizeOf(dir); err != nil {
+	for _, dir := range []string{f.Path(packsDir), f.Path(filesDir), f.Path(filesDir, incomingDir)} {
+		if size, err := f.SizeOf(dir); err != nil {
 			return err
 		} else if size < 0 {
 			if err := f.makeDir(dir); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/meta/kv/compactor"
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // The index's keys are one of these bytes followed by numbers. Its values are a
@@ -71,7 +72,7 @@ func openIndex(f *folder, fs vfs.FS) (_ *index, err error) {
 	compactions := compactor.New()
 	x := &index{folder: f, packs: map[uint64]packUse{}}
 	// A compaction would copy the whole index into memory.
-	x.fs = newIndexFS(fs, f.path(indexDir), func() { compactions.Pause(math.MaxInt64 / 2) })
+	x.fs = newIndexFS(fs, f.Path(indexDir), func() { compactions.Pause(math.MaxInt64 / 2) })
 	o := &pebble.Options{
 		FS:                    x.fs,
 		DisableWAL:            true,
@@ -80,7 +81,7 @@ func openIndex(f *folder, fs vfs.FS) (_ *index, err error) {
 		MaxOpenFiles:          500,
 		L0StopWritesThreshold: 1000, // compactions may have been stopped
 		FormatMajorVersion:    pebble.FormatNewest,
-		Logger:                pebbleLog{f.logger},
+		Logger:                pebbleLog{f.Log},
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.failed(info.Details) },
 			BackgroundError: func(err error) { _ = x.failed(err) },
@@ -119,7 +120,7 @@ func (l pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format
 // failed takes note of an error from Pebble. A rebuild may take hours, so the index
 // is blamed only if the rest of the disk is in order.
 func (x *index) failed(err error) error {
-	if err == nil || exhausted(err) {
+	if err == nil || device.Exhausted(err) {
 		return err
 	}
 	if cause := x.fs.detached(); !errors.Is(err, cause) && x.folder.present() == nil {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 const (
@@ -115,7 +117,7 @@ func (l *packLog) commitGroups() {
 }
 
 func (l *packLog) commit(group []*job) {
-	defer l.folder.waits.end(l.folder.waits.begin())
+	defer l.folder.Waits.End(l.folder.Waits.Begin())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	frame := record{op: opFrame, marks: l.index.summarize().marks}
@@ -154,7 +156,7 @@ func (l *packLog) append(frame *record, jobs []*job) error {
 		err = pack.SyncData()
 	}
 	if err == nil {
-		l.folder.waits.wrote()
+		l.folder.Waits.Wrote()
 		err = l.index.update(func(u *update) error {
 			u.advance(pack.pack, end)
 			return applyFrame(u, pack.pack, frame, jobs)
@@ -216,7 +218,7 @@ func applyJob(u *update, pack uint64, j *job) error {
 func (l *packLog) readyPack() error {
 	f := l.folder
 	if l.active != nil {
-		if info, err := f.fs.Stat(l.active.path); err == nil && info.Size() == l.active.size {
+		if info, err := f.FS.Stat(l.active.path); err == nil && info.Size() == l.active.size {
 			return nil
 		}
 		l.closePack()
@@ -225,7 +227,7 @@ func (l *packLog) readyPack() error {
 	for size := int64(0); size >= 0; { // someone may have put a pack back
 		number++
 		var err error
-		if size, err = f.sizeOf(f.packPath(number)); err != nil {
+		if size, err = f.SizeOf(f.packPath(number)); err != nil {
 			return err
 		}
 	}
@@ -234,13 +236,13 @@ func (l *packLog) readyPack() error {
 		return err
 	}
 	l.writing.Store(number)
-	file, err := f.fs.Create(f.packPath(number), writeCategory)
+	file, err := f.FS.Create(f.packPath(number), device.WriteCategory)
 	if err != nil {
 		l.closePack()
 		return err
 	}
 	l.newest, l.active = number, &activePack{File: file, framing: framing{f.marker, number}, path: f.packPath(number)}
-	if err := f.syncDir(f.path(packsDir)); err != nil {
+	if err := f.SyncDir(f.Path(packsDir)); err != nil {
 		l.abandonPack(0)
 		return err
 	}
@@ -290,7 +292,7 @@ func (l *packLog) probe() error {
 	if err := l.submit(&j); err != nil {
 		return err
 	}
-	b, err := l.folder.readUncached(l.folder.packPath(j.pack), j.start, headerSize)
+	b, err := l.folder.ReadUncached(l.folder.packPath(j.pack), j.start, headerSize)
 	if _, ok := (framing{l.folder.marker, j.pack}).decode(b, j.start); ok {
 		return nil
 	} else if err == nil {

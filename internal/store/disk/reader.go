@@ -10,14 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // A Reader reads one copy, and goes on doing so if it is moved or deleted.
 type Reader struct {
 	Copy
-	volume *volume
-	place  place
-	file   vfs.File
+	set   *copySet
+	place place
+	file  vfs.File
 }
 
 // Reader opens a copy. It fails with NotFound or Damaged if this disk has no good
@@ -31,44 +32,44 @@ func (d *Disk) Reader(name Name) (*Reader, error) {
 	return v.reader(name)
 }
 
-func (v *volume) reader(name Name) (*Reader, error) {
+func (s *copySet) reader(name Name) (*Reader, error) {
 	for {
-		p, err := v.index.find(name)
+		p, err := s.index.find(name)
 		if err != nil {
 			return nil, err
 		}
-		file, err := v.fs.Open(v.pathOf(p))
+		file, err := s.FS.Open(s.pathOf(p))
 		if err == nil {
-			return &Reader{Copy: p.Copy, volume: v, place: p, file: file}, nil
+			return &Reader{Copy: p.Copy, set: s, place: p, file: file}, nil
 		}
-		if moved, err := v.unreadable(p, err); !moved {
+		if moved, err := s.unreadable(p, err); !moved {
 			return nil, err
 		}
 	}
 }
 
 // unreadable deals with an error from a copy's file.
-func (v *volume) unreadable(p place, cause error) (moved bool, err error) {
-	if err := v.blameDisk(cause); err != nil {
+func (s *copySet) unreadable(p place, cause error) (moved bool, err error) {
+	if err := s.blameDisk(cause); err != nil {
 		return false, err
 	}
 	switch {
 	case errors.Is(cause, fs.ErrNotExist):
-		return v.damaged(p, absent, "its file is missing")
+		return s.damaged(p, absent, "its file is missing")
 	case errors.Is(cause, io.EOF):
-		return v.damaged(p, absent, "its file is cut short")
+		return s.damaged(p, absent, "its file is cut short")
 	}
-	return v.damaged(p, rotten, cause.Error())
+	return s.damaged(p, rotten, cause.Error())
 }
 
 // damaged records damage, unless the copy was moved or deleted meanwhile. It always
 // returns an error.
-func (v *volume) damaged(p place, how damage, why string) (moved bool, err error) {
-	if !v.enter() {
+func (s *copySet) damaged(p place, how damage, why string) (moved bool, err error) {
+	if !s.enter() {
 		return false, errOutOfService(errReopening)
 	}
-	defer v.leave()
-	there, err := v.setDamage([]place{p}, how, "a copy is damaged: "+why)
+	defer s.leave()
+	there, err := s.setDamage([]place{p}, how, "a copy is damaged: "+why)
 	if err != nil {
 		return false, err
 	}
@@ -76,7 +77,7 @@ func (v *volume) damaged(p place, how damage, why string) (moved bool, err error
 }
 
 func (r *Reader) rotten(why string) error {
-	_, err := r.volume.damaged(r.place, rotten, why)
+	_, err := r.set.damaged(r.place, rotten, why)
 	return err
 }
 
@@ -90,7 +91,7 @@ func (r *Reader) Fill(p []byte, offset int64) error {
 	if offset < 0 || offset > r.Size || int64(len(p)) > r.Size-offset {
 		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", len(p), offset, r.Size)
 	}
-	defer r.volume.waits.end(r.volume.waits.begin())
+	defer r.set.Waits.End(r.set.Waits.Begin())
 	for len(p) > 0 {
 		skip, n := offset%blockSize, len(p)
 		if offset+int64(n) < r.Size {
@@ -141,7 +142,7 @@ func (r *Reader) readStored(p []byte, offset int64) error {
 	if n == len(p) {
 		return nil
 	}
-	_, err = r.volume.unreadable(r.place, err)
+	_, err = r.set.unreadable(r.place, err)
 	return err
 }
 
@@ -155,16 +156,16 @@ func (d *Disk) Verify(ctx context.Context, name Name) error {
 }
 
 // verify calls pace before it reads each piece.
-func (v *volume) verify(name Name, pace func(bytes int) error) error {
-	r, err := v.reader(name)
+func (s *copySet) verify(name Name, pace func(bytes int) error) error {
+	r, err := s.reader(name)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
 	// It is the device that is in question. Nor should a scrub fill the kernel's cache.
-	evict(r.file, r.place.offset, r.place.end())
+	device.Evict(r.file, r.place.offset, r.place.end())
 	if r.place.pack == 0 {
-		defer evict(r.file, 0, r.place.end())
+		defer device.Evict(r.file, 0, r.place.end())
 	}
 	buffer := make([]byte, min(r.Size, verifyStep))
 	var sum uint32
@@ -182,7 +183,7 @@ func (v *volume) verify(name Name, pace func(bytes int) error) error {
 		return r.rotten("the whole fails its checksum")
 	}
 	if r.place.damage != undamaged {
-		_, err = v.setDamage([]place{r.place}, undamaged, "a copy that was damaged is whole again")
+		_, err = s.setDamage([]place{r.place}, undamaged, "a copy that was damaged is whole again")
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -22,8 +23,16 @@ const (
 	retryAfter = time.Minute
 )
 
-// A reclaimer chooses the packs to empty.
+// The reclaimer wins back dead space. It moves the live copies out of a pack, and then removes it.
 type reclaimer struct {
+	*copySet
+	log       *packLog
+	space     *space
+	replayer  *replayer
+	onRemoved func(pack uint64) // called under mu
+
+	// mu is held while packs are reclaimed, or one is audited.
+	mu       sync.Mutex
 	failedAt map[uint64]time.Time // when an attempt to empty a pack last failed
 }
 
@@ -32,42 +41,42 @@ type reclaimer struct {
 func (d *Disk) Tend(ctx context.Context) error {
 	return d.during(ctx, func(ctx context.Context, v *volume) (err error) {
 		for more := true; more && err == nil; {
-			more, err = v.tend(ctx)
+			more, err = v.reclaimer.tend(ctx)
 		}
 		return err
 	})
 }
 
 // tend removes the empty packs, and empties one more if that is called for.
-func (v *volume) tend(ctx context.Context) (more bool, err error) {
-	v.chores.Lock()
-	defer v.chores.Unlock()
-	v.space.measure()
-	if v.index.flushIsDue() {
-		if err := v.flushIndex(ctx); err != nil {
+func (r *reclaimer) tend(ctx context.Context) (more bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.space.measure()
+	if r.index.flushIsDue() {
+		if err := flushIndex(ctx, r.index, r.space); err != nil {
 			return false, err
 		}
 	}
-	if err := v.removeEmptyPacks(ctx); err != nil {
+	if err := r.removeEmptyPacks(ctx); err != nil {
 		return false, err
 	}
-	number := v.reclaimer.deadest(v.index, v.space, v.log.packBytes)
+	number := r.deadest()
 	if number == 0 {
 		return false, nil
 	}
-	err = v.emptyPack(ctx, number)
-	if use, _ := v.index.pack(number); use.live > 0 || err != nil {
-		v.reclaimer.failedAt[number] = time.Now()
+	err = r.emptyPack(ctx, number)
+	if use, _ := r.index.pack(number); use.live > 0 || err != nil {
+		r.failedAt[number] = time.Now()
 	}
 	return true, err
 }
 
 // deadest returns zero if there is too little dead space to be worth the work.
-func (r *reclaimer) deadest(x *index, s *space, packBytes int64) (deadest uint64) {
+func (r *reclaimer) deadest() (deadest uint64) {
 	maps.DeleteFunc(r.failedAt, func(_ uint64, at time.Time) bool { return time.Since(at) > retryAfter })
 	var dead int64
-	worst, room := 1.0/(deadDivisor+1), s.room()
-	x.eachPack(func(number uint64, use packUse) {
+	worst, room := 1.0/(deadDivisor+1), r.space.room()
+	r.index.eachPack(func(number uint64, use packUse) {
 		if _, failed := r.failedAt[number]; failed || use.size-use.live <= leastDead {
 			return
 		}
@@ -78,7 +87,7 @@ func (r *reclaimer) deadest(x *index, s *space, packBytes int64) (deadest uint64
 			deadest, worst = number, share
 		}
 	})
-	if room-s.reserved() >= fullBelow && dead <= packBytes/16+int64(x.summarize().used)/deadDivisor {
+	if room-r.space.reserved() >= fullBelow && dead <= r.log.packBytes/16+int64(r.index.summarize().used)/deadDivisor {
 		return 0
 	}
 	return deadest
@@ -87,22 +96,22 @@ func (r *reclaimer) deadest(x *index, s *space, packBytes int64) (deadest uint64
 // emptyPack moves a pack's copies to the head of the log. They go as they are stored,
 // sums and all, so that damage is neither hidden nor spread. One that cannot be read
 // has been reported, and keeps the pack until it is deleted.
-func (v *volume) emptyPack(ctx context.Context, number uint64) error {
-	if err := v.log.leave(number); err != nil {
+func (r *reclaimer) emptyPack(ctx context.Context, number uint64) error {
+	if err := r.log.leave(number); err != nil {
 		return err
 	}
-	return v.index.eachMember(number, func(members []place) error {
+	return r.index.eachMember(number, func(members []place) error {
 		for len(members) > 0 && ctx.Err() == nil {
 			var moves []move
 			for size := 0; len(members) > 0 && size < moveBytes; members = members[1:] {
-				m, err := v.readForMove(members[0].Name)
+				m, err := r.readForMove(members[0].Name)
 				if err == nil {
 					moves, size = append(moves, m), size+len(m.stored)
 				} else if !errors.Is(err, wire.NotFound) && !errors.Is(err, wire.Damaged) {
 					return err
 				}
 			}
-			if err := v.logMoves(moves); err != nil {
+			if err := r.logMoves(moves); err != nil {
 				return err
 			}
 		}
@@ -115,24 +124,24 @@ type move struct {
 	stored []byte
 }
 
-func (v *volume) readForMove(name Name) (move, error) {
-	r, err := v.reader(name)
+func (r *reclaimer) readForMove(name Name) (move, error) {
+	from, err := r.reader(name)
 	if err != nil {
 		return move{}, err
 	}
-	defer r.Close()
-	m := move{r.Copy, make([]byte, storedSize(r.Size))}
-	return m, r.readStored(m.stored, 0)
+	defer from.Close()
+	m := move{from.Copy, make([]byte, storedSize(from.Size))}
+	return m, from.readStored(m.stored, 0)
 }
 
 // logMoves leaves out the copies that were deleted while they were read, which the
 // move would bring back.
-func (v *volume) logMoves(moves []move) error {
-	v.deleting.Lock()
-	defer v.deleting.Unlock()
+func (r *reclaimer) logMoves(moves []move) error {
+	r.deleting.Lock()
+	defer r.deleting.Unlock()
 	var j job
 	for _, m := range moves {
-		if _, err := v.index.find(m.Name); errors.Is(err, wire.NotFound) {
+		if _, err := r.index.find(m.Name); errors.Is(err, wire.NotFound) {
 			continue
 		} else if err != nil {
 			return err
@@ -142,48 +151,64 @@ func (v *volume) logMoves(moves []move) error {
 	if len(j.records) == 0 {
 		return nil
 	}
-	return v.log.submit(&j)
+	return r.log.submit(&j)
 }
 
 // removeEmptyPacks removes those that the index has taken in to their last byte, and in
 // which no copy lives. The newest stays, since a rebuild takes the epoch from it.
-func (v *volume) removeEmptyPacks(ctx context.Context) error {
+func (r *reclaimer) removeEmptyPacks(ctx context.Context) error {
 	var empty []uint64
-	last := v.index.summarize().lastPack
-	v.index.eachPack(func(number uint64, use packUse) {
+	last := r.index.summarize().lastPack
+	r.index.eachPack(func(number uint64, use packUse) {
 		if use.live == 0 && number < last {
 			empty = append(empty, number)
 		}
 	})
 	for _, number := range empty {
-		if err := v.replayOldPack(ctx, number); err != nil {
+		if err := r.replayOldPack(ctx, number); err != nil {
 			return err
 		}
 	}
 	empty = slices.DeleteFunc(empty, func(number uint64) bool {
-		use, _ := v.index.pack(number)
-		return use.live > 0 || number == v.log.writing.Load()
+		use, _ := r.index.pack(number)
+		return use.live > 0 || number == r.log.writing.Load()
 	})
 	if len(empty) == 0 {
 		return nil
 	}
 	// Until this flush, a restart would look for copies in them.
-	if err := v.flushIndex(ctx); err != nil {
+	if err := flushIndex(ctx, r.index, r.space); err != nil {
 		return err
 	}
 	for _, number := range empty {
-		if err := v.remove(v.packPath(number)); err != nil {
+		if err := r.remove(r.packPath(number)); err != nil {
 			return err
 		}
 	}
-	if err := v.syncDir(v.path(packsDir)); err != nil {
+	if err := r.SyncDir(r.Path(packsDir)); err != nil {
 		return err
 	}
-	return v.index.update(func(u *update) error {
+	return r.index.update(func(u *update) error {
 		for _, number := range empty {
 			u.packs[number] = nil
-			delete(v.shortPacks, number)
+			r.onRemoved(number)
 		}
 		return nil
 	})
+}
+
+// replayOldPack is replayPack while the log is running, when anything new in a closed pack
+// was put back by hand. Those copies go to the head of the log: the grid may take them
+// back, and a rebuild would otherwise obey the later records that deleted them.
+func (r *reclaimer) replayOldPack(ctx context.Context, number uint64) error {
+	if found, err := r.replayer.replayPack(number); err != nil || !found {
+		return err
+	}
+	r.Log.Warn("records that the index lacked were found", "file", r.packPath(number))
+	r.findings.Add(1)
+	use, _ := r.index.pack(number)
+	if err := r.space.roomFor(use.live + ballastBytes); err != nil {
+		return err
+	}
+	return r.emptyPack(ctx, number)
 }

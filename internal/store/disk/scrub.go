@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -46,16 +47,22 @@ type scrubState struct {
 
 func (s scrubState) encode() []byte { return encodeValue(s.began, s.after, s.covered, s.ended) }
 
-func (v *volume) loadScrub() (s scrubState, err error) {
-	_, err = v.index.load(key(keyScrub), &s.began, &s.after, &s.covered, &s.ended)
-	v.scrubCovered.Store(int64(s.covered))
-	return s, err
+// The scrubber verifies every copy in turn, and keeps its place in the index.
+type scrubber struct {
+	copies  *copySet
+	covered atomic.Int64 // a copy of scrubState.covered, to be read without the disk
 }
 
-func (v *volume) saveScrub(s scrubState) error {
-	v.scrubCovered.Store(int64(s.covered))
-	return v.index.update(func(u *update) error {
-		u.set(key(keyScrub), s.encode())
+func (s *scrubber) load() (state scrubState, err error) {
+	_, err = s.copies.index.load(key(keyScrub), &state.began, &state.after, &state.covered, &state.ended)
+	s.covered.Store(int64(state.covered))
+	return state, err
+}
+
+func (s *scrubber) save(state scrubState) error {
+	s.covered.Store(int64(state.covered))
+	return s.copies.index.update(func(u *update) error {
+		u.set(key(keyScrub), state.encode())
 		u.backlog.unlogged = true
 		return nil
 	})
@@ -65,7 +72,7 @@ func (v *volume) saveScrub(s scrubState) error {
 // interrupted, even by a restart, goes on at once from where it had got to.
 func (d *Disk) Scrub(ctx context.Context, pace ScrubPace) error {
 	return d.during(ctx, func(ctx context.Context, v *volume) error {
-		state, err := v.loadScrub()
+		state, err := v.scrubber.load()
 		if err != nil {
 			return err
 		}
@@ -76,36 +83,36 @@ func (d *Disk) Scrub(ctx context.Context, pace ScrubPace) error {
 			}
 			state.began = uint64(time.Now().UnixMilli())
 		}
-		err = d.scrubPass(ctx, v, pace, &state)
+		err = v.scrubber.pass(ctx, pace, &state, &d.scrubbed)
 		if err == nil {
 			state = scrubState{covered: state.began, ended: uint64(time.Now().UnixMilli())}
 		}
-		return errors.Join(err, v.saveScrub(state))
+		return errors.Join(err, v.scrubber.save(state))
 	})
 }
 
-func (d *Disk) scrubPass(ctx context.Context, v *volume, pace ScrubPace, state *scrubState) error {
+func (s *scrubber) pass(ctx context.Context, pace ScrubPace, state *scrubState, read *atomic.Int64) error {
 	// The burst lets it make up for the moments when the disk is busy with others.
 	limiter := rate.NewLimiter(0, 16*verifyStep)
 	charge := func(bytes int) error {
-		d.scrubbed.Add(int64(bytes))
+		read.Add(int64(bytes))
 		return limiter.WaitN(ctx, max(bytes, seekBytes))
 	}
-	through, saved := v.index.summarize().lastSerial, time.Now()
+	through, saved := s.copies.index.summarize().lastSerial, time.Now()
 	for more := true; more; {
 		var copies []Copy
 		var err error
-		if copies, more, err = v.index.list(state.after, through, scrubPage); err != nil {
+		if copies, more, err = s.copies.index.list(state.after, through, scrubPage); err != nil {
 			return err
 		}
-		limiter.SetLimit(rate.Limit(pace.rate(v.index.summarize())))
+		limiter.SetLimit(rate.Limit(pace.rate(s.copies.index.summarize())))
 		for _, c := range copies {
-			if err := v.verify(c.Name, charge); err != nil && !errors.Is(err, wire.NotFound) && !errors.Is(err, wire.Damaged) {
+			if err := s.copies.verify(c.Name, charge); err != nil && !errors.Is(err, wire.NotFound) && !errors.Is(err, wire.Damaged) {
 				return err
 			}
 			state.after = c.Serial
 			if time.Since(saved) > scrubSaveEvery {
-				if err := v.saveScrub(*state); err != nil {
+				if err := s.save(*state); err != nil {
 					return err
 				}
 				saved = time.Now()
@@ -122,8 +129,8 @@ func (d *Disk) Scrubbed() int64 { return d.scrubbed.Load() }
 // not known after a rebuild of the index, until a whole pass has been made.
 func (d *Disk) ScrubAge() (age time.Duration, known bool) {
 	v := d.volume.Load()
-	if v == nil || v.scrubCovered.Load() == 0 {
+	if v == nil || v.scrubber.covered.Load() == 0 {
 		return 0, false
 	}
-	return max(time.Since(time.UnixMilli(v.scrubCovered.Load())), 0), true
+	return max(time.Since(time.UnixMilli(v.scrubber.covered.Load())), 0), true
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 const (
@@ -115,7 +116,7 @@ func (s *space) release(bytes int64) {
 // measure looks at the disk's free space, and takes or gives up the ballast.
 func (s *space) measure() {
 	total, free, reserve := int64(unbounded), int64(unbounded), int64(maxReserve)
-	if usage, err := s.folder.fs.GetDiskUsage(s.folder.dir); err == nil {
+	if usage, err := s.folder.FS.GetDiskUsage(s.folder.Dir); err == nil {
 		total = int64(usage.TotalBytes)
 		reserve = min(max(total/50, minReserve), maxReserve)
 		free = int64(usage.AvailBytes) - reserve
@@ -144,13 +145,13 @@ func (s *space) roomFor(bytes int64) error {
 // takeBallast is best effort: not every file system can preallocate.
 func (s *space) takeBallast() {
 	f := s.folder
-	if _, err := f.fs.Stat(f.path(ballastFile)); err == nil || f.present() != nil {
+	if _, err := f.FS.Stat(f.Path(ballastFile)); err == nil || f.present() != nil {
 		return
 	}
-	if file, err := f.fs.Create(f.path(ballastFile), writeCategory); err == nil {
+	if file, err := f.FS.Create(f.Path(ballastFile), device.WriteCategory); err == nil {
 		_ = file.Preallocate(0, ballastBytes)
 		_ = file.Close()
 	}
 }
 
-func (s *space) dropBallast() bool { return s.folder.fs.Remove(s.folder.path(ballastFile)) == nil }
+func (s *space) dropBallast() bool { return s.folder.FS.Remove(s.folder.Path(ballastFile)) == nil }

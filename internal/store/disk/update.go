@@ -25,7 +25,7 @@ func (x *index) update(change func(*update) error) error {
 		return err
 	}
 	if err := u.check(); err != nil {
-		invariant.Log(x.folder.logger, "stepping aside, to rebuild the index from the data", err)
+		invariant.Log(x.folder.Log, "stepping aside, to rebuild the index from the data", err)
 		return x.failed(err)
 	}
 	for number, use := range u.packs {

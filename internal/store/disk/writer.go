@@ -1,12 +1,8 @@
 package disk
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"math/rand/v2"
-
 	"github.com/twinfs/twinfs/internal/net/wire"
+	"github.com/twinfs/twinfs/internal/store/disk/device"
 )
 
 // A Writer builds one copy of any size. Nothing of it counts before Commit.
@@ -19,7 +15,7 @@ type Writer struct {
 	small []byte // the bytes, while they would still fit in a pack
 
 	volume   *volume // where the file is; nil while there is none
-	file     *appender
+	file     *device.Appender
 	leftover string // the file's path, until it is logged
 	serial   uint64
 	sums     blockSums
@@ -53,34 +49,29 @@ func (w *Writer) Write(p []byte) (_ int, err error) {
 		return 0, err
 	}
 	w.promised = size
-	defer v.waits.end(v.waits.begin())
+	defer v.Waits.End(v.Waits.Begin())
 	if w.file == nil {
 		if err := w.createFile(); err != nil {
-			return 0, v.fileFailed(err)
+			return 0, v.files.fail(err)
 		}
 	}
 	w.sums.write(p)
-	if err := w.file.write(p); err != nil {
-		return 0, v.fileFailed(err)
+	if err := w.file.Write(p); err != nil {
+		return 0, v.files.fail(err)
 	}
 	return len(p), nil
 }
 
-// incomingPath is random, since an upload may outlast the volume that it began on.
-func (v *volume) incomingPath() string {
-	return v.path(filesDir, incomingDir, fmt.Sprintf("%016x", rand.Uint64()))
-}
-
 func (w *Writer) createFile() error {
 	v := w.volume
-	w.leftover = v.incomingPath()
-	file, err := v.fs.Create(w.leftover, writeCategory)
+	w.leftover = v.files.incomingPath()
+	file, err := v.FS.Create(w.leftover, device.WriteCategory)
 	if err != nil {
 		return err
 	}
-	w.file = &appender{device: v.device, path: w.leftover, file: file}
+	w.file = v.NewAppender(w.leftover, file)
 	w.sums.write(w.small)
-	err = w.file.write(w.small)
+	err = w.file.Write(w.small)
 	w.small = nil
 	return err
 }
@@ -98,14 +89,14 @@ func (w *Writer) Commit() (c Copy, err error) {
 		return c, errOutOfService(errReopening)
 	}
 	defer v.leave()
-	defer v.waits.end(v.waits.begin())
+	defer v.Waits.End(v.Waits.Begin())
 	if w.serial, err = v.log.serials.reserve(); err != nil {
 		return c, err
 	}
 	p := place{Copy: Copy{Name: Name{w.blob, w.serial}, Size: w.size, Checksum: w.checksum}}
 	if err := w.finishFile(p); err != nil {
-		v.groupMade.Store(0)
-		return c, v.fileFailed(err)
+		v.files.groupMade.Store(0)
+		return c, v.files.fail(err)
 	}
 	if err := v.log.submit(&job{records: []record{{op: opFile, place: p}}}); err != nil {
 		return c, err
@@ -119,26 +110,20 @@ func (w *Writer) Commit() (c Copy, err error) {
 // name, but no receipt for it, and its checksums give it away.
 func (w *Writer) finishFile(p place) error {
 	v, group := w.volume, p.Serial>>groupShift
-	if err := w.file.write(w.sums.finish()); err != nil {
+	if err := w.file.Write(w.sums.finish()); err != nil {
 		return err
 	}
-	if v.groupMade.Load() != group+1 {
-		if err := v.present(); err != nil {
-			return err
-		}
-		if err := v.makeDir(v.groupPath(group)); err != nil {
-			return err
-		}
-		v.groupMade.Store(group + 1)
+	if err := v.files.makeGroup(group); err != nil {
+		return err
 	}
-	if err := v.fs.Rename(w.leftover, v.pathOf(p)); err != nil {
+	if err := v.FS.Rename(w.leftover, v.pathOf(p)); err != nil {
 		return err
 	}
 	w.leftover = v.pathOf(p)
-	if err := w.file.sync(); err != nil {
+	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	return v.syncDir(v.groupPath(group))
+	return v.SyncDir(v.groupPath(group))
 }
 
 // Close removes what was written, unless it was committed.
@@ -148,50 +133,14 @@ func (w *Writer) Close() {
 		return
 	}
 	if w.file != nil {
-		w.file.close()
+		w.file.Close()
 	}
 	if w.leftover != "" {
 		if err := v.remove(w.leftover); err != nil {
-			v.logger.Warn("an unfinished copy stays for now", "error", err)
+			v.Log.Warn("an unfinished copy stays for now", "error", err)
 		}
 	}
 	v.log.serials.release(w.serial)
 	v.space.release(w.promised)
 	w.volume = nil
-}
-
-// fileFailed has the next probe try a file too: the log may work where new files do not.
-func (v *volume) fileFailed(err error) error {
-	v.filesFailed.Store(true)
-	return err
-}
-
-func (v *volume) probeFile() error {
-	path := v.incomingPath()
-	file, err := v.fs.Create(path, writeCategory)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(make([]byte, sectorSize))
-	return errors.Join(err, file.Sync(), file.Close(), v.remove(path))
-}
-
-// removeFiles durably removes those of the large copies that exist.
-func (v *volume) removeFiles(files []place) error {
-	groups := map[uint64]bool{}
-	for _, p := range files {
-		if err := v.remove(v.pathOf(p)); err != nil {
-			return err
-		}
-		groups[p.Serial>>groupShift] = true
-	}
-	for group := range groups {
-		if err := v.syncDir(v.groupPath(group)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if group < v.log.serials.lowWater()>>groupShift {
-			_ = v.fs.Remove(v.groupPath(group)) // succeeds only if it is empty
-		}
-	}
-	return nil
 }

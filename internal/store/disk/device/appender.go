@@ -1,32 +1,34 @@
-package disk
+package device
 
 import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const (
 	// writebackBytes bounds an upload's dirty pages, so that neither its own sync
 	// nor anyone else's on the same disk has much to wait for.
 	writebackBytes = 2 << 20
-	// cachedBytes of every copy go through the cache, so middling ones are there to be read.
-	cachedBytes = 8 << 20
+	// CachedBytes of every copy go through the cache, so middling ones are there to be read.
+	CachedBytes = 8 << 20
 	// An upload whose last segment took longer than this gains nothing by going
 	// directly, and would keep memory from those that do.
 	quickSegment = 50 * time.Millisecond
 )
 
-// An appender writes a new file from start to end.
+// An Appender writes a new file from start to end.
 //
 // Filling the page cache can take longer than the disk does. So a long file that
 // arrives quickly goes past it, each segment being written while the next arrives.
 // No page is written both ways.
-type appender struct {
-	*device
-	path string
-	file vfs.File
-	size int64
+type Appender struct {
+	device *Device
+	path   string
+	file   vfs.File
+	size   int64
 
 	started int64     // writeback has been started up to here
 	began   time.Time // when the present segment did
@@ -37,18 +39,27 @@ type appender struct {
 	behind   chan error // the outcome of the one before; nil if none is being written
 }
 
-func (a *appender) write(p []byte) error {
+// NewAppender takes over a file that has just been created.
+func (d *Device) NewAppender(path string, file vfs.File) *Appender {
+	return &Appender{device: d, path: path, file: file}
+}
+
+// Write adds to the file. It does not keep p.
+func (a *Appender) Write(p []byte) error {
 	for len(p) > 0 {
-		at := a.size % segmentSize
+		at := a.size % SegmentSize
 		if at == 0 {
 			a.beginSegment()
 		}
-		n := min(int64(len(p)), segmentSize-at)
+		n := min(int64(len(p)), SegmentSize-at)
 		var err error
 		if a.segment == nil {
 			err = a.writeCached(p[:n])
-		} else if copy(a.segment[at:], p[:n]); at+n == segmentSize {
-			err = a.writeBehind(a.size - at)
+		} else {
+			copy(a.segment[at:], p[:n])
+			if at+n == SegmentSize {
+				err = a.writeBehind(a.size - at)
+			}
 		}
 		if err != nil {
 			return err
@@ -58,28 +69,29 @@ func (a *appender) write(p []byte) error {
 	return nil
 }
 
-func (a *appender) writeCached(p []byte) error {
+func (a *Appender) writeCached(p []byte) error {
 	_, err := a.file.WriteAt(p, a.size)
 	if end := a.size + int64(len(p)); err == nil && end-a.started >= writebackBytes {
-		a.started = end &^ (blockSize - 1) // not the page that the next write will change
+		a.started = end &^ (wire.ChecksumBlock - 1) // not the page that the next write will change
 		_, err = a.file.SyncTo(a.started)
 	}
 	return err
 }
 
 // beginSegment chooses the way for the next segment.
-func (a *appender) beginSegment() {
+func (a *Appender) beginSegment() {
 	quick := time.Since(a.began) < quickSegment
-	if a.began = time.Now(); quick && a.size >= cachedBytes && a.openDirect() {
-		a.segment = a.segments.take()
+	a.began = time.Now()
+	if quick && a.size >= CachedBytes && a.openDirect() {
+		a.segment = a.device.Segments.Take()
 	}
 }
 
 // openDirect reports whether the file can be written directly, as not all can.
-func (a *appender) openDirect() bool {
+func (a *Appender) openDirect() bool {
 	if a.direct == nil && !a.noDirect {
 		var err error
-		if a.direct, err = a.fs.OpenReadWrite(a.path, writeCategory); err == nil {
+		if a.direct, err = a.device.FS.OpenReadWrite(a.path, WriteCategory); err == nil {
 			err = bypassCache(a.direct)
 		}
 		a.noDirect = err != nil
@@ -88,39 +100,39 @@ func (a *appender) openDirect() bool {
 }
 
 // writeBehind starts to write the present segment, which is full.
-func (a *appender) writeBehind(offset int64) error {
+func (a *Appender) writeBehind(offset int64) error {
 	if err := a.catchUp(); err != nil {
 		return err
 	}
 	segment, done := a.segment, make(chan error, 1)
 	a.segment, a.behind = nil, done
 	go func() {
-		wait := a.waits.begin()
+		wait := a.device.Waits.Begin()
 		_, err := a.direct.WriteAt(segment, offset)
-		a.waits.end(wait)
+		a.device.Waits.End(wait)
 		if err == nil {
-			a.waits.wrote()
+			a.device.Waits.Wrote()
 		}
-		a.segments.release(segment)
+		a.device.Segments.release(segment)
 		done <- err
 	}()
 	return nil
 }
 
-func (a *appender) catchUp() (err error) {
+func (a *Appender) catchUp() (err error) {
 	if a.behind != nil {
 		err, a.behind = <-a.behind, nil
 	}
 	return err
 }
 
-// sync returns once all that was written is durable. Only close may follow it.
-func (a *appender) sync() error {
+// Sync returns once all that was written is durable. Only Close may follow it.
+func (a *Appender) Sync() error {
 	if err := a.catchUp(); err != nil {
 		return err
 	}
 	if a.segment != nil {
-		rest := a.size % segmentSize
+		rest := a.size % SegmentSize
 		if _, err := a.file.WriteAt(a.segment[:rest], a.size-rest); err != nil {
 			return err
 		}
@@ -128,11 +140,11 @@ func (a *appender) sync() error {
 	return a.file.Sync()
 }
 
-// close ignores errors: the file is either synced or unwanted.
-func (a *appender) close() {
+// Close ignores errors: the file is either synced or unwanted.
+func (a *Appender) Close() {
 	_ = a.catchUp()
 	if a.segment != nil {
-		a.segments.release(a.segment)
+		a.device.Segments.release(a.segment)
 	}
 	if a.direct != nil {
 		_ = a.direct.Close()

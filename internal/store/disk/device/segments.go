@@ -1,4 +1,4 @@
-package disk
+package device
 
 import (
 	"sync"
@@ -8,21 +8,23 @@ import (
 )
 
 const (
-	segmentSize = 2 << 20 // a huge page
-	maxSegments = 32
+	// SegmentSize is that of a huge page.
+	SegmentSize = 2 << 20
+	// MaxSegments bounds the memory.
+	MaxSegments = 32
 )
 
-// segments is the memory from which uploads are written directly. It is mapped apart
+// Segments is the memory from which uploads are written directly. It is mapped apart
 // from the heap so that it can be in huge pages: a disk takes one contiguous buffer
 // much faster than 512 scattered pages.
-type segments struct {
+type Segments struct {
 	mu     sync.Mutex
 	mapped []byte // nil until it is needed
 	free   [][]byte
 }
 
-// take returns nil if there is none to be had.
-func (s *segments) take() []byte {
+// Take returns nil if there is none to be had.
+func (s *Segments) Take() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mapped == nil {
@@ -36,27 +38,27 @@ func (s *segments) take() []byte {
 	return segment
 }
 
-func (s *segments) mapLocked() {
-	mapped, err := unix.Mmap(-1, 0, (maxSegments+1)*segmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+func (s *Segments) mapLocked() {
+	mapped, err := unix.Mmap(-1, 0, (MaxSegments+1)*SegmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return
 	}
 	_ = unix.Madvise(mapped, unix.MADV_HUGEPAGE) // small pages are only slower
 	s.mapped = mapped
-	aligned := mapped[-uintptr(unsafe.Pointer(&mapped[0]))%segmentSize:]
-	for i := range maxSegments {
-		s.free = append(s.free, aligned[i*segmentSize:][:segmentSize])
+	aligned := mapped[-uintptr(unsafe.Pointer(&mapped[0]))%SegmentSize:]
+	for i := range MaxSegments {
+		s.free = append(s.free, aligned[i*SegmentSize:][:SegmentSize])
 	}
 }
 
-func (s *segments) release(segment []byte) {
+func (s *Segments) release(segment []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.free = append(s.free, segment)
 }
 
 // unmap comes after every release.
-func (s *segments) unmap() error {
+func (s *Segments) unmap() error {
 	if s.mapped == nil {
 		return nil
 	}

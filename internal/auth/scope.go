@@ -35,7 +35,8 @@ func NewScopes(paths map[string]Access) (*Scopes, error) {
 		if !path.IsAbs(p) || path.Clean(p) != p {
 			return nil, fmt.Errorf("the scope's path %.80q is not absolute and plain", p)
 		}
-		if s.paths[p] = paths[p]; paths[p]&Modify != 0 {
+		s.paths[p] = paths[p]
+		if paths[p]&Modify != 0 {
 			s.paths[p] |= Create
 		}
 		fmt.Fprintf(sum, "%d %q\n", s.paths[p], p)

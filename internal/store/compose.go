@@ -39,7 +39,8 @@ func (s *server) compose(ctx context.Context, c *wire.ComposeBlob, repair bool) 
 			from := storeclient.Range{Ino: c.Ino, Blob: c.Sources[piece.Blob], Offset: int64(piece.BlobOffset) + used, Length: n, Repair: repair}
 			into := rest[:n:n]
 			readers.Go(func() error { return s.readPiece(ctx, from, into) })
-			if rest, used = rest[n:], used+n; used == int64(piece.Length) {
+			rest, used = rest[n:], used+n
+			if used == int64(piece.Length) {
 				pieces, used = pieces[1:], 0
 			}
 		}
@@ -62,7 +63,8 @@ func composedSize(c *wire.ComposeBlob) (total int64, err error) {
 		if size > wire.MaxBlob || piece.BlobOffset > size || piece.Length > size-piece.BlobOffset {
 			return 0, wire.Errorf(wire.Invalid, "a piece lies outside its source")
 		}
-		if total += int64(piece.Length); total > wire.MaxBlob {
+		total += int64(piece.Length)
+		if total > wire.MaxBlob {
 			return 0, wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
 		}
 	}
@@ -77,7 +79,8 @@ func (s *server) readPiece(ctx context.Context, from storeclient.Range, p []byte
 		}
 		if r, err := s.disk.Reader(nameOf(&wire.CopyName{Ino: from.Ino, Blob: from.Blob.Id, Serial: held.Serial})); err == nil {
 			err = r.Fill(p, from.Offset)
-			if r.Close(); err == nil {
+			r.Close()
+			if err == nil {
 				return nil
 			}
 		}

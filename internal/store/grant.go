@@ -28,7 +28,8 @@ func (s *server) checkExpiry(ctx context.Context, g *wire.Grant, reading bool) e
 			return nil
 		}
 		var err error
-		switch now, err = s.clocks.Ask(ctx, g.Clock); {
+		now, err = s.clocks.Ask(ctx, g.Clock)
+		switch {
 		case err == gridclock.ErrUnknown:
 			return errExpired
 		case err == gridclock.ErrAlone && plausible:

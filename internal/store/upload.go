@@ -124,7 +124,8 @@ func (r *relay) outcome() *wire.Placed {
 func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() (*wire.UploadPart, error)) (*wire.UploadReply, error) {
 	var onward relay
 	if h.Forward != nil {
-		if onward.stream, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h); onward.err == nil {
+		onward.stream, onward.err = s.others.ForwardStream(stages.With(ctx, &onward.clock), h)
+		if onward.err == nil {
 			defer onward.stream.Close()
 		}
 	}

@@ -117,7 +117,8 @@ func identify(issuer config.Issuer, t *oidc.IDToken, now time.Time) (id auth.Ide
 	if t.IssuedAt.Unix() > 0 {
 		id.TokenIssued = t.IssuedAt.UnixNano()
 	}
-	if id.Name = cmp.Or(issuer.Users[t.Subject], claimed, issuer.DefaultUser); id.Name == "" {
+	id.Name = cmp.Or(issuer.Users[t.Subject], claimed, issuer.DefaultUser)
+	if id.Name == "" {
 		return id, errors.New("its subject " + t.Subject + " is not mapped to a user of this grid")
 	}
 	scope, ok := claims["scope"].(string)
@@ -141,7 +142,8 @@ func parseScopes(issuer config.Issuer, scope string) (*auth.Scopes, error) {
 	for word := range strings.FieldsSeq(scope) {
 		name, escaped, _ := strings.Cut(word, ":")
 		access, known := storageScopes[name]
-		if confined = confined || known || strings.HasPrefix(name, "storage."); access == 0 {
+		confined = confined || known || strings.HasPrefix(name, "storage.")
+		if access == 0 {
 			continue
 		}
 		p, err := url.PathUnescape(escaped)

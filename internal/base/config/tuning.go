@@ -85,7 +85,8 @@ func (t *Tuning) Set(key, value string) error {
 func parseInto(field any, text string) (err error) {
 	switch p := field.(type) {
 	case *time.Duration:
-		if *p, err = time.ParseDuration(text); err != nil || *p <= 0 {
+		*p, err = time.ParseDuration(text)
+		if err != nil || *p <= 0 {
 			return errors.New(`give a time above zero, such as "30s"`)
 		}
 	case *int64:

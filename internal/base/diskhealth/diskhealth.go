@@ -167,7 +167,8 @@ func (m *Monitor) Stalled() bool {
 // Note records an error that the disk gave. It ignores nil. For want of space, it gives
 // up the ballast, and so waits for the disk.
 func (m *Monitor) Note(err error) {
-	if m.record(err); errors.Is(err, syscall.ENOSPC) {
+	m.record(err)
+	if errors.Is(err, syscall.ENOSPC) {
 		m.dropBallast()
 	}
 }

@@ -109,7 +109,8 @@ type governor struct {
 // next takes how many processors were busy, on average, and returns how many to have.
 func (g *governor) next(load float64, elapsed time.Duration) int {
 	share := load / float64(g.now)
-	if g.strained++; share <= crowded || g.now == 1 && share <= crowdedAlone {
+	g.strained++
+	if share <= crowded || g.now == 1 && share <= crowdedAlone {
 		g.strained = 0
 	}
 	g.spent, g.span = g.spent+share*elapsed.Seconds(), g.span+elapsed.Seconds()

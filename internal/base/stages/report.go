@@ -83,7 +83,8 @@ func (r *Report) Saves() (n int64) {
 func (r *Report) At(quantile float64) (mean Times) {
 	quicker := int64(quantile * float64(r.Saves()-1))
 	for _, band := range r.Bands {
-		if quicker -= band.Saves; quicker < 0 && band.Saves > 0 {
+		quicker -= band.Saves
+		if quicker < 0 && band.Saves > 0 {
 			for s, took := range band.Times {
 				mean[s] = took / time.Duration(band.Saves)
 			}

@@ -100,7 +100,8 @@ func (v *Controller) fit(linkRate float64) {
 // not have heard the latest limit, so only an admission controller that is shut refuses.
 func (v *Controller) Take(req *wire.Request) bool {
 	for _, u := range wire.SaveIn(req).GetUploads() {
-		if v.inlined.Add(int64(len(u.GetInline()))); u.GetSize() <= uint64(v.tuning.InlineBytes) {
+		v.inlined.Add(int64(len(u.GetInline())))
+		if u.GetSize() <= uint64(v.tuning.InlineBytes) {
 			v.offered.Add(int64(u.GetSize()))
 		}
 	}
@@ -118,7 +119,8 @@ func (v *Controller) Committed(took time.Duration) {
 
 // queued reports whether records are waiting for the link or a disk.
 func (v *Controller) queued() bool {
-	if v.ticks++; v.ticks%memoryTicks == 0 {
+	v.ticks++
+	if v.ticks%memoryTicks == 0 {
 		v.floors = [2]time.Duration{0, v.floors[0]}
 	}
 	quickest := time.Duration(v.quickest.Swap(0))
@@ -126,7 +128,8 @@ func (v *Controller) queued() bool {
 		return false
 	}
 	v.floors[0] = min(cmp.Or(v.floors[0], quickest), quickest)
-	if v.slow++; quickest <= queueDelay+v.floor() {
+	v.slow++
+	if quickest <= queueDelay+v.floor() {
 		v.slow = 0
 	}
 	return v.slow >= queueTicks
@@ -143,7 +146,8 @@ func (v *Controller) learn(elapsed time.Duration) {
 		v.usualCommit += (time.Duration(v.took.Swap(0)/commits) - v.usualCommit) / 4
 	}
 	most := float64(v.tuning.InlineRate)
-	if v.late = max(v.late-elapsed.Seconds(), 0); v.usualCommit >= v.floor()+stallDelay {
+	v.late = max(v.late-elapsed.Seconds(), 0)
+	if v.usualCommit >= v.floor()+stallDelay {
 		v.late = min(v.late+1, 2*lateTicks)
 	}
 	switch light := most / lightShare; {
@@ -177,7 +181,8 @@ func (v *Controller) Adjust(elapsed time.Duration, c Conditions) {
 	if v.offeredRate > v.rate {
 		allowed /= rationShare
 	}
-	switch v.calm++; {
+	v.calm++
+	switch {
 	case c.Undestaged > destageBacklog, min(inlineNow, v.inlineRate) > allowed, queued && inlineNow > v.rate/lightShare:
 		limit, v.calm = limit/2, 0
 	case v.offeredRate < v.rate/lightShare:

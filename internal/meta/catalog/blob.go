@@ -175,7 +175,8 @@ func (d *decoder) blob(ino uint64) *Blob {
 	b.live = b.Size - d.Uint() // a range used twice makes live the larger, and the difference wraps
 	b.Checksum = uint32(d.upTo(math.MaxUint32))
 	var site0, site1, later bool
-	if d.bits(&site0, &site1, &later); later {
+	d.bits(&site0, &site1, &later)
+	if later {
 		b.born = d.Uint()
 	}
 	b.Inline = wire.Sites(packBits(site0, site1))
@@ -186,7 +187,8 @@ func (d *decoder) blob(ino uint64) *Blob {
 		c.Store = uint32(d.upTo(math.MaxUint32))
 		c.Serial = d.Uint()<<wire.IncarnationShift | d.upTo(1<<wire.IncarnationShift-1)
 		var second bool
-		if d.bits(&second, &c.Damaged, &c.Leaving, &c.Unproven); second {
+		d.bits(&second, &c.Damaged, &c.Leaving, &c.Unproven)
+		if second {
 			c.Site = 1
 		}
 	}

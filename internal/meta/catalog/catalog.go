@@ -136,7 +136,8 @@ func (k *txnContext) broken(key []byte) {
 func (k *txnContext) decode(key, value []byte, read func(*decoder)) bool {
 	d := decoder{codec.Fields(value)}
 	if d.Uint() == format {
-		if read(&d); !d.Failed() && !d.More() {
+		read(&d)
+		if !d.Failed() && !d.More() {
 			return true
 		}
 	}

@@ -90,7 +90,8 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 			return true
 		}
 		b = f.asKnown(b)
-		if usable[b.ID] = b; b.live < largeEnough || b.mostlyDead() {
+		usable[b.ID] = b
+		if b.live < largeEnough || b.mostlyDead() {
 			candidates = append(candidates, b)
 		}
 		return true
@@ -114,7 +115,8 @@ func (f *file) planRun(m *Merge, usable map[BlobID]*Blob) (found bool) {
 			}
 			m.reset()
 		}
-		if end = e.end(); fits {
+		end = e.end()
+		if fits {
 			m.take(b, e)
 		}
 		return len(m.Pieces) < longestRun && len(m.Sources) < batch
@@ -176,7 +178,8 @@ func (f *file) chooseSources(candidates []*Blob) []*Blob {
 func Reviewed(tx kv.Txn, m *Merge) error {
 	f, ok := writing(tx).open(m.Ino)
 	if ok {
-		if f.endReview(); f.version != m.Version {
+		f.endReview()
+		if f.version != m.Version {
 			f.askForReview()
 		}
 		f.flush()
@@ -214,7 +217,8 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 	for _, e := range f.stillMerged(m, b.ID) {
 		f.splice(e.Offset, e.end(), e)
 	}
-	if b.live = f.liveAfter(b); b.live > 0 {
+	b.live = f.liveAfter(b)
+	if b.live > 0 {
 		f.version++
 		f.release(slices.DeleteFunc(f.uses, func(u use) bool { return u.id == b.ID }))
 		b.born = f.version

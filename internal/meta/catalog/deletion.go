@@ -38,7 +38,8 @@ func (d *decoder) dead(place uint64) Dead {
 	dead := Dead{BlobName: d.blobName(), Serial: d.Uint(), Size: d.Uint(), Checksum: uint32(d.upTo(math.MaxUint32)), Place: place}
 	d.uints(&dead.Version, &dead.condemned)
 	var later bool
-	if d.bits(&dead.Orphan, &dead.damaged, &later); later {
+	d.bits(&dead.Orphan, &dead.damaged, &later)
+	if later {
 		dead.Born = d.Uint()
 	}
 	return dead
@@ -166,7 +167,8 @@ func Condemn(tx kv.Txn, env Env, asked *Store, candidates []Candidate) (doomed [
 	}
 	for _, c := range candidates {
 		var queued bool
-		if c.Dead, queued = k.dead(s.ID, c.Place); !queued {
+		c.Dead, queued = k.dead(s.ID, c.Place)
+		if !queued {
 			continue // its save has come
 		}
 		switch verdict := k.judge(env.Sites, s, &c); {

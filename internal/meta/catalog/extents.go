@@ -209,7 +209,8 @@ func (f *file) cut(p *page, lo, hi uint64) {
 	for i := p.search(lo); i < len(p.children) && p.children[i].from < hi; {
 		c := p.children[i]
 		if covered := lo <= c.from && c.end <= hi; covered && c.page == nil {
-			if f.emptied++; f.emptied > cutPages {
+			f.emptied++
+			if f.emptied > cutPages {
 				f.detached = append(f.detached, c.id)
 				p.children, p.dirty = slices.Delete(p.children, i, i+1), true
 				continue

@@ -185,7 +185,8 @@ func (f *file) add(b *Blob, inline []byte) {
 	if f.first == nil {
 		f.first = b
 	}
-	if f.blobs++; f.blobs > 1 {
+	f.blobs++
+	if f.blobs > 1 {
 		f.churn++
 	}
 	for _, c := range b.Copies {
@@ -230,7 +231,8 @@ func (f *file) remove(b *Blob) {
 	if b.Inline != 0 {
 		f.tx.Delete(inlineKey(f.ino, b.ID))
 	}
-	if f.blobs--; b == f.first {
+	f.blobs--
+	if b == f.first {
 		f.first = nil
 	} else {
 		f.tx.Delete(blobKey(f.ino, b.ID))
@@ -249,7 +251,8 @@ func (f *file) release(uses []use) {
 			invariant.Panicf("inode %d gives up %d bytes of blob %v, of which it counts %d as used", f.ino, -u.bytes, b.ID, b.live)
 		}
 		wasted := b.mostlyDead()
-		if b.live += uint64(u.bytes); b.live == 0 {
+		b.live += uint64(u.bytes)
+		if b.live == 0 {
 			f.remove(b)
 			continue
 		}

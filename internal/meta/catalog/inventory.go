@@ -70,7 +70,8 @@ func (c *Comparison) Observe(listed []*wire.ListedCopy, more bool) {
 		if len(listed) > 0 && serialOf(listed[0]) == serial {
 			l, listed = listed[0], listed[1:]
 		}
-		if c.note(e, l); c.Differences() >= batch {
+		c.note(e, l)
+		if c.Differences() >= batch {
 			c.Through = serial
 		}
 	}

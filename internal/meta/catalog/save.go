@@ -75,10 +75,12 @@ func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.E
 		if s.isFresh(b.ID) || s.blob(b.ID) != nil {
 			return wire.Errorf(wire.Invalid, "upload %v is committed twice", b.ID)
 		}
-		if inline += len(u.Inline); inline > MaxInlineTotal {
+		inline += len(u.Inline)
+		if inline > MaxInlineTotal {
 			return wire.Errorf(wire.TooLarge, "a save may have %d bytes inline", MaxInlineTotal)
 		}
-		if s.fresh = append(s.fresh, b); s.named != nil {
+		s.fresh = append(s.fresh, b)
+		if s.named != nil {
 			s.named[b.ID] = i
 		}
 	}
@@ -171,7 +173,8 @@ func (s *saving) apply(e *wire.Edit) error {
 		}
 		s.size = offset
 	case wire.Edit_ZERO:
-		if end = min(end, s.size); offset < end {
+		end = min(end, s.size)
+		if offset < end {
 			s.splice(offset, end)
 		}
 	case wire.Edit_EXTEND:
@@ -208,7 +211,8 @@ func (s *saving) checkOver(want *uint64, lo, hi uint64) error {
 func (s *saving) checkSafety(stored uint64) error {
 	blobs := s.blobs
 	for _, b := range s.fresh {
-		if b.live = s.liveAfter(b); b.live == 0 {
+		b.live = s.liveAfter(b)
+		if b.live == 0 {
 			continue
 		}
 		if b.Inline == 0 && !b.covers(s.env.Sites, anyCopy) {

@@ -288,7 +288,8 @@ func SetReadOnly(tx kv.Txn, id uint32, readOnly bool) (*Store, error) {
 		if s.State == Up || s.State == Removed || s.ReadOnly == readOnly {
 			return
 		}
-		if s.ReadOnly = readOnly; s.GivenUp() {
+		s.ReadOnly = readOnly
+		if s.GivenUp() {
 			s.endIncarnation(0) // it has an inventory again, or has none any longer
 		}
 	})

@@ -161,7 +161,8 @@ func (q *Queue[J]) Take(now time.Duration) *J {
 	l := account.children[0].lane
 	q.root.level, account.level, q.serving = account.had, l.had, l
 	j := l.jobs[0]
-	if l.jobs[0], l.jobs = nil, l.jobs[1:]; len(l.jobs) == 0 {
+	l.jobs[0], l.jobs = nil, l.jobs[1:]
+	if len(l.jobs) == 0 {
 		l.leave()
 	}
 	q.ready.Add(-1)
@@ -213,7 +214,8 @@ func (q *Queue[J]) endRests() {
 		if l.restedFrom > q.now && !q.closed {
 			return false
 		}
-		if l.isResting = false; len(l.jobs) > 0 {
+		l.isResting = false
+		if len(l.jobs) > 0 {
 			l.enter()
 			q.ready.Add(int64(len(l.jobs)))
 		}
@@ -258,7 +260,8 @@ func (f *flow[J]) leave() {
 }
 
 func (f *flow[J]) charge(cost time.Duration) {
-	if f.had += cost; f.index != 0 {
+	f.had += cost
+	if f.index != 0 {
 		heap.Fix(&f.parent.children, f.index-1)
 	}
 }

@@ -87,7 +87,8 @@ func (d *Draft) Scan(lo, hi []byte, visit func(key, value []byte) bool) {
 	d.base.Scan(lo, hi, func(key, value []byte) bool {
 		for more && len(own) > 0 && bytes.Compare(own[0].key, key) <= 0 {
 			hides := bytes.Equal(own[0].key, key)
-			if visitOwn(); hides {
+			visitOwn()
+			if hides {
 				return more
 			}
 		}
@@ -154,7 +155,8 @@ func (d *Draft) write(w write) {
 			d.byKey[earlier.text()] = i
 		}
 	}
-	if d.writes = append(d.writes, w); d.byKey != nil {
+	d.writes = append(d.writes, w)
+	if d.byKey != nil {
 		d.byKey[w.text()] = i
 	}
 	if d.inOrder != nil {

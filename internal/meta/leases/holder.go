@@ -144,7 +144,8 @@ func (t *Table[C]) clearDeparted(now time.Duration) {
 			return
 		}
 		for s := range h.subjects {
-			if budget--; budget < 0 {
+			budget--
+			if budget < 0 {
 				return
 			}
 			t.forget(h, s)

@@ -180,7 +180,8 @@ func (t *Table[C]) endRecallsOf(s wire.Subject, ended func(*recall) bool) {
 	if len(t.recalls[s]) == 0 {
 		return
 	}
-	if t.recalls[s] = slices.DeleteFunc(t.recalls[s], ended); len(t.recalls[s]) == 0 {
+	t.recalls[s] = slices.DeleteFunc(t.recalls[s], ended)
+	if len(t.recalls[s]) == 0 {
 		delete(t.recalls, s)
 		t.due = true
 		t.Resumable()
@@ -202,7 +203,10 @@ func (t *Table[C]) Resume() (ready []C) {
 		for _, s := range c.Touched {
 			if waits {
 				ahead[s] = true
-			} else if t.queued[s]--; t.queued[s] == 0 {
+				continue
+			}
+			t.queued[s]--
+			if t.queued[s] == 0 {
 				delete(t.queued, s)
 			}
 		}

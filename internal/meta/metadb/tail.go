@@ -91,7 +91,8 @@ func (e epochs) through(seq uint64) epochs {
 
 // of returns a record's epoch, or zero for the beginning.
 func (e epochs) of(seq uint64) uint64 {
-	if e = e.through(seq); len(e) > 0 {
+	e = e.through(seq)
+	if len(e) > 0 {
 		return e[len(e)-1].Epoch
 	}
 	return 0

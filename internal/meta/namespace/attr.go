@@ -154,7 +154,8 @@ func (c *call) changeAttr(n *inode, change *wire.AttrChange) error {
 }
 
 func (c *call) setMode(n *inode, mode uint32) {
-	if n.mode = mode; mode&setgid != 0 && !c.keepsSetgid(n.gid) {
+	n.mode = mode
+	if mode&setgid != 0 && !c.keepsSetgid(n.gid) {
 		n.mode &^= setgid
 	}
 }

@@ -148,7 +148,8 @@ func (c *call) recallFirst(before kv.Reader) error {
 		}
 	}
 	slices.Sort(touched)
-	if touched = slices.Compact(touched); len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
+	touched = slices.Compact(touched)
+	if len(touched) > 0 && !c.env.Callbacks.Admit(touched) {
 		return wire.Recalling
 	}
 	for _, lease := range c.endedLeases {
@@ -173,7 +174,8 @@ func (c *call) touchedBy(touched []wire.Subject, before kv.Reader, key, value []
 			if old.heldBy != 0 && !c.vacating {
 				touched = append(touched, wire.HoldSubject(old.ino))
 			}
-			if now.heldBy = old.heldBy; bytes.Equal(now.encode(), was) {
+			now.heldBy = old.heldBy
+			if bytes.Equal(now.encode(), was) {
 				return touched
 			}
 		}

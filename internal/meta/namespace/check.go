@@ -38,7 +38,8 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 		if parent != dir {
 			n, err := loadInode(r, parent)
 			c.require(parent, err == nil && n.isDir() && n.links > 0, "it has entries, but is not a named directory")
-			if adopted = nil; err == nil && !c.has(Adoption{n.project, parent}.key()) {
+			adopted = nil
+			if err == nil && !c.has(Adoption{n.project, parent}.key()) {
 				adopted = n
 			}
 		}
@@ -119,7 +120,8 @@ func (c checker) checkNames(n *inode) {
 	}
 	names := uint32(1)
 	c.within(aliasTable, n.ino, func(tail, _ []byte) {
-		if names++; c.require(n.ino, len(tail) > 8, "one of its names is malformed") {
+		names++
+		if c.require(n.ino, len(tail) > 8, "one of its names is malformed") {
 			leadsHere(binary.BigEndian.Uint64(tail), tail[8:])
 		}
 	})

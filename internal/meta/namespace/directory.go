@@ -108,7 +108,8 @@ func (c *call) lookup(op *wire.Lookup) error {
 		if n == nil {
 			return wire.NotFound
 		}
-		if c.reply.Resolved++; n.kind() == typeSymlink {
+		c.reply.Resolved++
+		if n.kind() == typeSymlink {
 			break
 		}
 	}
@@ -135,7 +136,8 @@ func (c *call) tryOpen(n *inode) *wire.Reply {
 // attach gives n a free name. The caller stores n.
 func (c *call) attach(n, dir *inode, name []byte) error {
 	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
-	if n.links++; n.links == 1 {
+	n.links++
+	if n.links == 1 {
 		n.parent, n.name = dir.ino, name
 	} else {
 		c.tx.Put(aliasKey(n.ino, dir.ino, name), nil)
@@ -153,7 +155,8 @@ func (c *call) detach(p place) error {
 		invariant.Panicf("inode %d has a name in directory %d, and counts none", n.ino, p.dir.ino)
 	}
 	c.tx.Delete(entryKey(p.dir.ino, p.name))
-	switch n.links--; {
+	n.links--
+	switch {
 	case n.links == 0:
 	case n.parent != p.dir.ino || !bytes.Equal(n.name, p.name):
 		c.tx.Delete(aliasKey(n.ino, p.dir.ino, p.name))

@@ -149,7 +149,8 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 		n.project = r.Ino()
 	}
 	if flags&isTrashed != 0 {
-		if n.deleted, n.deletedBy = n.ctime+r.Int(), r.Uint32(); !n.trashed() {
+		n.deleted, n.deletedBy = n.ctime+r.Int(), r.Uint32()
+		if !n.trashed() {
 			r.Fail()
 		}
 	}
@@ -159,7 +160,8 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	switch n.kind() {
 	case typeFile:
 		contents, rest, err := catalog.DecodeContents(r.Rest())
-		if n.contents = contents; err != nil || len(rest) > 0 {
+		n.contents = contents
+		if err != nil || len(rest) > 0 {
 			r.Fail()
 		}
 	case typeDir:

@@ -42,7 +42,8 @@ func (c *call) readDir(op *wire.ReadDir) error {
 	// The count spares a scan over the tombstones of an emptied directory. Peek may
 	// be out of date, so an answer of none is confirmed.
 	if a, err := loadActivity(c.r.Peek, dir.ino); err == nil && a.entries == 0 {
-		if a, err = loadActivity(c.r.Get, dir.ino); err != nil || a.entries == 0 {
+		a, err = loadActivity(c.r.Get, dir.ino)
+		if err != nil || a.entries == 0 {
 			return err
 		}
 	}
@@ -81,7 +82,8 @@ func (l *listing) describe(entry *wire.Entry, value []byte) error {
 		return err
 	}
 	l.rests.entryOn(n)
-	if entry.Attr, err = l.attr(n, l.r.Peek); err != nil || !l.op.Open || l.env.Peer.Scopes != nil {
+	entry.Attr, err = l.attr(n, l.r.Peek)
+	if err != nil || !l.op.Open || l.env.Peer.Scopes != nil {
 		return err
 	}
 	switch {

@@ -17,7 +17,8 @@ func (n *inode) isOrphan() bool { return n.links == 0 && !n.trashed() }
 // setOrphan lists an inode as an orphan. The caller stores it.
 func (n *inode) setOrphan(tx kv.Txn, inUse bool) {
 	var value []byte
-	if n.inUse = inUse; inUse {
+	n.inUse = inUse
+	if inUse {
 		value = codec.NewWriter(1)
 	}
 	tx.Put(key(orphanTable, n.ino, nil), value)

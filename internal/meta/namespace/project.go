@@ -34,7 +34,8 @@ func (a Adoption) key() []byte {
 
 // join puts an inode in a project. The caller stores it.
 func (n *inode) join(tx kv.Txn, project uint64) {
-	if n.project = project; n.isDir() {
+	n.project = project
+	if n.isDir() {
 		tx.Put(Adoption{project, n.ino}.key(), codec.NewWriter(2).Bytes(nil))
 	}
 }
@@ -75,7 +76,8 @@ func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
 	})
 	done = len(entries) < adoptedPerStep
 	return done, quota.Transact(tx, func(tx *quota.Txn) error {
-		if tx.Lenient = true; done {
+		tx.Lenient = true
+		if done {
 			tx.Delete(a.key())
 		} else {
 			tx.Put(a.key(), codec.NewWriter(3+len(after)).Bytes(after))

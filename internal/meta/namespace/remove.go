@@ -91,7 +91,8 @@ func (c *call) rename(op *wire.Rename) error {
 		return nil
 	}
 	// First, as between two file systems, so that nobody clears the way in vain.
-	if err = c.mayCross(from.file, from.dir.ino, to.dir, true); err == nil && op.Exchange {
+	err = c.mayCross(from.file, from.dir.ino, to.dir, true)
+	if err == nil && op.Exchange {
 		err = c.mayCross(to.file, to.dir.ino, from.dir, true)
 	}
 	if err := cmp.Or(err, c.mayRename(from, to, op.Exchange)); err != nil {

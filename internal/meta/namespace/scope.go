@@ -170,7 +170,8 @@ func (c *call) lookupInScope(op *wire.Lookup) bool {
 		if checkName(name) != nil {
 			return true // the look-up itself fails here
 		}
-		if p = path.Join(p, string(name)); c.reachOf(p).within == 0 {
+		p = path.Join(p, string(name))
+		if c.reachOf(p).within == 0 {
 			return false
 		}
 	}

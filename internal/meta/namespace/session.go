@@ -227,7 +227,8 @@ func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
 	for range min(promotions, maxSkips) {
 		SkipNumbers(tx, 0)
 	}
-	if catalog.KeepOrphans(tx, lostSite); promotions > 1 {
+	catalog.KeepOrphans(tx, lostSite)
+	if promotions > 1 {
 		catalog.KeepOrphans(tx, 1-lostSite)
 	}
 }

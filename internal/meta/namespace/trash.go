@@ -150,7 +150,8 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 			break
 		}
 		project := idOf(first)
-		switch from = key(trashTable, project+1, nil); {
+		from = key(trashTable, project+1, nil)
+		switch {
 		case places.spent():
 			c.reply.Trash.Next = first[1:]
 		case project == dir.project || above[project] || places.find(project).inside:

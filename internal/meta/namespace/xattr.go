@@ -51,7 +51,8 @@ func (c *call) loadXattrs(n *inode) (xattrs, error) {
 
 // storeXattrs leaves it to the caller to store n.
 func (c *call) storeXattrs(n *inode, x xattrs) error {
-	if n.hasXattrs = len(x) > 0; !n.hasXattrs {
+	n.hasXattrs = len(x) > 0
+	if !n.hasXattrs {
 		c.tx.Delete(key(xattrTable, n.ino, nil))
 		return nil
 	}
@@ -269,7 +270,8 @@ func (c *call) setACL(n *inode, op *wire.SetXattr) (err error) {
 	if list != nil {
 		c.setMode(n, n.mode&^0o777|list.Mode())
 	}
-	if n.access = nil; list.Extended() {
+	n.access = nil
+	if list.Extended() {
 		n.access = list
 	}
 	return nil

@@ -48,7 +48,8 @@ func (t transactions) Update(ctx context.Context, do func(kv.Txn, catalog.Env) e
 		run: func(tx kv.Txn, env namespace.Env) {
 			defer close(ran)
 			draft := kv.NewDraft(tx)
-			if failed = ctx.Err(); failed == nil {
+			failed = ctx.Err()
+			if failed == nil {
 				failed = t.rules.Background(func() error { return do(draft, env.Env) })
 			}
 			if failed == nil {

@@ -64,14 +64,16 @@ func (t *Table) add(r *wire.Receipt) (found []*wire.Receipt, ready []*waiter) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	b := blobOf(r.GetBlob())
-	if found = t.receipts(b); len(found) == copies {
+	found = t.receipts(b)
+	if len(found) == copies {
 		return nil, nil
 	}
 	if t.newer == nil || len(t.newer) >= remembered {
 		t.newer, t.older = map[blob][]*wire.Receipt{}, t.newer
 	}
 	found = append(slices.Clip(found), r)
-	if t.newer[b] = found; len(found) == copies {
+	t.newer[b] = found
+	if len(found) == copies {
 		ready = t.waiting[b]
 		delete(t.waiting, b)
 	}

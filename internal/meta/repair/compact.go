@@ -34,7 +34,8 @@ func (r *Repairer) compact(ctx context.Context) {
 		if start := time.Now(); err == nil && ok {
 			err = r.primary.View(ctx, func(rd kv.Reader) error {
 				return catalog.EachFragmented(rd, span, func(place, ino uint64) bool {
-					if places, inos = append(places, place), append(inos, ino); len(inos) == filesAtOnce {
+					places, inos = append(places, place), append(inos, ino)
+					if len(inos) == filesAtOnce {
 						span.Through = place
 					}
 					return len(inos) < filesAtOnce
@@ -57,7 +58,8 @@ func (r *Repairer) compact(ctx context.Context) {
 					reviewed, err = r.compactFile(ctx, ino)
 					return err
 				})
-				if r.note(ctx, "compacting a file", err); !reviewed {
+				r.note(ctx, "compacting a file", err)
+				if !reviewed {
 					queue.skip(places[i])
 				}
 				return nil
@@ -164,7 +166,8 @@ func (r *Repairer) release(ctx context.Context) {
 			last = next
 			err = r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.Release(tx, next) })
 		}
-		if r.note(ctx, "releasing blobs", err); err == nil {
+		r.note(ctx, "releasing blobs", err)
+		if err == nil {
 			done = last
 		}
 		if err != nil || next == 0 {

@@ -130,7 +130,8 @@ func (r *Repairer) readThroughOn(ctx context.Context, store *wire.StoreInfo, rea
 	reply, err := r.command(ctx, store, len(readings), cmd)
 	for i, result := range reply.GetResults() {
 		err := result.GetFailure().Err()
-		if readings[i].Intact = err == nil; err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
+		readings[i].Intact = err == nil
+		if err == nil || errors.Is(err, wire.Damaged) || errors.Is(err, wire.NotFound) {
 			answered = append(answered, readings[i])
 		}
 	}

@@ -145,7 +145,8 @@ func (k *storeWorker) askOthers(ctx context.Context, candidates []catalog.Candid
 	intact := make(map[catalog.Copy]bool, len(asked))
 	var bad []catalog.Reading
 	for _, reading := range k.readThrough(ctx, asked, false) {
-		if intact[reading.Copy] = reading.Intact; !reading.Intact {
+		intact[reading.Copy] = reading.Intact
+		if !reading.Intact {
 			bad = append(bad, reading)
 		}
 	}

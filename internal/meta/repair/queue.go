@@ -75,7 +75,8 @@ func (r *Repairer) dispatch(ctx context.Context, idle time.Duration, b *throttle
 			continue
 		}
 		q, batch, err := r.nextBatch(ctx, queues)
-		if r.note(ctx, "reading the list of missing copies", err); q == nil || err != nil {
+		r.note(ctx, "reading the list of missing copies", err)
+		if q == nil || err != nil {
 			wait.Sleep(ctx, idle)
 		} else if len(batch) > 0 {
 			inFlight, blobs = inFlight+1, blobs+len(batch)
@@ -121,7 +122,8 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 			} else {
 				q.skip(d.Place)
 			}
-			if seen++; seen == 4*batchBlobs || q.filledBy(len(batch), bytes) {
+			seen++
+			if seen == 4*batchBlobs || q.filledBy(len(batch), bytes) {
 				through = d.Place
 				return false
 			}

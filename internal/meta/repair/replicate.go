@@ -211,7 +211,8 @@ func (r *Repairer) carryOut(ctx context.Context, sc *clusterState, o *order, urg
 			continue
 		}
 		err := placed.GetFailure().Err()
-		if failure = cmp.Or(failure, err); err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
+		failure = cmp.Or(failure, err)
+		if err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
 			r.doubt(o.backlog[i].Blob)
 		}
 	}

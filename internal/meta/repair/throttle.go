@@ -35,7 +35,8 @@ func (b *throttle) holds(copying int) bool { return b != nil && copying >= max(b
 // adjust is given the primary's running totals.
 func (b *throttle) adjust(now time.Duration, sites wire.Sites, copying int, changes uint64, took time.Duration) {
 	// Time passes while batches are awaited, so a period usually ends just after one has.
-	if b.busiest = max(b.busiest, copying); now-b.at < throttleEvery {
+	b.busiest = max(b.busiest, copying)
+	if now-b.at < throttleEvery {
 		return
 	}
 	room := 2*b.busiest + batchBlobs // an allowance that is not used proves nothing

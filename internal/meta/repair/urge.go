@@ -88,7 +88,8 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 		// A try that met no error may still have made nothing, if the cluster state had yet to
 		// show that a store is down.
 		if failures > 0 && !rested {
-			if rested = wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond); !rested {
+			rested = wait.Sleep(ctx, time.Duration(failures)*100*time.Millisecond)
+			if !rested {
 				return ctx.Err()
 			}
 			continue

@@ -58,7 +58,8 @@ func (w *walk) visited(through uint64, cost time.Duration) {
 	}
 	w.pass.After = through
 	w.retries.spend(cost)
-	if w.cost += cost; empty(w.pass) {
+	w.cost += cost
+	if empty(w.pass) {
 		w.pause = min(max(2*w.pause, shortestPause), w.longestPause)
 		w.due = time.Now().Add(max(w.pause, 10*w.cost))
 	}

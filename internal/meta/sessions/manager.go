@@ -160,7 +160,8 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 		for _, h := range holds {
 			merged := hold{h.GetVersion(), cmp.Or(h.GetUntil(), math.MaxUint64), h.GetUid()}
 			if other, ok := oldest[h.GetIno()]; ok {
-				if merged.until = max(merged.until, other.until); other.version <= merged.version {
+				merged.until = max(merged.until, other.until)
+				if other.version <= merged.version {
 					merged.version, merged.uid = other.version, other.uid
 				}
 			}
@@ -176,7 +177,8 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 			if _, still := oldest[ino]; still {
 				return
 			}
-			if delete(m.holds[ino], id); len(m.holds[ino]) == 0 {
+			delete(m.holds[ino], id)
+			if len(m.holds[ino]) == 0 {
 				delete(m.holds, ino)
 			}
 		})

@@ -41,7 +41,8 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 			if inUse && o.reportedOpen(ino) {
 				return true
 			}
-			if orphans = append(orphans, ino); inUse {
+			orphans = append(orphans, ino)
+			if inUse {
 				counted[ino] = true
 			}
 			return len(orphans) < maxOrphans
@@ -63,7 +64,8 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 		if counted[ino] && !held || !counted[ino] && held && known && o.reportedOpen(ino) {
 			miscounted = append(miscounted, ino)
 		}
-		if since[ino] = first; now.Sub(first) >= o.tuning.Grace {
+		since[ino] = first
+		if now.Sub(first) >= o.tuning.Grace {
 			due = append(due, ino)
 		}
 	}

@@ -128,7 +128,8 @@ func (m *Manager) hasRoom(ctx context.Context, p purpose, d catalog.Dead) bool {
 	}
 	room := true
 	err := m.primary.View(ctx, func(r kv.Reader) error {
-		if room = u.bytes+d.Size <= m.allowance(r, p.uid); !room && !p.upload {
+		room = u.bytes+d.Size <= m.allowance(r, p.uid)
+		if !room && !p.upload {
 			owner, exists := namespace.Owner(r, d.Ino)
 			room = exists && u.bytes+d.Size <= m.allowance(r, owner)
 		}

@@ -116,17 +116,20 @@ func (c *Coordinator) handOut() time.Duration {
 	for c.tokens > 0 && !c.queue.empty() {
 		claim, bytes := c.queue.take(quantum)
 		c.tokens -= float64(bytes)
-		if c.demand.bytes += bytes; claim.Class == Repair {
+		c.demand.bytes += bytes
+		if claim.Class == Repair {
 			c.demand.repair += bytes
 		}
 		c.tally.add(claim.Flow, bytes)
 		s := claim.from
-		if s.permits = append(s.permits, &wire.Permit{Flow: claim.id, Bytes: uint64(bytes)}); claim.wanted == 0 {
+		s.permits = append(s.permits, &wire.Permit{Flow: claim.id, Bytes: uint64(bytes)})
+		if claim.wanted == 0 {
 			delete(s.claims, claim.id)
 		}
 		s.ready.Notify()
 	}
-	if c.tally.waiting = !c.queue.empty(); !c.tally.waiting {
+	c.tally.waiting = !c.queue.empty()
+	if !c.tally.waiting {
 		return 0
 	}
 	c.demand.limited = c.demand.limited || rate == c.governor.rate

@@ -109,13 +109,15 @@ func (p *Pacer) join(f Flow, bytes int64) (a *account, w *waiter) {
 	if p.alone {
 		return nil, nil
 	}
-	if a = p.accounts[f]; a == nil {
+	a = p.accounts[f]
+	if a == nil {
 		p.lastID++
 		a = &account{Flow: f, id: p.lastID}
 		p.accounts[f], p.byID[a.id] = a, a
 		p.opened.Notify()
 	}
-	if a.idle = 0; len(a.waiters) == 0 && a.affords(bytes) {
+	a.idle = 0
+	if len(a.waiters) == 0 && a.affords(bytes) {
 		a.credit, a.used = a.credit-bytes, a.used+bytes
 	} else {
 		w = &waiter{bytes, make(chan struct{})}
@@ -194,7 +196,8 @@ func (p *Pacer) age() (waiting bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, a := range p.accounts {
-		if a.idle++; a.idle > idleBeats && len(a.waiters) == 0 {
+		a.idle++
+		if a.idle > idleBeats && len(a.waiters) == 0 {
 			p.endLocked(a)
 		} else if a.asked > 0 {
 			waiting = true

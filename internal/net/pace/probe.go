@@ -68,7 +68,8 @@ func (c *Coordinator) probeVia(ctx context.Context, conn *grpc.ClientConn) (hear
 	defer cancel()
 	connecting := time.AfterFunc(echoPatience, cancel)
 	stream, err := wire.NewPacingClient(conn).Echo(ctx)
-	if connecting.Stop(); err != nil {
+	connecting.Stop()
+	if err != nil {
 		return false
 	}
 	var silence atomic.Int64

@@ -114,7 +114,8 @@ func (q *queue) take(quantum int64) (c *claim, bytes int64) {
 	for ; s.parent != nil; s = s.parent {
 		s.served += float64(bytes) / s.weight
 	}
-	if c.wanted -= bytes; c.wanted == 0 {
+	c.wanted -= bytes
+	if c.wanted == 0 {
 		q.remove(c)
 	}
 	return c, bytes

@@ -69,7 +69,8 @@ func (p *Pacer) session(ctx context.Context, conn *grpc.ClientConn, better []*gr
 		if batch, err = stream.Recv(); err != nil {
 			break
 		}
-		if heard.Add(1); !served {
+		heard.Add(1)
+		if !served {
 			served = true
 			p.begin()
 			untilFails(func() { p.sendAsks(ctx, stream) })
@@ -122,7 +123,8 @@ func awaitReturn(ctx context.Context, conn *grpc.ClientConn) {
 	for wait.Sleep(ctx, returnEvery) {
 		brief, cancel := context.WithTimeout(ctx, beat)
 		err := transport.Ping(brief, conn)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 	}

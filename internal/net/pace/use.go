@@ -57,7 +57,8 @@ func (c *Coordinator) sumUp() {
 	shares := map[Flow]*wire.LinkShare{}
 	use := &wire.LinkUse{From: uint32(c.site), QueueNanos: int64(c.governor.queue), Full: min(ratio(t.full, now-t.since), 1)}
 	shareOf := func(f Flow) *wire.LinkShare {
-		if f.Turn = 0; shares[f] == nil {
+		f.Turn = 0
+		if shares[f] == nil {
 			shares[f] = &wire.LinkShare{Class: uint32(f.Class), User: f.User}
 			use.Shares = append(use.Shares, shares[f])
 		}

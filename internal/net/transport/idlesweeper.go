@@ -28,7 +28,8 @@ func (p *idleSweeper) add(c *conn, visit func()) {
 	if p.visits == nil {
 		p.visits = map[*conn]func(){}
 	}
-	if p.visits[c], p.route = visit, nil; !p.active {
+	p.visits[c], p.route = visit, nil
+	if !p.active {
 		p.schedule()
 	}
 }
@@ -43,7 +44,8 @@ func (p *idleSweeper) remove(c *conn) {
 }
 
 func (p *idleSweeper) schedule() {
-	if p.active = len(p.visits) > 0; p.active {
+	p.active = len(p.visits) > 0
+	if p.active {
 		time.AfterFunc(wait.Lull(p.every), p.round)
 	}
 }

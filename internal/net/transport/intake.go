@@ -94,7 +94,8 @@ func (in *intake) beginFrame() error {
 	if t == nil {
 		return nil // gRPC drops it
 	}
-	if t.arrived += int64(in.rest); !t.bulk && t.arrived > briefCall {
+	t.arrived += int64(in.rest)
+	if !t.bulk && t.arrived > briefCall {
 		return overLimit(in.who, "has sent more than its call could need")
 	}
 	if err := t.charge(int64(in.rest)); t.ctx.Err() == nil {

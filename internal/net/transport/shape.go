@@ -38,17 +38,20 @@ func countParts(message protoreflect.MessageDescriptor, data []byte, depth int, 
 			return false
 		}
 		value := data[n:]
-		if n = protowire.ConsumeFieldValue(number, kind, value); n < 0 {
+		n = protowire.ConsumeFieldValue(number, kind, value)
+		if n < 0 {
 			return false
 		}
-		if data = value[n:]; kind != protowire.BytesType {
+		data = value[n:]
+		if kind != protowire.BytesType {
 			continue
 		}
 		value, _ = protowire.ConsumeBytes(value)
 		switch field := message.Fields().ByNumber(number); {
 		case field == nil:
 		case field.Message() != nil:
-			if *parts++; depth == 0 || !countParts(field.Message(), value, depth-1, parts) {
+			*parts++
+			if depth == 0 || !countParts(field.Message(), value, depth-1, parts) {
 				return false
 			}
 		case field.IsPacked():

@@ -94,7 +94,8 @@ func (s *socket) send(p []byte) (sent int, err error) {
 		s.writes.Add(1)
 		n, err = s.Conn.Write(p[sent:min(len(p), sent+sendStep)])
 		s.writes.Add(1)
-		if sent += n; s.meter != nil {
+		sent += n
+		if s.meter != nil {
 			s.meter.sent.Add(uint64(n))
 		}
 	}

@@ -57,7 +57,8 @@ func (v versions) choose(offers []string) string {
 	best, newest := 0, 0
 	for _, offer := range offers {
 		n := versionIn(offer)
-		if newest = max(newest, n); v.oldest <= n && n <= v.newest {
+		newest = max(newest, n)
+		if v.oldest <= n && n <= v.newest {
 			best = max(best, n)
 		}
 	}

@@ -96,7 +96,8 @@ func (d *Disk) Check(ctx context.Context) {
 // diagnose probes the volume. It returns whether to open the disk afresh, and what is wrong.
 func (v *volume) diagnose(rested bool) (reopen bool, fault error) {
 	defer v.Waits.End(v.Waits.Begin())
-	if fault = v.probe(); fault != nil {
+	fault = v.probe()
+	if fault != nil {
 		if gone := v.present(); gone != nil {
 			return !device.Exhausted(gone), gone
 		}

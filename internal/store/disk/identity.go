@@ -68,7 +68,8 @@ func identify(d *device.Device) (identity, error) {
 		return i, err
 	}
 	if named == 0 {
-		if named, err = idOfFiles(d); err != nil || named == 0 {
+		named, err = idOfFiles(d)
+		if err != nil || named == 0 {
 			return i, cmp.Or(err, errEmpty)
 		}
 	}

@@ -144,7 +144,8 @@ func (s *blockSums) write(p []byte) {
 		n := min(len(p), blockSize-s.filled)
 		s.sum = wire.Checksum(s.sum, p[:n])
 		p = p[n:]
-		if s.filled += n; s.filled == blockSize {
+		s.filled += n
+		if s.filled == blockSize {
 			s.finish()
 		}
 	}

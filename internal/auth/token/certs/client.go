@@ -66,7 +66,8 @@ func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) ([]b
 		}
 		select {
 		case a := <-answers:
-			if answered++; a.err == nil {
+			answered++
+			if a.err == nil {
 				return a.issued.Certificate, nil
 			} else if !errors.Is(failure, wire.Unauthorized) {
 				failure = a.err

@@ -85,9 +85,11 @@ func Token(ctx context.Context, grid *config.Grid) (string, error) {
 	}
 	raw, err := named()
 	if raw == "" && err == nil {
-		if raw, err = savedToken(ctx, grid); errors.Is(err, fs.ErrNotExist) {
+		raw, err = savedToken(ctx, grid)
+		if errors.Is(err, fs.ErrNotExist) {
 			// It may well be for some other service.
-			if raw, err = lying(), nil; !trusted(grid, raw) {
+			raw, err = lying(), nil
+			if !trusted(grid, raw) {
 				return "", ErrNoToken
 			}
 		}

@@ -161,7 +161,8 @@ func (b *book) write(first Entry) error {
 	for e := first; ; e = <-b.queue {
 		line, _ := json.Marshal(e) // an Entry always can be
 		lines = append(append(lines, line...), '\n')
-		if count++; count == batch || len(b.queue) == 0 {
+		count++
+		if count == batch || len(b.queue) == 0 {
 			break
 		}
 	}

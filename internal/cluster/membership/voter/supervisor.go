@@ -135,7 +135,8 @@ func (s *supervisor) runOnce(ctx context.Context, serve func(context.Context, *P
 	}
 	s.claimed, h.Disk, h.supervisor = true, s.disk, s
 	defer func() { err = cmp.Or(err, h.Close()) }()
-	if s.disk.Probe(); s.disk.Broken() != nil {
+	s.disk.Probe()
+	if s.disk.Broken() != nil {
 		return 0, s.disk.Broken()
 	}
 

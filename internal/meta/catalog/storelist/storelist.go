@@ -60,7 +60,8 @@ func (e *Editions) Answer(r kv.Reader, now time.Duration, have uint64, reply *wi
 		}
 		var stores []*wire.StoreInfo
 		for _, s := range table {
-			if e.lastID = s.ID; s.State != catalog.Removed {
+			e.lastID = s.ID
+			if s.State != catalog.Removed {
 				stores = append(stores, s.Info())
 			}
 		}

@@ -61,7 +61,8 @@ func (s *Staging) startTable() {
 	e := s.engine
 	path := e.config.FS.PathJoin(e.config.StagingDir, fmt.Sprintf("%d.sst", e.staged.Add(1)))
 	var file vfs.File
-	if file, s.err = e.config.FS.Create(path, vfs.WriteCategoryUnspecified); s.err != nil {
+	file, s.err = e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if s.err != nil {
 		return
 	}
 	s.paths = append(s.paths, path)

@@ -72,7 +72,8 @@ func (j *Journal) readSegment(s *segment, at hint, from, end uint64, maxBytes in
 				continue
 			}
 			records = append(records, r)
-			if maxBytes -= Size(r); maxBytes <= 0 || r.Seq+1 == end {
+			maxBytes -= Size(r)
+			if maxBytes <= 0 || r.Seq+1 == end {
 				return records, nil
 			}
 		}

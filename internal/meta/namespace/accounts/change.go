@@ -85,7 +85,8 @@ func Added(r kv.Reader, change *wire.AccountChange) *wire.AccountReply {
 // jumps by the given count more than usual.
 func SkipNumbers(tx kv.Txn, more uint32) {
 	next, _, err := getNumber(tx, nameKey(counterTable, ""))
-	if next = max(next, firstNumber); err == nil && next < math.MaxUint32-2*numberSkip-more {
+	next = max(next, firstNumber)
+	if err == nil && next < math.MaxUint32-2*numberSkip-more {
 		putNumber(tx, nameKey(counterTable, ""), next+numberSkip+more)
 	}
 }

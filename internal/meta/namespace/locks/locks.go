@@ -221,7 +221,8 @@ func (c counts) add(t table, session uint64, sign int64) {
 		if l.session != session {
 			continue
 		}
-		if c[l.uid] += sign; c[l.uid] == 0 {
+		c[l.uid] += sign
+		if c[l.uid] == 0 {
 			delete(c, l.uid)
 		}
 	}

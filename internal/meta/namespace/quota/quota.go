@@ -113,7 +113,8 @@ func load(get func([]byte) ([]byte, bool), key []byte) (Account, error) {
 func Each(r kv.Reader, kind wire.Quota_Kind, from uint64, visit func(Subject, Account) bool) (err error) {
 	r.Scan(Subject{kind, from}.key(accountTable), Subject{kind + 1, 0}.key(accountTable), func(key, value []byte) bool {
 		var a Account
-		if a, err = decode(value); len(key) != keySize {
+		a, err = decode(value)
+		if len(key) != keySize {
 			err = wire.Errorf(wire.Damaged, "the key %q is not a quota's", key)
 		}
 		return err == nil && visit(Subject{kind, binary.BigEndian.Uint64(key[2:])}, a)

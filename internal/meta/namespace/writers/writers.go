@@ -317,7 +317,8 @@ func (f *File) Grant(l *Lease, s Scope, ahead ranges.Set, size uint64) {
 	for _, other := range f.others(l.Session) {
 		taken := f.Scope(other)
 		for i, r := range ahead {
-			if r = taken.Ranges.FreeStart(r); taken.Appends {
+			r = taken.Ranges.FreeStart(r)
+			if taken.Appends {
 				r.To = min(r.To, size)
 			}
 			ahead[i] = r

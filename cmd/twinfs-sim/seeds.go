@@ -22,12 +22,13 @@ import (
 // These only end a seed that has run away.
 const (
 	hangLimit   = 3 * time.Minute
-	memoryLimit = 4 << 30
+	spareMemory = 3 << 30 // beyond -memory
 )
 
 // runChild runs one seed in the working directory. Its trace goes to standard error,
 // where a panic would follow it, and its result to standard output.
 func runChild(o options) error {
+	memoryLimit := o.memory<<20 + spareMemory
 	if err := syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: memoryLimit, Max: memoryLimit}); err != nil {
 		return err
 	}
@@ -75,11 +76,14 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangLimit+o.faultTime)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", "-child", "-seed", fmt.Sprint(seed), "-faults", o.faults,
-		"-fault-time", o.faultTime.String(), "-cpuprofile", o.profile)
+		"-fault-time", o.faultTime.String(), "-memory", fmt.Sprint(o.memory), "-cpuprofile", o.profile)
 	var trace bytes.Buffer
 	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, io.MultiWriter(&trace, live), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// One processor is a must. The rest only makes a seed cheaper.
-	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=1GiB", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1", "TZ=UTC", "GOCOVERDIR=" + o.cover}
+	cmd.Env = []string{
+		"GOMAXPROCS=1", "TZ=UTC", "GOCOVERDIR=" + o.cover,
+		"GOGC=800", fmt.Sprint("GOMEMLIMIT=", o.memory, "MiB"), "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1,adaptivestackstart=0",
+	}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	result, err := cmd.Output()
 	if out.trace = trace.Bytes(); cmd.ProcessState != nil {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -264,6 +265,9 @@ func (k caller) probe(name string) {
 // growth is the most that a save or an append of another client's adds to a file.
 const growth = 512 << 10
 
+// readBuffers spares each read of a small file the cost of room for that growth.
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // fetch returns a file's bytes, or none if it is absent. On a mount the file may have
 // changed between the fstat and the read, so that asks for all that it could have.
 func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err error) {
@@ -297,13 +301,18 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	if k.isMount() {
 		size += int64(growth)
 	}
-	data = make([]byte, size)
+	buffer := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(size))
+	data = (*buffer)[:size]
 	n, err := f.ReadAt(data, 0)
 	if err != nil && err != io.EOF {
 		return nil, err
 	}
+	data = bytes.Clone(data[:n])
+	clear((*buffer)[:n]) // so that no later read can pass with bytes that it did not bring
 	c.Stale, err = f.Stale()
-	return data[:n], err
+	return data, err
 }
 
 func (k caller) read(name string, meanwhile func()) *Call {

@@ -68,6 +68,10 @@ var edits = []edit{
 	{"runtime/select.go", "return uintptr(unsafe.Pointer(c))", "return c.simSerial"},
 	// A table whose keys all have one hash cannot be split.
 	{"internal/runtime/maps/table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 8192"},
+
+	// These only make a seed cheaper: huge pages for the heap, and stacks that seldom have to grow.
+	{"runtime/mem_linux.go", "\t// Disable huge pages if the GODEBUG for it is set.\n", "sysHugePageOS(v, n)\n§"},
+	{"runtime/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
 }
 
 var hashing = regexp.MustCompile(`((?:\w+\.)?typ)\.Hasher\(`)

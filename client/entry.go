@@ -82,7 +82,8 @@ func (e *Entry) Readlink(ctx context.Context) (target string, err error) {
 // format and with grid-wide numbers. It costs nothing if the file had none when it was found.
 func (e *Entry) Xattrs(ctx context.Context) (all map[string][]byte, err error) {
 	defer e.describe(ctx, &err, "getxattr")
-	if all = map[string][]byte{}; !e.info.attr.GetHasXattrs() {
+	all = map[string][]byte{}
+	if !e.info.attr.GetHasXattrs() {
 		return all, nil
 	}
 	list, err := e.at.client.do(ctx, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: e.at.ref}}})
@@ -133,7 +134,8 @@ func (e *Entry) RemoveXattr(ctx context.Context, attribute string) error {
 // Link gives the file a further name, which is relative to d.
 func (e *Entry) Link(ctx context.Context, d *Dir, name string) error {
 	dir, last, err := d.entry(ctx, name)
-	if d.describe(ctx, &err, "link", name); err != nil {
+	d.describe(ctx, &err, "link", name)
+	if err != nil {
 		return err
 	}
 	return e.change(ctx, "link", &wire.Request{Op: &wire.Request_Link{Link: &wire.Link{File: e.at.ref, Dir: dir.ref, Name: last}}})

@@ -140,7 +140,8 @@ func (d *Dir) walk(ctx context.Context, name string, followLast bool) (*place, e
 		if at.kind != syscall.S_IFLNK || len(rest) == 0 && !followLast {
 			continue
 		}
-		if links++; links > maxSymlinks {
+		links++
+		if links > maxSymlinks {
 			return nil, wire.SymlinkLoop
 		}
 		target, err := at.readlink(ctx)

@@ -87,7 +87,8 @@ func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, 
 				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Counting: q.Counting,
 			})
 		}
-		if from = reply.Quotas.GetNext(); from == 0 {
+		from = reply.Quotas.GetNext()
+		if from == 0 {
 			return all, nil
 		}
 	}

@@ -30,7 +30,9 @@ func (d *Dir) RemoveAll(ctx context.Context, name string) error {
 	}
 	if absent(err) {
 		return nil
-	} else if d.describe(ctx, &err, "remove", name); err != nil {
+	}
+	d.describe(ctx, &err, "remove", name)
+	if err != nil {
 		return err
 	}
 	ctx, fail := context.WithCancelCause(ctx)

@@ -41,7 +41,8 @@ func (d *Dir) Trash(ctx context.Context, name string) iter.Seq2[Trashed, error] 
 		if err == nil {
 			err = above.eachTrashed(ctx, whole, func(t Trashed) bool { return yield(t, nil) })
 		}
-		if d.describe(ctx, &err, "trash", name); err != nil {
+		d.describe(ctx, &err, "trash", name)
+		if err != nil {
 			yield(Trashed{}, err)
 		}
 	}
@@ -85,7 +86,8 @@ func (d *Dir) eachTrashed(ctx context.Context, whole string, visit func(Trashed)
 				return nil
 			}
 		}
-		if from = reply.Trash.GetNext(); len(from) == 0 {
+		from = reply.Trash.GetNext()
+		if len(from) == 0 {
 			return nil
 		}
 	}

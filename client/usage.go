@@ -74,8 +74,10 @@ func (m *measure) add(a *wire.Attr) bool {
 	if m.counted[a.Ino] {
 		return false
 	}
-	if m.sum.Files++; !fileMode(a.Mode).IsDir() {
-		if m.sum.Bytes += int64(a.Stored); a.Nlink > 1 {
+	m.sum.Files++
+	if !fileMode(a.Mode).IsDir() {
+		m.sum.Bytes += int64(a.Stored)
+		if a.Nlink > 1 {
 			m.counted[a.Ino] = true
 		}
 	}

@@ -62,7 +62,8 @@ func (x *exchange) pin(now *client.Info) (pin, error) {
 
 func listed(tags string, info *client.Info) bool {
 	for tag := range strings.SplitSeq(tags, ",") {
-		if tag = strings.TrimSpace(tag); tag == "*" || tag == etag(info) {
+		tag = strings.TrimSpace(tag)
+		if tag == "*" || tag == etag(info) {
 			return true
 		}
 	}
@@ -82,7 +83,8 @@ func creating(err error, exclusive bool) error {
 }
 
 func (x *exchange) made(replaced bool) error {
-	if x.w.WriteHeader(http.StatusCreated); replaced {
+	x.w.WriteHeader(http.StatusCreated)
+	if replaced {
 		x.w.WriteHeader(http.StatusNoContent)
 	}
 	return nil

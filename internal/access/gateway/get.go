@@ -163,7 +163,8 @@ func (x *exchange) gather(l *listing) error {
 		if err != nil {
 			return err
 		}
-		if l.charged++; l.charged > userEntries {
+		l.charged++
+		if l.charged > userEntries {
 			l.charged--
 			return refuse(http.StatusForbidden, "the directory is too large to list over HTTP; use `twinfs ls`")
 		}
@@ -212,7 +213,8 @@ func (x *exchange) index() error {
 	return x.list(true, func(l *listing) error {
 		names := make([]string, len(l.entries))
 		for i, e := range l.entries {
-			if names[i] = e.name; e.IsDir() {
+			names[i] = e.name
+			if e.IsDir() {
 				names[i] += "/"
 			}
 		}

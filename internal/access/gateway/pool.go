@@ -54,8 +54,8 @@ func newAccount(name string) *account {
 	return &account{name: name, trees: semaphore.NewWeighted(userTrees), holes: rate.NewLimiter(holeRate, holeRate)}
 }
 
-// A visitor is the client that acts for one token or certificate.
-type visitor struct {
+// A pooledClient is the client that acts for one token or certificate.
+type pooledClient struct {
 	proof   string // a digest of it
 	expires time.Time
 	account *account
@@ -65,21 +65,21 @@ type visitor struct {
 	used     time.Time
 }
 
-// A pool keeps the visitors. One that is idle gives way to a newcomer.
+// A pool keeps the clients. One that is idle gives way to a newcomer.
 type pool struct {
-	dialer      *transport.Dialer
-	maxVisitors int
-	admissions  singleflight.Group
-	arrivals    *arrivals
-	contents    *client.Cache // shared by all visitors
+	dialer     *transport.Dialer
+	maxClients int
+	admissions singleflight.Group
+	arrivals   *arrivals
+	contents   *client.Cache // shared by all clients
 
-	mu       sync.Mutex
-	visitors []*visitor
-	closed   bool
+	mu      sync.Mutex
+	clients []*pooledClient
+	closed  bool
 }
 
-func newPool(dialer *transport.Dialer, maxVisitors int, arrivals *arrivals) *pool {
-	return &pool{dialer: dialer, maxVisitors: maxVisitors, arrivals: arrivals, contents: client.NewCache(contentCache)}
+func newPool(dialer *transport.Dialer, maxClients int, arrivals *arrivals) *pool {
+	return &pool{dialer: dialer, maxClients: maxClients, arrivals: arrivals, contents: client.NewCache(contentCache)}
 }
 
 // Ready implements monitor.Subject. A gateway is of use even at a cut-off site.
@@ -88,7 +88,7 @@ func (p *pool) Ready() error { return p.dialer.Cred.Identity().CheckExpiry() }
 // Figures implements monitor.Subject.
 func (p *pool) Figures(sheet monitor.Sheet) {
 	p.mu.Lock()
-	clients := len(p.visitors)
+	clients := len(p.clients)
 	p.mu.Unlock()
 	sheet.Gauge("twinfs_gateway_clients", "Tokens and certificates in use.", float64(clients))
 }
@@ -96,7 +96,7 @@ func (p *pool) Figures(sheet monitor.Sheet) {
 var errCrowded = refuse(http.StatusServiceUnavailable, "the gateway has too many users just now")
 
 // enter counts a request against its user, until leave.
-func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*visitor, error) {
+func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*pooledClient, error) {
 	digest := string(new(sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(proof.Token), proof.Token, proof.Certificate)))[:])
 	if v, err := p.claim(digest); v != nil || err != nil {
 		return v, err
@@ -114,15 +114,15 @@ func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*visitor, error) {
 	return nil, errCrowded
 }
 
-func (p *pool) claim(digest string) (*visitor, error) {
+func (p *pool) claim(digest string) (*pooledClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	i := slices.IndexFunc(p.visitors, func(v *visitor) bool { return v.proof == digest && now.Before(v.expires) })
+	i := slices.IndexFunc(p.clients, func(v *pooledClient) bool { return v.proof == digest && now.Before(v.expires) })
 	if i < 0 {
 		return nil, nil
 	}
-	v := p.visitors[i]
+	v := p.clients[i]
 	if v.account.requests >= userRequests {
 		return nil, wire.Errorf(wire.OverLimit, "one user may have %d requests under way", userRequests)
 	}
@@ -131,7 +131,7 @@ func (p *pool) claim(digest string) (*visitor, error) {
 	return v, nil
 }
 
-func (p *pool) leave(v *visitor) {
+func (p *pool) leave(v *pooledClient) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	v.account.requests--
@@ -154,20 +154,20 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err != nil {
 		return err
 	}
-	loser, err := p.member(&visitor{proof: digest, expires: id.Expires, account: newAccount(id.Account()), client: c, used: time.Now()})
+	loser, err := p.member(&pooledClient{proof: digest, expires: id.Expires, account: newAccount(id.Account()), client: c, used: time.Now()})
 	if loser != nil {
 		loser.client.Close()
 	}
 	return err
 }
 
-// member adds a visitor. It returns the one that lost its place, which on failure is
+// member adds a client. It returns the one that lost its place, which on failure is
 // the newcomer.
-func (p *pool) member(v *visitor) (loser *visitor, err error) {
+func (p *pool) member(v *pooledClient) (loser *pooledClient, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var own []*visitor
-	for _, other := range p.visitors {
+	var own []*pooledClient
+	for _, other := range p.clients {
 		if other.account.name == v.account.name {
 			own, v.account = append(own, other), other.account
 		}
@@ -176,20 +176,22 @@ func (p *pool) member(v *visitor) (loser *visitor, err error) {
 	case p.closed:
 		return v, errCrowded
 	case len(own) >= userClients:
-		if loser = longestIdle(own); loser == nil {
+		loser = longestIdle(own)
+		if loser == nil {
 			return v, wire.Errorf(wire.OverLimit, "one user may have %d tokens in use at once", userClients)
 		}
-	case len(p.visitors) >= p.maxVisitors:
-		if loser = longestIdle(p.visitors); loser == nil {
+	case len(p.clients) >= p.maxClients:
+		loser = longestIdle(p.clients)
+		if loser == nil {
 			return v, errCrowded
 		}
 	}
-	p.visitors = append(slices.DeleteFunc(p.visitors, func(other *visitor) bool { return other == loser }), v)
+	p.clients = append(slices.DeleteFunc(p.clients, func(other *pooledClient) bool { return other == loser }), v)
 	return loser, nil
 }
 
-func longestIdle(visitors []*visitor) (found *visitor) {
-	for _, v := range visitors {
+func longestIdle(clients []*pooledClient) (found *pooledClient) {
+	for _, v := range clients {
 		if v.requests == 0 && (found == nil || v.used.Before(found.used)) {
 			found = v
 		}
@@ -200,7 +202,7 @@ func longestIdle(visitors []*visitor) (found *visitor) {
 // tidy closes idle clients, until ctx ends.
 func (p *pool) tidy(ctx context.Context) {
 	for wait.Sleep(ctx, idleLimit/4) {
-		p.dismiss(func(v *visitor) bool { return v.requests == 0 && time.Since(v.used) > idleLimit })
+		p.dismiss(func(v *pooledClient) bool { return v.requests == 0 && time.Since(v.used) > idleLimit })
 	}
 }
 
@@ -208,15 +210,15 @@ func (p *pool) close() {
 	p.mu.Lock()
 	p.closed = true
 	p.mu.Unlock()
-	p.dismiss(func(*visitor) bool { return true })
+	p.dismiss(func(*pooledClient) bool { return true })
 }
 
-func (p *pool) dismiss(leaves func(*visitor) bool) {
+func (p *pool) dismiss(leaves func(*pooledClient) bool) {
 	var closing sync.WaitGroup
 	defer closing.Wait()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.visitors = slices.DeleteFunc(p.visitors, func(v *visitor) bool {
+	p.clients = slices.DeleteFunc(p.clients, func(v *pooledClient) bool {
 		gone := leaves(v)
 		if gone {
 			closing.Go(func() { v.client.Close() })

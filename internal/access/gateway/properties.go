@@ -27,7 +27,8 @@ func (x *exchange) properties() (err error) {
 			Logger: func(_ *http.Request, failure error) { err = failure },
 		}
 		x.URL.Path, x.Body = x.path, http.MaxBytesReader(nil, x.Body, maxPropertyBody)
-		if handler.ServeHTTP(x.w, x.Request); x.w.status != http.StatusMultiStatus {
+		handler.ServeHTTP(x.w, x.Request)
+		if x.w.status != http.StatusMultiStatus {
 			return nil // it has refused the request in its own words
 		}
 		return err

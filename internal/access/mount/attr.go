@@ -115,7 +115,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
 	if update.Handle == nil {
-		if status := c.retraceToChange(n); !status.Ok() {
+		if status := c.revalidateToChange(n); !status.Ok() {
 			return status
 		}
 	}

@@ -35,7 +35,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
-	if status := c.retraceToCreate(dir, name); !status.Ok() {
+	if status := c.revalidateToCreate(dir, name); !status.Ok() {
 		return status
 	}
 	made := &newFile{thread: in.Pid, name: name, began: time.Now(), call: c.systemCall()}

@@ -25,7 +25,11 @@ type dirStream struct {
 
 // note flags the directory, if an answer was, until this open of it has closed.
 func (s *dirStream) note(stale bool) {
-	if stale && !s.stale.Swap(true) {
+	if !stale {
+		return
+	}
+	flagged := s.stale.Swap(true)
+	if !flagged {
 		s.node.staleOpens.Add(1)
 	}
 }
@@ -36,7 +40,7 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	stale, status := c.retraceToRead(n)
+	stale, status := c.revalidateToRead(n)
 	if !status.Ok() {
 		return status
 	}

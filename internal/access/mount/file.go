@@ -45,9 +45,9 @@ func (fs *fileSystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	}
 	var status fuse.Status
 	if flags.Write {
-		status = c.retraceToChange(n)
+		status = c.revalidateToChange(n)
 	} else {
-		flags.Stale, status = c.retraceToRead(n)
+		flags.Stale, status = c.revalidateToRead(n)
 	}
 	if !status.Ok() {
 		return status
@@ -104,7 +104,7 @@ func (f *openFile) read(c *call, in *fuse.ReadIn, buf []byte) (int, error) {
 	}
 	n, err := f.ReadAt(c, buf, int64(in.Offset))
 	f.atEnd.Store(n == 0 && err == nil)
-	if f.node.keepers.Load() > 0 { // they share the view, which may just have moved
+	if f.node.keepers.Load() > 0 { // they share the vnode, which may just have moved
 		c.dropOldPages(f)
 	}
 	return n, err

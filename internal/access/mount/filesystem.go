@@ -46,7 +46,7 @@ type fileSystem struct {
 	writable  fileSet
 	locked    fileSet // through which a lock has been asked for
 	retries   retries
-	following trails // to the name after a symbolic link
+	following stalePaths // to the name after a symbolic link
 	saves     stages.Log
 
 	calls    atomic.Int64   // in progress

@@ -37,19 +37,19 @@ func ProtectedHere() Protected {
 	return Protected{Symlinks: level("symlinks"), Regular: level("regular"), FIFOs: level("fifos")}
 }
 
-// screen comes after a look-up. It refuses what it can refuse now, and reports whether the
+// checkFound comes after a look-up. It refuses what it can refuse now, and reports whether the
 // inode was planted, so that the caller must not go on to follow it or write to it.
-func (c *call) screen(dir *node, a *wire.Attr) (planted bool, err error) {
+func (c *call) checkFound(dir *node, a *wire.Attr) (planted bool, err error) {
 	protected := c.fs.protected
 	switch a.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
-		return false, c.screenDirectory(a)
+		return false, c.checkDirectory(a)
 	case unix.S_IFLNK:
 		return c.isPlanted(dir, a, min(protected.Symlinks, 1))
 	case unix.S_IFREG:
-		return c.screenCreation(dir, a, protected.Regular)
+		return c.checkCreation(dir, a, protected.Regular)
 	case unix.S_IFIFO:
-		if _, err := c.screenCreation(dir, a, protected.FIFOs); err != nil {
+		if _, err := c.checkCreation(dir, a, protected.FIFOs); err != nil {
 			return false, err
 		}
 	}
@@ -57,10 +57,10 @@ func (c *call) screen(dir *node, a *wire.Attr) (planted bool, err error) {
 	return false, c.access(a, c.systemCall().needs())
 }
 
-// screenDirectory keeps a directory from a user who may neither list nor search it, unless the
+// checkDirectory keeps a directory from a user who may neither list nor search it, unless the
 // call is sure to let go of it. Whoever has hold of a directory can watch it with inotify, by
 // way of /proc/self/fd if need be, and so read the names that others use in it.
-func (c *call) screenDirectory(a *wire.Attr) error {
+func (c *call) checkDirectory(a *wire.Attr) error {
 	everyone := a.Mode & (a.Mode >> 3) & (unix.R_OK | unix.X_OK)
 	if c.from.Uid == 0 || c.owns(a) || everyone != 0 && !a.HasXattrs || c.systemCall().letsGo() {
 		return nil
@@ -72,9 +72,9 @@ func (c *call) screenDirectory(a *wire.Attr) error {
 	return err
 }
 
-// screenCreation refuses a planted file to a call that would have created it. If it cannot tell
+// checkCreation refuses a planted file to a call that would have created it. If it cannot tell
 // what the call is, it reports whether the file was planted.
-func (c *call) screenCreation(dir *node, a *wire.Attr, level uint32) (planted bool, err error) {
+func (c *call) checkCreation(dir *node, a *wire.Attr, level uint32) (planted bool, err error) {
 	if level == 0 || c.owns(a) {
 		return false, nil
 	}

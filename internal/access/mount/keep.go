@@ -29,7 +29,7 @@ func (k *keptPages) spoil() {
 	k.uniform, k.doubts = false, k.doubts+1
 }
 
-// filled notes a read of pages, between two looks at the view. It comes before the reply,
+// filled notes a read of pages, between two looks at the vnode. It comes before the reply,
 // so the pages are still locked, and a drop that begins later waits for them.
 func (k *keptPages) filled(before, after files.Version) {
 	k.mu.Lock()
@@ -80,7 +80,11 @@ func (c *call) keepPages(f *openFile) bool {
 // dropOverwritten follows a write past the page cache. The kernel dropped the range before it
 // sent the write, but a reader may have filled it again since, and an append may land elsewhere.
 func (c *call) dropOverwritten(n *node) {
-	if n.keepers.Load() > 0 && n.filled.Swap(false) {
+	if n.keepers.Load() == 0 {
+		return
+	}
+	filled := n.filled.Swap(false)
+	if filled {
 		c.dropPages(n)
 	}
 }

@@ -138,7 +138,7 @@ func (fs *fileSystem) releaseClosed(ctx context.Context) {
 	}
 }
 
-// lock sets a lock. Taking one brings the view up to date, and the kernel's pages
+// lock sets a lock. Taking one brings the vnode up to date, and the kernel's pages
 // must follow it. Releasing or weakening one saves, which takes in what is still in those pages.
 func (f *openFile) lock(ctx context.Context, c *call, lock *wire.Lock, wait bool) error {
 	held := f.node.lockers.Load() > 0

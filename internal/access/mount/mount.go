@@ -12,7 +12,7 @@
 //   - A node id is the inode's number, which is never used twice. The exception is
 //     an inode that the kernel must be shown as a new one: see placeTable.
 //   - No change is made, and no file is opened unflagged, on the strength of a
-//     possibly stale look-up: see trail.
+//     possibly stale look-up: see stalePath.
 //   - Only written bytes wait for a close. So may, in a directory that the mount holds,
 //     the creation of the file that they are for. Everything else is committed before it returns.
 //   - A change is given up only when its caller is dying, so no program sees

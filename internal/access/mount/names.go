@@ -22,7 +22,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return fs.dirStatus(err)
 	}
-	planted, err := c.screen(dir, attr)
+	planted, err := c.checkFound(dir, attr)
 	if err != nil {
 		return fs.dirStatus(err)
 	}
@@ -34,7 +34,7 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if attr.Mode&unix.S_IFMT == unix.S_IFREG {
 		n.foundBy(name)
 	}
-	n.trails.set(c, c.step(dir, name, attr, stale, toLink))
+	n.stalePaths.set(c, c.step(dir, name, attr, stale, toLink))
 	return fuse.OK
 }
 
@@ -76,7 +76,7 @@ func (fs *fileSystem) make(cancel <-chan struct{}, in *fuse.InHeader, name strin
 	c := fs.begin(cancel, in, untilKilled)
 	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
-	if status := c.retraceToChange(dir); !status.Ok() {
+	if status := c.revalidateToChange(dir); !status.Ok() {
 		return status
 	}
 	create.Dir, create.Name, create.Exclusive = dir.ref(), []byte(name), true
@@ -91,7 +91,7 @@ func (fs *fileSystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	file, dir := fs.nodes.get(in.Oldnodeid), fs.nodes.get(in.NodeId)
-	if status := c.retraceToChange(file, dir); !status.Ok() {
+	if status := c.revalidateToChange(file, dir); !status.Ok() {
 		return status
 	}
 	if err := c.saveBeforeChange(file); err != nil {
@@ -118,7 +118,7 @@ func (fs *fileSystem) remove(cancel <-chan struct{}, in *fuse.InHeader, remove *
 	c := fs.begin(cancel, in, untilKilled)
 	defer c.end()
 	dir := fs.nodes.get(in.NodeId)
-	if status := c.retraceToChange(dir); !status.Ok() {
+	if status := c.revalidateToChange(dir); !status.Ok() {
 		return status
 	}
 	if err := c.guardName(dir, string(remove.Name)); err != nil {
@@ -136,7 +136,7 @@ func (fs *fileSystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	fromDir, toDir := fs.nodes.get(in.NodeId), fs.nodes.get(in.Newdir)
-	if status := c.retraceToChange(fromDir, toDir); !status.Ok() {
+	if status := c.revalidateToChange(fromDir, toDir); !status.Ok() {
 		return status
 	}
 	exchange := in.Flags&unix.RENAME_EXCHANGE != 0

@@ -15,12 +15,12 @@ type node struct {
 	place   place  // of a directory; guarded by the placeTable's lock
 	// attr is the inode as last seen. It supplies the handle signature and informs guesses,
 	// and answers a caller only once the inode is gone.
-	attr     atomic.Pointer[wire.Attr]
-	parent   atomic.Pointer[node]   // the directory in which it was last found; nil for the root
-	name     atomic.Pointer[string] // by which a regular file was last found
-	trails   trails
-	made     atomic.Pointer[newFile] // between the two halves of the open that created it
-	resizing atomic.Pointer[resize]  // the last
+	attr       atomic.Pointer[wire.Attr]
+	parent     atomic.Pointer[node]   // the directory in which it was last found; nil for the root
+	name       atomic.Pointer[string] // by which a regular file was last found
+	stalePaths stalePaths
+	made       atomic.Pointer[newFile] // between the two halves of the open that created it
+	resizing   atomic.Pointer[resize]  // the last
 	// plantedFor has those whose last look-up found it as a third party's, in a sticky directory.
 	plantedFor userSet
 
@@ -32,7 +32,7 @@ type node struct {
 	staleOpens atomic.Int32 // of a directory: opens that have had a possibly stale answer
 
 	paged     atomic.Bool   // the kernel may have pages of it
-	pagesAsOf atomic.Uint64 // the view's Moves when they were last dropped
+	pagesAsOf atomic.Uint64 // the vnode's Moves when they were last dropped
 	size      atomic.Uint64 // as the kernel has it
 
 	kept    keptPages
@@ -115,10 +115,12 @@ func (t *nodeTable) forget(id, lookups uint64) *node {
 	if n == nil || id == wire.RootIno {
 		return nil
 	}
-	if n.lookups -= min(lookups, n.lookups); n.lookups > 0 {
+	n.lookups -= min(lookups, n.lookups)
+	if n.lookups > 0 {
 		return nil
 	}
-	if delete(s.nodes, id); len(s.nodes) == 0 {
+	delete(s.nodes, id)
+	if len(s.nodes) == 0 {
 		s.nodes = nil // a map keeps the room that it once needed
 	}
 	return n

@@ -51,7 +51,8 @@ func (s *fileSet) remove(f *openFile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.files, f)
-	if s.size.Store(int32(len(s.files))); len(s.files) == 0 {
+	s.size.Store(int32(len(s.files)))
+	if len(s.files) == 0 {
 		s.files = nil
 	}
 }
@@ -70,7 +71,7 @@ func (s *fileSet) list() []*openFile {
 // fillOpen hands the kernel an open file.
 //
 // Without FOPEN_KEEP_CACHE the kernel drops the inode's pages and
-// mappings when the reply arrives, which is after the view has moved. A page
+// mappings when the reply arrives, which is after the vnode has moved. A page
 // being read is locked, and the kernel waits for it and drops it too.
 func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernelFlags uint32) *openFile {
 	fs, access := c.fs, kernelFlags&unix.O_ACCMODE

@@ -9,7 +9,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// This file keeps the kernel's pages of a file in step with its view. There are pages only
+// This file keeps the kernel's pages of a file in step with its vnode. There are pages only
 // if the file is mapped, or read through the page cache.
 
 // addMapper counts an open through which the node could be mapped for writing.
@@ -17,7 +17,8 @@ func (fs *fileSystem) addMapper(f *openFile) {
 	n := f.node
 	n.mapping.Lock()
 	defer n.mapping.Unlock()
-	if n.mappers++; n.mappers == 1 {
+	n.mappers++
+	if n.mappers == 1 {
 		n.pages.Store(f.NewPages(func(r ranges.Range) { fs.kernel.DropPages(n.id, r) }))
 	} else {
 		n.pages.Load().Join(f.Handle)
@@ -27,7 +28,8 @@ func (fs *fileSystem) addMapper(f *openFile) {
 func (n *node) removeMapper() {
 	n.mapping.Lock()
 	defer n.mapping.Unlock()
-	if n.mappers--; n.mappers == 0 {
+	n.mappers--
+	if n.mappers == 0 {
 		n.pages.Swap(nil).Close()
 	}
 }
@@ -73,7 +75,7 @@ func (c *call) savePages(n *node) error {
 	return pages.Save(c)
 }
 
-// dropOldPages drops the pages if the view has moved since they were read.
+// dropOldPages drops the pages if the vnode has moved since they were read.
 func (c *call) dropOldPages(f *openFile) {
 	if moves := f.Moves(); f.node.pagesAsOf.Load() != moves {
 		c.growTo(f.node, f.Attr().Size)
@@ -82,14 +84,14 @@ func (c *call) dropOldPages(f *openFile) {
 	}
 }
 
-// opensAsOf notes the Moves of a view that is being opened, and whether the pages are known to
+// opensAsOf notes the Moves of a vnode that is being opened, and whether the pages are known to
 // be of that. If not, the kernel drops them, but only once it has the reply. That is soon enough
 // for this open, and may be too late for another that is brought up to date meanwhile.
 func (n *node) opensAsOf(moves uint64, current bool) {
 	if current || n.open.empty() {
 		n.pagesAsOf.Store(moves)
 	} else if n.pagesAsOf.Load() != moves {
-		n.pagesAsOf.Store(math.MaxUint64) // its old count may be an earlier view's, which this one could reach
+		n.pagesAsOf.Store(math.MaxUint64) // its old count may be an earlier vnode's, which this one could reach
 	}
 }
 
@@ -102,9 +104,9 @@ func (c *call) growTo(n *node, size uint64) {
 }
 
 // followStat brings a node's pages up to the generation that stat is about to show.
-// Other reads need no such help, since they ask the view.
+// Other reads need no such help, since they ask the vnode.
 func (c *call) followStat(n *node, shown *wire.Attr) error {
-	// A file that has been released may have a view that later opens do not share.
+	// A file that has been released may have a vnode that later opens do not share.
 	open := slices.DeleteFunc(n.open.list(), func(f *openFile) bool { return f.releasing.Load() })
 	if !n.paged.Load() || len(open) == 0 {
 		return nil

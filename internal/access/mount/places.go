@@ -163,7 +163,8 @@ func (t *placeTable) put(n *node, at place) {
 	if t.nodes[at] == n {
 		return
 	}
-	if t.vacate(n); t.nodes == nil {
+	t.vacate(n)
+	if t.nodes == nil {
 		t.nodes = map[place]*node{}
 	}
 	n.place, t.nodes[at] = at, n

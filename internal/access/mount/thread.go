@@ -54,7 +54,8 @@ func (t thread) read(name string) []byte {
 		if err != nil {
 			return nil
 		}
-		if text = text[:len(text)+n]; len(text) < cap(text) {
+		text = text[:len(text)+n]
+		if len(text) < cap(text) {
 			return text
 		}
 	}

@@ -134,7 +134,7 @@ func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	c := fs.begin(cancel, in, untilKilled)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	if status := c.retraceToChange(n); !status.Ok() {
+	if status := c.revalidateToChange(n); !status.Ok() {
 		return status
 	}
 	set.File, set.Name = n.ref(), []byte(name)

@@ -78,7 +78,8 @@ func pour(ctx context.Context, to sink, from contents, spans []span, moved *atom
 				return err
 			}
 			moved.Add(int64(n))
-			if at += int64(n); err == io.EOF && at < end {
+			at += int64(n)
+			if err == io.EOF && at < end {
 				return nil // it has been cut short, and its copy ends there too
 			}
 		}

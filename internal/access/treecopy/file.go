@@ -101,7 +101,8 @@ func (j *Job) keep(ctx context.Context, source file, from, to entry) (_ fileRef,
 }
 
 func (j *Job) skip(from entry) {
-	if j.unchanged.Add(1); from.info.mode.IsRegular() {
+	j.unchanged.Add(1)
+	if from.info.mode.IsRegular() {
 		j.skippedBytes.Add(from.info.size)
 	}
 }
@@ -188,7 +189,8 @@ func (j *Job) transfer(ctx context.Context, source file, from, to entry) (ref fi
 	if err != nil {
 		return ref, err
 	}
-	if j.copied.Add(1); j.DryRun {
+	j.copied.Add(1)
+	if j.DryRun {
 		j.bytes.Add(dataBytes)
 	}
 	return ref, nil

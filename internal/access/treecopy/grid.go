@@ -101,7 +101,8 @@ func (d *gridDir) refuses(ctx context.Context, want attrs) (refused Properties, 
 	}
 	size := 0
 	for name, value := range want.xattrs {
-		switch size += len(name) + 1 + len(value); {
+		size += len(name) + 1 + len(value)
+		switch {
 		case size > namespace.MaxXattrBytes, len(want.xattrs)+2 > namespace.MaxFirstXattrs:
 			refused |= Xattrs
 		case strings.HasPrefix(name, "user."):

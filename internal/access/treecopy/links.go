@@ -40,7 +40,8 @@ func (h *hardLinks) meet(source *info) (c *linkedCopy, first bool) {
 		c = &linkedCopy{namesLeft: source.links, done: make(chan struct{})}
 		h.copies[id] = c
 	}
-	if c.namesLeft--; c.namesLeft == 0 {
+	c.namesLeft--
+	if c.namesLeft == 0 {
 		delete(h.copies, id)
 	}
 	return c, !met

@@ -69,7 +69,8 @@ func (l *locator) locate(ctx context.Context, written string, follow bool) (entr
 	if err == nil && slash && e.info != nil && !e.isDir() {
 		err = &fs.PathError{Op: "stat", Path: written, Err: syscall.ENOTDIR}
 	}
-	if e.path = written; strings.HasPrefix(written, Scheme) {
+	e.path = written
+	if strings.HasPrefix(written, Scheme) {
 		e.path = Scheme + "/" + strings.TrimLeft(written[len(Scheme):], "/")
 	}
 	return e, err

@@ -69,7 +69,8 @@ type measure struct{ files, bytes atomic.Int64 }
 
 func (m *measure) add(ctx context.Context, e entry, exclude patterns) {
 	if !e.isDir() {
-		if m.files.Add(1); e.info.mode.IsRegular() {
+		m.files.Add(1)
+		if e.info.mode.IsRegular() {
 			m.bytes.Add(e.info.size)
 		}
 		return

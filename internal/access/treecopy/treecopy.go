@@ -248,7 +248,8 @@ func (j *Job) fail(ctx context.Context, at entry, err error) {
 	if err == nil || ctx.Err() != nil {
 		return
 	}
-	if j.failed.Add(1); at.work != nil {
+	j.failed.Add(1)
+	if at.work != nil {
 		at.work.failed.Store(true)
 	}
 	j.mu.Lock()

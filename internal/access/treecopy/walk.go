@@ -194,7 +194,8 @@ func (j *Job) directory(ctx context.Context, from, to entry) error {
 	if j.resumable && to.work == nil {
 		mark = j.markOf(self)
 	}
-	if self.close(); err != nil {
+	self.close()
+	if err != nil {
 		return err
 	}
 	if err := j.makeWay(ctx, from, &to); err != nil {

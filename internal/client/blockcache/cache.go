@@ -118,7 +118,8 @@ func (c *Cache) ReadAt(ctx context.Context, blob Blob, from Source, p []byte, at
 		p, at = p[n:], at+int64(n)
 		c.used(b, at)
 	}
-	if countRead(hit && len(p) == 0); len(p) == 0 {
+	countRead(hit && len(p) == 0)
+	if len(p) == 0 {
 		return nil
 	}
 	err := from.ReadAt(ctx, p, at)
@@ -159,7 +160,8 @@ func (c *Cache) Prefetch(blob Blob, from Source, size, at, length int64) bool {
 	for end := min(at+length, blob.Size); at < end; {
 		b := c.find(blob, at)
 		if b == nil {
-			if b = c.load(keyOf(blob, size, at), from); b == nil {
+			b = c.load(keyOf(blob, size, at), from)
+			if b == nil {
 				return false
 			}
 			prefetched.Add(float64(b.size))
@@ -208,7 +210,8 @@ func (c *Cache) claim(key blockKey) (b *block, isNew bool) {
 		if victim == nil {
 			return nil, false
 		}
-		if c.remove(victim); victim.size == key.size {
+		c.remove(victim)
+		if victim.size == key.size {
 			spare = victim.takeData()
 		}
 	}
@@ -255,7 +258,8 @@ func (c *Cache) fill(ctx context.Context, b *block, from Source) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if b.busy = false; b.err != nil {
+	b.busy = false
+	if b.err != nil {
 		c.remove(b)
 	}
 }

@@ -151,7 +151,8 @@ func (c *Cache) giveUp(s wire.Subject) {
 }
 
 func (c *Cache) stopUsing(cb *callback) {
-	if cb.users--; cb.users == 0 && cb.state != gone {
+	cb.users--
+	if cb.users == 0 && cb.state != gone {
 		c.giveUp(cb.subject)
 	}
 }

@@ -40,7 +40,8 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 	case k.question == lookup && cb != nil && cb.state == granted:
 		op := req.GetLookup()
 		wider.Op = &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: op.Dir, Names: op.Names, Open: true}}
-		if cb.misses++; cb.misses%missesForNextPage == missesForFirstPage {
+		cb.misses++
+		if cb.misses%missesForNextPage == missesForFirstPage {
 			listing = c.nextPage(dir, req.Caller, op.Dir)
 		}
 	}

@@ -158,7 +158,8 @@ func (c *Cache) Fill(asked time.Time, req *wire.Request, reply *wire.Reply) {
 	if it.size > c.o.Bytes/4 {
 		return
 	}
-	if it.restsOn, it.further = c.rely(asked, reply.Dependencies); it.restsOn == nil {
+	it.restsOn, it.further = c.rely(asked, reply.Dependencies)
+	if it.restsOn == nil {
 		return
 	}
 	if old := c.items[k]; old != nil {
@@ -196,7 +197,8 @@ func (c *Cache) evict(it *item) {
 
 // removeFrom leaves the old slice as it was, since someone may be ranging over it.
 func removeFrom[K comparable, V any](lists map[K][]V, k K, unwanted func(V) bool) {
-	if lists[k] = slices.DeleteFunc(slices.Clone(lists[k]), unwanted); len(lists[k]) == 0 {
+	lists[k] = slices.DeleteFunc(slices.Clone(lists[k]), unwanted)
+	if len(lists[k]) == 0 {
 		delete(lists, k)
 	}
 }

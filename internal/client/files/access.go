@@ -61,7 +61,7 @@ func (p *access) fresh(ctx context.Context) *wire.Grant {
 	}
 	p.mu.Unlock()
 	if due {
-		_, _ = p.look(ctx, 0)
+		_, _ = p.reopen(ctx, 0)
 	}
 	return p.held()
 }
@@ -70,21 +70,21 @@ func (p *access) fresh(ctx context.Context) *wire.Grant {
 // opened before that session was.
 func (p *access) forSession(ctx context.Context, s *metaclient.Session) *wire.Grant {
 	if p.held().GetSession() != s.ID() {
-		_, _ = p.look(ctx, 0) // a store will refuse the old grant, and say why
+		_, _ = p.reopen(ctx, 0) // a store will refuse the old grant, and say why
 	}
 	return p.fresh(ctx)
 }
 
-// look fetches the newest layout from an offset on, and renews the grant.
-func (p *access) look(ctx context.Context, from int64) (sighting, error) {
+// reopen fetches the newest layout from an offset on, and renews the grant.
+func (p *access) reopen(ctx context.Context, from int64) (openReply, error) {
 	asked := time.Now()
 	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from)}
 	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})
 	if err != nil {
-		return sighting{}, err
+		return openReply{}, err
 	}
 	p.mu.Lock()
 	p.grant, p.got = reply.Grant, time.Now()
 	p.mu.Unlock()
-	return sightingOf(reply, from).askedAt(asked), nil
+	return openReplyOf(reply, from).askedAt(asked), nil
 }

@@ -10,13 +10,13 @@ import (
 // a save of this client's that is unanswered, they may also include a later truncation by
 // another. Only the answer can tell, so it waits for that.
 func (e *Engine) AwaitSave(ctx context.Context, a *wire.Attr) error {
-	v := e.find(a.GetIno())
+	v := e.vnodes.find(a.GetIno())
 	if v == nil {
 		return nil
 	}
 	v.mu.Lock()
 	d := v.saving
-	unsure := d != nil && d.sent && !d.truncates() && a.Generation > v.base.generation()
+	unsure := d != nil && d.state == dirtySent && !d.truncates() && a.Generation > v.base.generation()
 	v.mu.Unlock()
 	if !unsure {
 		return nil
@@ -25,11 +25,11 @@ func (e *Engine) AwaitSave(ctx context.Context, a *wire.Attr) error {
 }
 
 // Overlay returns a server's attributes as this client must show them: with its
-// unsaved work, and no older than its view. If they are newer than the view, the
+// unsaved work, and no older than its vnode. If they are newer than the vnode, the
 // next read brings that up to date. Attributes that the
 // Engine itself has returned may be passed in again.
 func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
-	v := e.find(a.GetIno())
+	v := e.vnodes.find(a.GetIno())
 	if v == nil {
 		return a
 	}
@@ -47,9 +47,9 @@ func (e *Engine) Overlay(a *wire.Attr) *wire.Attr {
 	return v.show(a)
 }
 
-// OpenGeneration returns the generation of the inode's shared view, if it has one.
+// OpenGeneration returns the generation of the inode's shared vnode, if it has one.
 func (e *Engine) OpenGeneration(ino uint64) (generation uint64, open bool) {
-	v := e.find(ino)
+	v := e.vnodes.find(ino)
 	if v == nil {
 		return 0, false
 	}
@@ -58,23 +58,23 @@ func (e *Engine) OpenGeneration(ino uint64) (generation uint64, open bool) {
 	return v.base.attr.GetGeneration(), v.base.attr != nil
 }
 
-// show returns committed attributes with the drafts applied.
-func (v *view) show(committed *wire.Attr) *wire.Attr {
+// show returns committed attributes with the dirty sets applied.
+func (v *vnode) show(committed *wire.Attr) *wire.Attr {
 	if v.saving == nil && v.open == nil {
 		return committed
 	}
 	a := committed.CloneVT()
 	a.Unsaved = true
 	size := v.unsaved().size(int64(a.Size))
-	if d := v.saving; d != nil && d.sent && a.Generation > v.base.generation() && !d.truncates() {
-		// The draft's appends may be in the committed size already.
+	if d := v.saving; d != nil && d.state == dirtySent && a.Generation > v.base.generation() && !d.truncates() {
+		// The dirty set's appends may be in the committed size already.
 		size = max(v.size(), int64(a.Size))
 		if v.open != nil && v.open.truncates() {
 			size = v.size()
 		}
 	}
 	a.Size = uint64(size)
-	for _, d := range [...]*draft{v.saving, v.open} {
+	for _, d := range [...]*dirtySet{v.saving, v.open} {
 		if d != nil {
 			d.show(a)
 		}
@@ -83,10 +83,10 @@ func (v *view) show(committed *wire.Attr) *wire.Attr {
 	return a
 }
 
-func (d *draft) show(a *wire.Attr) {
+func (d *dirtySet) show(a *wire.Attr) {
 	// An estimate, erring high: tools take a file with no blocks for one big hole.
-	for _, l := range d.logs {
-		size, _ := l.state()
+	for _, buf := range d.buffers {
+		size, _ := buf.length()
 		a.Stored += uint64(size)
 	}
 	if !d.written.IsZero() {

@@ -19,7 +19,7 @@ type base struct {
 	unsure  bool // a stale server showed it, so it may yet be cut, and its number used again
 	sites   wire.Sites
 	held    uint64                 // the oldest layout version among the pages
-	seen    uint64                 // the newest layout version that the view has ever had
+	seen    uint64                 // the newest layout version that the vnode has ever had
 	pages   []page                 // in order of from
 	moved   map[blobKey]*wire.Blob // newer copies of blobs, learned from later generations
 }

@@ -43,7 +43,7 @@ type Creation struct {
 	timer   *time.Timer
 	lease   *lease // on the whole file
 
-	mu    sync.Mutex // comes before view.mu
+	mu    sync.Mutex // comes before vnode.mu
 	state creationState
 
 	done  chan struct{} // closed when it is decided, after the next three are set
@@ -68,13 +68,16 @@ func (e *Engine) Make(ctx context.Context, caller *wire.Caller, n NewFile, plain
 	}
 	c.lease = e.newFileLease(c.create.Ino)
 	c.create.RangeLease = c.lease.ID()
-	if plain != nil && plain.Write && c.tryDeferring(*plain) {
+	if plain != nil && plain.Write {
+		c.tryDeferring(*plain)
+	}
+	if c.Deferred() {
 		return c, nil
 	}
 	c.expect(&wire.Attr{Mode: c.create.Mode &^ (n.Umask & 0o777), Uid: caller.GetUid(), Gid: caller.GetGid()})
 	c.state, c.lease.term = sentAlone, e.router.BeginTerm()
 	e.router.Holds().BeginCreate(c.create, c)
-	e.spawn(func() { c.decide(e.router.Holds().CreateAndHold(e.ctx, session, caller, c.create)) })
+	e.workers.spawn(func() { c.decide(e.router.Holds().CreateAndHold(e.workers.ctx, session, caller, c.create)) })
 	return c, nil
 }
 
@@ -87,26 +90,25 @@ func (c *Creation) expect(like *wire.Attr) {
 }
 
 // tryDeferring opens the file before it exists, if a hold allows that.
-func (c *Creation) tryDeferring(f Flags) bool {
+func (c *Creation) tryDeferring(f Flags) {
 	e := c.engine
 	c.mu.Lock() // it can be sent as soon as the router knows of it
 	defer c.mu.Unlock()
 	example := e.router.Holds().Defer(c.caller, c.create, c)
 	if example == nil {
-		return false
+		return
 	}
 	c.expect(example)
-	v := e.acquire(c.create.Ino, false)
-	e.retain(v) // for the creation itself
-	c.handle = &Handle{view: v, access: newAccess(e.router, c.caller, true), flags: f, created: true}
+	v := e.vnodes.acquire(c.create.Ino, false)
+	e.vnodes.retain(v) // for the creation itself
+	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true}
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.deferred, v.writers, v.base = c, []*Handle{c.handle}, base{attr: c.attr, adopted: c.asked}
-	c.lease.unsent = true
+	c.lease.state = leaseUnsent
 	v.setLease(c.lease)
 	c.timer = time.AfterFunc(deferFor, c.Send)
-	return true
 }
 
 // Attr returns what the file is expected to be like.
@@ -126,20 +128,20 @@ func (c *Creation) Send() {
 	if c.state == unsent {
 		c.state = sentAlone
 		e := c.engine
-		e.spawn(func() {
+		e.workers.spawn(func() {
 			c.beginTerm()
-			c.decide(e.router.Do(e.ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
+			c.decide(e.router.Do(e.workers.ctx, &wire.Request{Caller: c.caller, Op: &wire.Request_Create{Create: c.create}}))
 		})
 	}
 }
 
 // beginTerm comes before a deferred creation is sent, after which its lease can be recalled.
 func (c *Creation) beginTerm() {
-	v := c.handle.view
+	v := c.handle.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if c.lease.unsent {
-		c.lease.unsent, c.lease.term = false, c.engine.router.BeginTerm()
+	if c.lease.state == leaseUnsent {
+		c.lease.state, c.lease.term = leaseActive, c.engine.router.BeginTerm()
 	}
 }
 
@@ -174,23 +176,25 @@ func (c *Creation) decide(reply *wire.Reply, err error) {
 	c.mu.Unlock()
 	if h := c.handle; h != nil {
 		c.timer.Stop()
-		c.settleView(withSave)
-		defer c.engine.release(h.view)
+		c.tellHandle(withSave)
+		defer c.engine.vnodes.release(h.vnode)
 	} else if reply.GetLeased() == nil {
-		c.lease.ended = true // no view has it yet
+		c.lease.state = leaseEnded // no vnode has it yet
 		c.lease.End()
 	}
 	c.engine.router.Holds().EndCreate(c.create, c, err)
 	close(c.done)
 }
 
-// settleView tells a deferred file's handle of the outcome.
-func (c *Creation) settleView(withSave bool) {
-	h, v := c.handle, c.handle.view
+// tellHandle tells a deferred file's handle of the outcome.
+func (c *Creation) tellHandle(withSave bool) {
+	h, v := c.handle, c.handle.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.deferred = nil
-	c.lease.ended = c.lease.ended || c.reply.GetLeased() == nil
+	if c.reply.GetLeased() == nil {
+		c.lease.state = leaseEnded
+	}
 	switch {
 	case c.err != nil:
 		if kind := wire.KindOf(c.err); kind != wire.OverQuota && kind != wire.NoSpace && kind != wire.ReadOnly {
@@ -200,11 +204,11 @@ func (c *Creation) settleView(withSave bool) {
 		c.engine.log.Warn("a new file is lost", "directory", c.create.Dir.GetIno(), "name", string(c.create.Name), "error", c.err)
 		h.failed = c.err
 		v.failOpen(c.err)
-	case withSave: // which brings the view up to date by itself
+	case withSave: // which brings the vnode up to date by itself
 		h.access.bind(c.reply)
 	default:
 		h.access.bind(c.reply)
-		v.adopt(sightingOf(c.reply, 0))
+		v.adopt(openReplyOf(c.reply, 0))
 	}
 }
 
@@ -237,7 +241,7 @@ func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
 		c.Abandon()
 		return nil, err
 	}
-	v := c.engine.acquire(c.create.Ino, false)
+	v := c.engine.vnodes.acquire(c.create.Ino, false)
 	v.mu.Lock()
 	if v.lease == nil && !c.lease.Recalled() { // another opening of the file may have come first
 		v.setLease(c.lease)
@@ -257,7 +261,7 @@ func (c *Creation) Abandon() {
 
 // Deferred returns the attributes of a file that no server may know of yet, or else nil.
 func (e *Engine) Deferred(ino uint64) *wire.Attr {
-	v := e.find(ino)
+	v := e.vnodes.find(ino)
 	if v == nil {
 		return nil
 	}
@@ -269,8 +273,8 @@ func (e *Engine) Deferred(ino uint64) *wire.Attr {
 	return v.base.attr
 }
 
-// commitCreation returns once the view's file exists on the servers.
-func (v *view) commitCreation(ctx context.Context) error {
+// commitCreation returns once the vnode's file exists on the servers.
+func (v *vnode) commitCreation(ctx context.Context) error {
 	v.mu.Lock()
 	c := v.deferred
 	v.mu.Unlock()

@@ -30,7 +30,7 @@ func TestOnAGrid(t *testing.T) {
 		"holes are found by seeking":                              seeking,
 		"chmod and utimes commit, after what was written":         attrsAfterWrites,
 		"mapped pages keep what others saved between their bytes": mappedPages,
-		"mapped pages follow the view of the latest open":         pagesOutlastTheirView,
+		"mapped pages follow the vnode of the latest open":        pagesOutlastTheirVnode,
 		"a chmod may come while the file is being opened":         chmodInMidOpen,
 		"a put appears whole, even if it loses a race":            puts,
 		"an abandoned put does not undo a later one":              abandonedPut,
@@ -49,7 +49,7 @@ func noise(seed byte, n int) []byte {
 
 func randomEdits(t *testing.T, g *grid, here, there *Engine) {
 	ctx, random := t.Context(), rand.New(rand.NewPCG(1, 2))
-	here.limits = limits{blob: 3000, lead: 1 << 20, edits: 12, layers: 3, logs: 4}
+	here.limits = limits{blob: 3000, lead: 1 << 20, edits: 12, layers: 3, buffers: 4}
 	here.space.memoryLimit = 2000
 	h := g.create(t, here, nil)
 	var want model
@@ -75,7 +75,7 @@ func randomEdits(t *testing.T, g *grid, here, there *Engine) {
 			check(t, h.WriteAt(ctx, data, off))
 			want = want.write(data, off)
 		}
-		// What the view shows must not be taken for what a server has committed.
+		// What the vnode shows must not be taken for what a server has committed.
 		here.Overlay(here.Overlay(h.Attr()))
 		wantContents(t, h, want)
 	}
@@ -91,7 +91,7 @@ func disjointWriters(t *testing.T, g *grid, here, there *Engine) {
 	check(t, a.Flush(t.Context()))
 	wantContents(t, a, []byte(".aa....bb"))
 	if a.Moves() == moves {
-		t.Error("the view took in another's save without saying that it moved")
+		t.Error("the vnode took in another's save without saying that it moved")
 	}
 }
 
@@ -255,13 +255,13 @@ func mappedPages(t *testing.T, g *grid, here, _ *Engine) {
 	saves.Wait()
 	check(t, first.Refresh(ctx))
 	wantContents(t, first, want)
-	if pieces, _, _ := first.view.locate(0, int64(size)); len(pieces) > 2*machines {
+	if pieces, _, _ := first.vnode.locate(0, int64(size)); len(pieces) > 2*machines {
 		t.Errorf("the file is in %d pieces", len(pieces))
 	}
 }
 
 // A file can be opened again after its last handle has closed, but before its Pages have.
-func pagesOutlastTheirView(t *testing.T, g *grid, here, there *Engine) {
+func pagesOutlastTheirVnode(t *testing.T, g *grid, here, there *Engine) {
 	ctx := t.Context()
 	closed := g.create(t, here, []byte("old"))
 	writer := reopen(t, there, closed, readWrite)
@@ -284,7 +284,7 @@ func pagesOutlastTheirView(t *testing.T, g *grid, here, there *Engine) {
 func chmodInMidOpen(t *testing.T, g *grid, here, there *Engine) {
 	h, err := there.Create(t.Context(), alice, g.newName(), Flags{Write: true, Exclusive: true})
 	check(t, err)
-	defer here.release(here.acquire(h.Attr().Ino, false)) // as an open does before it asks
+	defer here.vnodes.release(here.vnodes.acquire(h.Attr().Ino, false)) // as an open does before it asks
 	attr, err := here.SetAttr(t.Context(), alice, h.Attr().Ref(), AttrUpdate{Change: &wire.AttrChange{Mode: new(uint32(0o640))}})
 	if check(t, err); attr.Mode&0o777 != 0o640 {
 		t.Errorf("got %v", attr)
@@ -346,7 +346,7 @@ func abandonedPut(t *testing.T, g *grid, here, there *Engine) {
 	first, err := here.Put(ctx, alice, putOf(name, false))
 	check(t, err)
 	check(t, first.Write(ctx, []byte("abandoned")))
-	v := first.handle.view
+	v := first.handle.vnode
 	abandoned := v.open
 	v.writing.Lock() // holds the save back, as a slow upload would
 	release := sync.OnceFunc(v.writing.Unlock)

@@ -17,7 +17,7 @@ type Flags struct {
 	Read, Write, Execute bool
 	Truncate             bool // committed before the open returns
 	Exclusive            bool // for Create
-	// Private gives the handle a view of its own. That stays at one generation,
+	// Private gives the handle a vnode of its own. That stays at one generation,
 	// under the handle's own writes, until it saves, refreshes or takes a lock.
 	Private bool
 	// Replace, for a private handle, starts it with an empty file. Others see the old
@@ -37,30 +37,30 @@ type NewFile struct {
 
 // Handle is one opening of a regular file. It is safe for concurrent use.
 type Handle struct {
-	view    *view
-	access  *access
-	flags   Flags
-	created bool
-	streak  streak
-	written atomic.Int64 // bytes, ever
+	vnode      *vnode
+	access     *access
+	flags      Flags
+	created    bool
+	readStreak readStreak
+	written    atomic.Int64 // bytes, ever
 
-	// Guarded by view.mu.
-	doubts   uint64 // the view's count when it was opened
-	last     *draft // the newest that has work of this handle's
-	failed   error  // why it can never save again
-	reported bool   // a flush has returned that
+	// Guarded by vnode.mu.
+	doubts   uint64    // the vnode's count when it was opened
+	last     *dirtySet // the newest that has work of this handle's
+	failed   error     // why it can never save again
+	reported bool      // a flush has returned that
 	closed   bool
 	pattern  pattern
 }
 
 var errHandleClosed = wire.Errorf(wire.Invalid, "the file is closed")
 
-// Open opens a regular file, and brings its shared view up to date.
+// Open opens a regular file, and brings its shared vnode up to date.
 func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, f Flags) (*Handle, error) {
 	write := f.writes()
-	// Joining the view first keeps it alive, so that a save which ends while the
+	// Joining the vnode first keeps it alive, so that a save which ends while the
 	// reply is on its way cannot be missing from both.
-	v := e.acquire(file.GetIno(), f.Private)
+	v := e.vnodes.acquire(file.GetIno(), f.Private)
 	asked := time.Now()
 	open := &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}
 	ask := e.router.Do
@@ -77,7 +77,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		err = wire.IsDirectory
 	}
 	if err != nil {
-		e.release(v)
+		e.vnodes.release(v)
 		return nil, err
 	}
 	return v.join(ctx, caller, reply, asked, f)
@@ -94,22 +94,22 @@ func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f F
 	if err != nil {
 		return nil, err
 	}
-	return e.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, asked, f)
+	return e.vnodes.acquire(reply.Attr.GetIno(), f.Private).join(ctx, caller, reply, asked, f)
 }
 
 // join makes a handle from the reply that opened the file. The handle takes
-// over the caller's use of the view.
-func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
+// over the caller's use of the vnode.
+func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply, asked time.Time, f Flags) (*Handle, error) {
 	if e := v.engine; opened.Stale && !f.writes() && v.isBeyondReach(opened.Attr) {
-		e.release(v)
-		v = e.acquire(opened.Attr.GetIno(), true)
+		e.vnodes.release(v)
+		v = e.vnodes.acquire(opened.Attr.GetIno(), true)
 	}
-	h := &Handle{view: v, access: newAccess(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
+	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, opened.Grant.GetRead()), flags: f, created: opened.Created}
 	h.access.bind(opened)
 	v.mu.Lock()
 	h.doubts = v.doubts
 	v.mu.Unlock()
-	err := h.moveTo(ctx, sightingOf(opened, 0).askedAt(asked))
+	err := h.moveTo(ctx, openReplyOf(opened, 0).askedAt(asked))
 	if err == nil && f.writes() {
 		err = h.beginWriting()
 	}
@@ -127,16 +127,16 @@ func (v *view) join(ctx context.Context, caller *wire.Caller, opened *wire.Reply
 	return h, nil
 }
 
-// isBeyondReach reports whether the view has moved past what a site that is cut off
-// can serve. That site learned of the view's generation, but never got its contents.
-func (v *view) isBeyondReach(served *wire.Attr) bool {
+// isBeyondReach reports whether the vnode has moved past what a site that is cut off
+// can serve. That site learned of the vnode's generation, but never got its contents.
+func (v *vnode) isBeyondReach(served *wire.Attr) bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.base.generation() > served.GetGeneration() && v.base.sites != wire.BothSites
 }
 
 func (h *Handle) beginWriting() error {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err := v.checkLocks(); err != nil {
@@ -147,42 +147,42 @@ func (h *Handle) beginWriting() error {
 }
 
 func (h *Handle) failure() error {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
 	return h.failed
 }
 
 // Created reports whether opening the handle made the file.
 func (h *Handle) Created() bool { return h.created }
 
-// Attr returns the view's attributes, with its unsaved work.
+// Attr returns the vnode's attributes, with its unsaved work.
 func (h *Handle) Attr() *wire.Attr {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
-	return h.view.show(h.view.base.attr)
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	return h.vnode.show(h.vnode.base.attr)
 }
 
 // Stale reports whether anything that the handle has shown may be older than the last
 // close. Once that is so, it stays so.
 func (h *Handle) Stale() bool {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
-	return h.flags.Stale || h.view.doubts > h.doubts
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	return h.flags.Stale || h.vnode.doubts > h.doubts
 }
 
-// Sites returns the sites that hold the view's generation.
+// Sites returns the sites that hold the vnode's generation.
 func (h *Handle) Sites() wire.Sites {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
-	return h.view.base.sites
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	return h.vnode.base.sites
 }
 
-// Moves counts the times that the view's bytes have changed other than by its
+// Moves counts the times that the vnode's bytes have changed other than by its
 // own handles' writes. A cache of those bytes is void when the count rises.
 func (h *Handle) Moves() uint64 {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
-	return h.view.moves
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	return h.vnode.moves
 }
 
 // A Version tells one state of a file's contents from all others. A history that was given up may
@@ -195,7 +195,7 @@ type Version struct {
 // Version returns what the handle reads just now. It is zero if that is not a generation
 // which is known to be committed.
 func (h *Handle) Version() Version {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.saving != nil || v.open != nil || v.base.unsure || v.doubts > h.doubts || h.flags.Stale {
@@ -218,9 +218,9 @@ func (h *Handle) Close(ctx context.Context) error {
 }
 
 // Discard releases the handle without saving. Its work is dropped, unless
-// another handle of the view saves it. Its locks are dropped in the background.
+// another handle of the vnode saves it. Its locks are dropped in the background.
 func (h *Handle) Discard() {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	closed := h.closed
 	h.closed = true
@@ -232,13 +232,13 @@ func (h *Handle) Discard() {
 	for owner, held := range h.leaveLocks() {
 		h.startUnlock(held, owner.everything(), false)
 	}
-	v.engine.release(v)
+	v.engine.vnodes.release(v)
 }
 
 // LastSave returns the clock of the save that has this handle's latest work, or nil if it has done none.
 func (h *Handle) LastSave() *stages.Clock {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
 	if h.last == nil {
 		return nil
 	}

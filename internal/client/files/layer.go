@@ -9,11 +9,11 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// piece says where the bytes of a range of a file are: at an offset in a log or
+// piece says where the bytes of a range of a file are: at an offset in a buffer or
 // in a blob. With neither, the range is a hole.
 type piece struct {
 	off, length int64
-	log         *log
+	buffer      *writeBuffer
 	blob        *wire.Blob
 	at          int64
 }
@@ -31,7 +31,7 @@ func (p piece) clip(from, to int64) piece {
 
 // continues reports whether next follows p both in the file and in its source.
 func (p piece) continues(next piece) bool {
-	return p.end() == next.off && p.log == next.log && (p.log == nil || p.at+p.length == next.at)
+	return p.end() == next.off && p.buffer == next.buffer && (p.buffer == nil || p.at+p.length == next.at)
 }
 
 const keepAll = math.MaxInt64
@@ -61,7 +61,7 @@ func (l *layer) appended() int64 {
 
 // put records a write or a hole, joining it to its neighbours where it can.
 func (l *layer) put(p piece) {
-	if p.log != nil {
+	if p.buffer != nil {
 		l.extend(p.end())
 	}
 	l.clear(p.off, p.end())
@@ -156,13 +156,14 @@ func (l *layer) over(below locator, size int64) locator {
 	return func(found []piece, from, to int64) []piece {
 		if next, stop := from, min(to, split); next < stop {
 			showThrough := func(until int64) {
-				if until = min(until, kept); next < until {
+				until = min(until, kept)
+				if next < until {
 					found = below(found, next, until)
 				}
 			}
 			for _, p := range l.overlapping(from, stop) {
 				showThrough(p.off)
-				if p.log != nil {
+				if p.buffer != nil {
 					found = append(found, p.clip(from, stop))
 				}
 				next = p.end()
@@ -171,7 +172,8 @@ func (l *layer) over(below locator, size int64) locator {
 		}
 		first := sort.Search(len(l.appends), func(i int) bool { return split+l.appends[i].end() > from })
 		for _, p := range l.appends[first:] {
-			if p.off += split; p.off >= to {
+			p.off += split
+			if p.off >= to {
 				break
 			}
 			found = append(found, p.clip(from, to))
@@ -188,18 +190,18 @@ func (s stack) count() (n int) {
 	return n
 }
 
-// edits returns the stack as a save carries it, and the logs that its uploads
-// must hold. A log that has been wholly overwritten is not among them.
-func (s stack) edits() (edits []*wire.Edit, logs []*log) {
-	index := map[*log]uint32{}
+// edits returns the stack as a save carries it, and the buffers that its uploads
+// must hold. A buffer that has been wholly overwritten is not among them.
+func (s stack) edits() (edits []*wire.Edit, buffers []*writeBuffer) {
+	index := map[*writeBuffer]uint32{}
 	add := func(kind wire.Edit_Kind, p piece) {
 		edit := &wire.Edit{Kind: kind, Offset: uint64(p.off), Length: uint64(p.length)}
-		if p.log != nil {
-			if _, ok := index[p.log]; !ok {
-				index[p.log] = uint32(len(logs))
-				logs = append(logs, p.log)
+		if p.buffer != nil {
+			if _, ok := index[p.buffer]; !ok {
+				index[p.buffer] = uint32(len(buffers))
+				buffers = append(buffers, p.buffer)
 			}
-			edit.Upload, edit.BlobOffset = index[p.log], uint64(p.at)
+			edit.Upload, edit.BlobOffset = index[p.buffer], uint64(p.at)
 		}
 		edits = append(edits, edit)
 	}
@@ -210,7 +212,7 @@ func (s stack) edits() (edits []*wire.Edit, logs []*log) {
 			reached = l.keep
 		}
 		l.ranges.Scan(func(_ int64, p piece) bool {
-			if p.log == nil {
+			if p.buffer == nil {
 				add(wire.Edit_ZERO, p)
 			} else {
 				add(wire.Edit_WRITE, p)
@@ -226,5 +228,5 @@ func (s stack) edits() (edits []*wire.Edit, logs []*log) {
 			add(wire.Edit_APPEND, p)
 		}
 	}
-	return edits, logs
+	return edits, buffers
 }

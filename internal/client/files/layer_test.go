@@ -31,14 +31,14 @@ func (m model) zero(off, length int64) model {
 }
 
 // apply does what the primary does with a save.
-func (m model) apply(edits []*wire.Edit, logs []*log) model {
+func (m model) apply(edits []*wire.Edit, buffers []*writeBuffer) model {
 	for _, e := range edits {
 		off, length := int64(e.Offset), int64(e.Length)
 		switch e.Kind {
 		case wire.Edit_WRITE:
-			m = m.write(logs[e.Upload].memory[e.BlobOffset:][:length], off)
+			m = m.write(buffers[e.Upload].memory[e.BlobOffset:][:length], off)
 		case wire.Edit_APPEND:
-			m = append(m, logs[e.Upload].memory[e.BlobOffset:][:length]...)
+			m = append(m, buffers[e.Upload].memory[e.BlobOffset:][:length]...)
 		case wire.Edit_TRUNCATE:
 			m = m.truncate(off)
 		case wire.Edit_ZERO:
@@ -69,15 +69,15 @@ func someBytes(t *rapid.T, least, most int) []byte {
 	return rapid.SliceOfN(rapid.ByteRange(1, 255), least, most).Draw(t, "bytes")
 }
 
-// drawEdit makes one edit to a draft, and returns the same edit for a model.
-func drawEdit(t *rapid.T, d *draft) func(model) model {
-	if len(d.logs) == 0 || rapid.IntRange(0, 9).Draw(t, "new log") == 0 {
-		d.logs = append(d.logs, &log{space: &space{memoryLimit: 1 << 20}})
+// drawEdit makes one edit to a dirty set, and returns the same edit for a model.
+func drawEdit(t *rapid.T, d *dirtySet) func(model) model {
+	if len(d.buffers) == 0 || rapid.IntRange(0, 9).Draw(t, "new log") == 0 {
+		d.buffers = append(d.buffers, &writeBuffer{space: &space{memoryLimit: 1 << 20}})
 	}
 	off := rapid.Int64Range(0, 60).Draw(t, "offset")
 	data := someBytes(t, 1, 12)
 	logged := func() piece {
-		p, err := d.logs[len(d.logs)-1].append(data)
+		p, err := d.buffers[len(d.buffers)-1].append(data)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -102,10 +102,10 @@ func drawEdit(t *rapid.T, d *draft) func(model) model {
 	return func(m model) model { return m.extend(off) }
 }
 
-// Others may save before this draft does, so it must be right on any base.
+// Others may save before this dirty set does, so it must be right on any base.
 func TestADraftOnAnyBaseEqualsItsEditsInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		d := &draft{}
+		d := &dirtySet{}
 		var edits []func(model) model
 		for range rapid.IntRange(0, 30).Draw(t, "edits") {
 			edits = append(edits, drawEdit(t, d))
@@ -116,13 +116,13 @@ func TestADraftOnAnyBaseEqualsItsEditsInOrder(t *testing.T) {
 			for _, edit := range edits {
 				want = edit(want)
 			}
-			sent, logs := d.layers.edits()
-			if got := slices.Clone(below).apply(sent, logs); !bytes.Equal(got, want) || len(sent) > d.layers.count() {
+			sent, buffers := d.layers.edits()
+			if got := slices.Clone(below).apply(sent, buffers); !bytes.Equal(got, want) || len(sent) > d.layers.count() {
 				t.Fatalf("saving %v gives %v, want %v", sent, got, want)
 			}
 			off := rapid.Int64Range(0, int64(len(want))).Draw(t, "read offset")
 			length := rapid.Int64Range(0, 200).Draw(t, "read length")
-			v := &view{base: baseOf(below), open: d}
+			v := &vnode{base: baseOf(below), open: d}
 			if got, want := readLocal(t, v, off, length), want[off:min(off+length, int64(len(want)))]; !bytes.Equal(got, want) {
 				t.Fatalf("read %v, want %v", got, want)
 			}
@@ -130,7 +130,7 @@ func TestADraftOnAnyBaseEqualsItsEditsInOrder(t *testing.T) {
 	})
 }
 
-func readLocal(t *rapid.T, v *view, off, length int64) []byte {
+func readLocal(t *rapid.T, v *vnode, off, length int64) []byte {
 	pieces, end, gap := v.locate(off, length)
 	if gap >= 0 {
 		t.Fatalf("no page at %d", gap)
@@ -142,8 +142,8 @@ func readLocal(t *rapid.T, v *view, off, length int64) []byte {
 		}
 		next = p.end()
 		source := p.blob.GetInline()
-		if p.log != nil {
-			source = p.log.memory
+		if p.buffer != nil {
+			source = p.buffer.memory
 		}
 		copy(got[p.off-off:], source[p.at:p.at+p.length])
 	}
@@ -151,9 +151,9 @@ func readLocal(t *rapid.T, v *view, off, length int64) []byte {
 }
 
 func TestSequentialWritesBecomeOneEdit(t *testing.T) {
-	l, source := newLayer(), &log{}
+	l, source := newLayer(), &writeBuffer{}
 	for off := int64(0); off < 1000; off += 10 {
-		l.put(piece{off: 500 + off, length: 10, log: source, at: off})
+		l.put(piece{off: 500 + off, length: 10, buffer: source, at: off})
 	}
 	if edits, _ := (stack{l}).edits(); len(edits) != 1 {
 		t.Fatalf("got %v", edits)

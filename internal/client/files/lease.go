@@ -11,12 +11,12 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// A shared view takes an edit only under a range lease that covers it. Another client's change
-// to those bytes has the lease recalled, and the view then saves. So the file's bytes are in
-// the order of the calls that wrote them, whoever closes last. A private view needs no lease:
+// A shared vnode takes an edit only under a range lease that covers it. Another client's change
+// to those bytes has the lease recalled, and the vnode then saves. So the file's bytes are in
+// the order of the calls that wrote them, whoever closes last. A private vnode needs no lease:
 // its edits take effect together, at its save. See journal/range-leases.md.
 
-// sharedFor is how long after a recall a view does not ask for the whole file.
+// sharedFor is how long after a recall a vnode does not ask for the whole file.
 const sharedFor = 10 * time.Second
 
 // A need is what an edit must have a lease on.
@@ -28,11 +28,20 @@ type need struct {
 // everything is needed to change the size, or to make a hole.
 var everything = need{Range: ranges.All}
 
-// A lease is a view's range lease. A view has one at a time, and all its drafts were written
-// under that one. But for view and begun, it is guarded by view.mu.
+// leaseState goes one way: unsent ──▶ active ──▶ ended. Most leases begin as active.
+type leaseState int
+
+const (
+	leaseActive leaseState = iota
+	leaseUnsent            // its file's creation is, so nobody can want it
+	leaseEnded             // it takes no more edits
+)
+
+// A lease is a vnode's range lease. A vnode has one at a time, and all its dirty sets were written
+// under that one. But for vnode and begun, it is guarded by vnode.mu.
 type lease struct {
 	*metaclient.RangeLease
-	view atomic.Pointer[view] // nil until a new file has been opened
+	vnode atomic.Pointer[vnode] // nil until a new file has been opened
 	// begun is closed once the call that began the lease has made its edit. A recall waits for
 	// that, or writers that contend might take the lease from each other for ever.
 	begun chan struct{}
@@ -40,13 +49,12 @@ type lease struct {
 	ranges  ranges.Set
 	appends bool
 	term    metaclient.Term
-	unsent  bool // its file's creation is, so nobody can want it
-	ended   bool // it takes no more edits
+	state   leaseState
 }
 
 func (e *Engine) newLease(ino uint64) *lease {
 	l := &lease{begun: make(chan struct{})}
-	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.spawn(func() { e.answerRecall(l) }) })
+	l.RangeLease = e.router.NewRangeLease(ino, false, func() { e.workers.spawn(func() { e.answerRecall(l) }) })
 	return l
 }
 
@@ -58,15 +66,15 @@ func (e *Engine) newFileLease(ino uint64) *lease {
 	return l
 }
 
-func (v *view) setLease(l *lease) {
+func (v *vnode) setLease(l *lease) {
 	v.lease = l
-	l.view.Store(v)
+	l.vnode.Store(v)
 }
 
 // confirm takes in what a change has shown of the lease.
 func (l *lease) confirm(term metaclient.Term, leased *wire.LeasedRanges) {
 	if leased == nil {
-		l.ended = true
+		l.state = leaseEnded
 	} else {
 		l.term, l.ranges, l.appends = term, ranges.FromBounds(leased.Bounds), leased.Appends
 	}
@@ -76,10 +84,10 @@ func (l *lease) covers(n need) bool { return l.ranges.Covers(n.Range) && (l.appe
 
 // allows reports whether an edit may be buffered just now.
 func (l *lease) allows(n need) bool {
-	return l != nil && !l.ended && l.covers(n) && (l.unsent || l.Holds(l.term))
+	return l != nil && l.state != leaseEnded && l.covers(n) && (l.state == leaseUnsent || l.Holds(l.term))
 }
 
-var errNotLeased = errors.New("the view has no lease for the edit")
+var errNotLeased = errors.New("the vnode has no lease for the edit")
 
 // editInOrder is edit, with a lease taken first if need be.
 func (h *Handle) editInOrder(ctx context.Context, e edit) error {
@@ -87,7 +95,7 @@ func (h *Handle) editInOrder(ctx context.Context, e edit) error {
 	if err != errNotLeased {
 		return err
 	}
-	v := h.view
+	v := h.vnode
 	if err := v.beginLeasing(ctx); err != nil {
 		return err
 	}
@@ -102,8 +110,8 @@ func (h *Handle) editInOrder(ctx context.Context, e edit) error {
 	return err
 }
 
-// beginLeasing waits for the view's turn to ask the primary, and for the answer to the last question.
-func (v *view) beginLeasing(ctx context.Context) error {
+// beginLeasing waits for the vnode's turn to ask the primary, and for the answer to the last question.
+func (v *vnode) beginLeasing(ctx context.Context) error {
 	if err := v.commitCreation(ctx); err != nil {
 		return err
 	}
@@ -125,18 +133,18 @@ func (v *view) beginLeasing(ctx context.Context) error {
 	}
 }
 
-func (v *view) endLeasing() {
+func (v *vnode) endLeasing() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	close(v.leasing)
 	v.leasing = nil
 }
 
-// leaseFor returns the view's lease if that may go on, and otherwise a new one, whose begun the caller must close.
-func (v *view) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, err error) {
+// leaseFor returns the vnode's lease if that may go on, and otherwise a new one, whose begun the caller must close.
+func (v *vnode) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, err error) {
 	v.mu.Lock()
 	l = v.lease
-	goOn = goOn && l != nil && !l.ended && !l.Recalled()
+	goOn = goOn && l != nil && l.state != leaseEnded && !l.Recalled()
 	v.mu.Unlock()
 	if goOn {
 		return l, false, nil
@@ -154,7 +162,7 @@ func (v *view) leaseFor(ctx context.Context, goOn bool) (l *lease, first bool, e
 
 // leaseAndEdit asks for what an edit needs, and for what its handle is likely to write next.
 func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
-	v, router := h.view, h.view.engine.router
+	v, router := h.vnode, h.vnode.engine.router
 	l, first, err := v.leaseFor(ctx, true)
 	if err != nil {
 		return err
@@ -175,7 +183,9 @@ func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
 	v.mu.Lock()
 	if err == nil || first {
 		l.confirm(term, reply.GetLeased())
-		l.ended = l.ended || !l.covers(e.need)
+		if !l.covers(e.need) {
+			l.state = leaseEnded
+		}
 	}
 	v.mu.Unlock()
 	if err != nil {
@@ -188,7 +198,7 @@ func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
 // beginLeaseWithSave makes an edit that is to be saved at once. That save can wait for other
 // writers itself, which spares a round trip, as long as it has nothing that they wait for.
 func (h *Handle) beginLeaseWithSave(ctx context.Context, e edit) error {
-	v := h.view
+	v := h.vnode
 	l, _, err := v.leaseFor(ctx, false)
 	if err != nil {
 		return err
@@ -208,24 +218,24 @@ func (h *Handle) beginLeaseWithSave(ctx context.Context, e edit) error {
 // failToBegin is for a lease that a save was to begin.
 func (l *lease) failToBegin() {
 	if !isClosed(l.begun) {
-		l.ended = true
+		l.state = leaseEnded
 		close(l.begun)
 	}
 }
 
 // waitingCall reports whether a write, or a truncation or the like, is waiting for a lease.
-func (v *view) waitingCall() (write, resize bool) {
+func (v *vnode) waitingCall() (write, resize bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.leasing != nil, v.saving != nil && v.saving.beginsLease
 }
 
-func (v *view) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }
+func (v *vnode) seemsAlone() bool { return v.recalled.IsZero() || time.Since(v.recalled) > sharedFor }
 
 // endLease saves what was written under a lease, and gives it back. Whoever wrote hears if the save fails.
-func (v *view) endLease(ctx context.Context, l *lease) error {
+func (v *vnode) endLease(ctx context.Context, l *lease) error {
 	v.mu.Lock()
-	l.ended = true
+	l.state = leaseEnded
 	d := v.open
 	if d == nil {
 		d = v.saving
@@ -246,16 +256,17 @@ func (v *view) endLease(ctx context.Context, l *lease) error {
 	if l.Recalled() {
 		v.recalled = time.Now()
 	}
-	if l.End(); v.lease == l {
+	l.End()
+	if v.lease == l {
 		v.lease = nil
 	}
 	return nil
 }
 
 func (e *Engine) answerRecall(l *lease) {
-	if v := l.view.Load(); v == nil {
+	if v := l.vnode.Load(); v == nil {
 		l.End()
-	} else if await(e.ctx, l.begun) == nil {
-		_ = v.endLease(e.ctx, l) // it fails only when the Engine is closing
+	} else if await(e.workers.ctx, l.begun) == nil {
+		_ = v.endLease(e.workers.ctx, l) // it fails only when the Engine is closing
 	}
 }

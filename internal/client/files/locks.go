@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -34,14 +35,63 @@ func (o lockOwner) everything() *wire.Lock {
 
 func coversEverything(l *wire.Lock) bool { return l.Flock || l.Start == 0 && l.End >= math.MaxInt64 }
 
+// lockState goes one way: requested ──▶ granted ──▶ lost.
+type lockState int
+
+const (
+	lockRequested lockState = iota
+	lockGranted
+	lockLost // its epoch has ended, and its owner has not let go since
+)
+
+// A lockTable is the locks that this client may have on one file. But for ordering, it is guarded by vnode.mu.
+type lockTable struct {
+	ordering sync.Mutex // keeps requests in the order of their bookkeeping
+	byOwner  map[lockOwner]*heldLock
+}
+
+// expire marks the locks that went with an ended epoch, and reports whether there were any.
+func (t *lockTable) expire() (lost bool) {
+	for owner, held := range t.byOwner {
+		switch {
+		case held.state == lockLost || !held.epoch.Ended():
+		case held.state == lockGranted:
+			held.state, lost = lockLost, true
+		default:
+			delete(t.byOwner, owner)
+		}
+	}
+	return lost
+}
+
+// anyLost reports whether some owner believes in a lock that it has lost.
+func (t *lockTable) anyLost() bool {
+	for _, held := range t.byOwner {
+		if held.state == lockLost && !held.leaving {
+			return true
+		}
+	}
+	return false
+}
+
+// leave returns the locks that were last taken through a handle, to be released.
+func (t *lockTable) leave(h *Handle) map[lockOwner]*heldLock {
+	own := map[lockOwner]*heldLock{}
+	for owner, held := range t.byOwner {
+		if held.handle == h {
+			own[owner], held.leaving = held, true
+		}
+	}
+	return own
+}
+
 // heldLock says that an owner may have locks on the file. The primary knows
 // which. Each request for a lock replaces the owner's heldLock with a new one.
 type heldLock struct {
 	epoch     metaclient.LockEpoch
 	handle    *Handle
 	exclusive bool // some of them may be
-	granted   bool // else it has only been asked for
-	lost      bool // its epoch has ended, and its owner has not let go since
+	state     lockState
 	// leaving is set once all are to be released. From then on it is not replaced, only
 	// removed. The kernel gives the name of an owner that has gone to the next, without
 	// waiting, and that one must neither inherit these locks nor lose its own with them.
@@ -53,41 +103,34 @@ var errLocksLost = wire.Errorf(wire.Unknown, "the file's locks were lost while t
 // forfeitLocks notes the locks that went with an ended epoch. Others may have taken
 // them since, so the handles that could have relied on them can save no more. An fcntl
 // lock covers all of a process's descriptors, so that is every writer.
-func (v *view) forfeitLocks() {
-	for owner, held := range v.locks {
-		switch {
-		case held.lost || !held.epoch.Ended():
-		case held.granted:
-			held.lost = true
-			v.failOpen(errLocksLost)
-			for _, h := range v.writers {
-				h.failed = cmp.Or(h.failed, errLocksLost)
-			}
-			if v.saving != nil {
-				v.saving.lost = true
-			}
-		default:
-			delete(v.locks, owner)
-		}
+func (v *vnode) forfeitLocks() {
+	lost := v.locks.expire()
+	if !lost {
+		return
+	}
+	v.failOpen(errLocksLost)
+	for _, h := range v.writers {
+		h.failed = cmp.Or(h.failed, errLocksLost)
+	}
+	if v.saving != nil {
+		v.saving.lost = true
 	}
 }
 
 // checkLocks fails for as long as some owner believes in a lock that it has lost. What
 // it does under that belief may come through any descriptor of any process, as in
 // "flock FILE command", so until it lets go this client makes no change to the file.
-func (v *view) checkLocks() error {
+func (v *vnode) checkLocks() error {
 	v.forfeitLocks()
-	for _, held := range v.locks {
-		if held.lost && !held.leaving {
-			return errLocksLost
-		}
+	if v.locks.anyLost() {
+		return errLocksLost
 	}
 	return nil
 }
 
 // CheckLocks fails if a lock on the file has been lost, and its holder has not let go.
 func (e *Engine) CheckLocks(ino uint64) error {
-	v := e.find(ino)
+	v := e.vnodes.find(ino)
 	if v == nil {
 		return nil
 	}
@@ -106,20 +149,20 @@ type LockRequest struct {
 	OfOpenFile func() bool
 }
 
-// Lock carries out a request. Taking a lock brings the view up to date, and releasing
-// or weakening one saves the view first.
+// Lock carries out a request. Taking a lock brings the vnode up to date, and releasing
+// or weakening one saves the vnode first.
 func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 	l := r.Lock
 	if l.Kind == wire.Lock_UNLOCK {
 		// Writes that went with a lost lock must not pass for published.
-		return cmp.Or(h.unlock(ctx, h.view.toUnlock(l), l), h.failure())
+		return cmp.Or(h.unlock(ctx, h.vnode.toUnlock(l), l), h.failure())
 	}
 	if err := h.dropNamesake(ctx, r); err != nil {
 		return err
 	}
-	held := h.view.heldBy(ownerOf(l))
+	held := h.vnode.heldBy(ownerOf(l))
 	if l.Kind == wire.Lock_SHARED && held != nil && held.exclusive {
-		if err := h.view.sync(ctx); err != nil {
+		if err := h.vnode.sync(ctx); err != nil {
 			return err
 		}
 	}
@@ -154,7 +197,7 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 // given to the one who asks now. A lock of an open file is always set through that file,
 // so one that was set through another is a namesake's.
 func (h *Handle) dropNamesake(ctx context.Context, r LockRequest) error {
-	v, owner := h.view, ownerOf(r.Lock)
+	v, owner := h.vnode, ownerOf(r.Lock)
 	before := v.heldBy(owner)
 	if before == nil {
 		return nil
@@ -173,19 +216,19 @@ func (h *Handle) dropNamesake(ctx context.Context, r LockRequest) error {
 	return nil
 }
 
-func (v *view) heldBy(owner lockOwner) *heldLock {
+func (v *vnode) heldBy(owner lockOwner) *heldLock {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.forfeitLocks()
-	return v.locks[owner]
+	return v.locks.byOwner[owner]
 }
 
 // toUnlock returns the locks that an unlock is for, if there are any.
-func (v *view) toUnlock(l *wire.Lock) *heldLock {
+func (v *vnode) toUnlock(l *wire.Lock) *heldLock {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.forfeitLocks()
-	held := v.locks[ownerOf(l)]
+	held := v.locks.byOwner[ownerOf(l)]
 	if held != nil && coversEverything(l) {
 		held.leaving = true
 	}
@@ -193,10 +236,10 @@ func (v *view) toUnlock(l *wire.Lock) *heldLock {
 }
 
 func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
-	if err := h.view.commitCreation(ctx); err != nil {
+	if err := h.vnode.commitCreation(ctx); err != nil {
 		return err
 	}
-	v, owner := h.view, ownerOf(l)
+	v, owner := h.vnode, ownerOf(l)
 	session, err := v.engine.router.Session(ctx)
 	if err != nil {
 		return err
@@ -208,15 +251,15 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 
 	// The lock is noted before it is asked for, so that one which is granted
 	// after its caller has left is still released at close.
-	v.ordering.Lock()
+	v.locks.ordering.Lock()
 	v.mu.Lock()
 	v.forfeitLocks()
 	held := heldLock{epoch: epoch, handle: h, exclusive: l.Kind == wire.Lock_EXCLUSIVE}
-	before := v.locks[owner]
-	if before != nil && (before.leaving || before.lost) {
+	before := v.locks.byOwner[owner]
+	if before != nil && (before.leaving || before.state == lockLost) {
 		leaving := before.leaving
 		v.mu.Unlock()
-		v.ordering.Unlock()
+		v.locks.ordering.Unlock()
 		if !leaving {
 			return errLocksLost
 		}
@@ -226,23 +269,23 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 		return h.tryLock(ctx, l)
 	}
 	if before != nil {
-		held.exclusive, held.granted = held.exclusive || before.exclusive, before.granted
+		held.exclusive, held.state = held.exclusive || before.exclusive, before.state
 	}
-	if v.locks == nil {
-		v.locks = map[lockOwner]*heldLock{}
+	if v.locks.byOwner == nil {
+		v.locks.byOwner = map[lockOwner]*heldLock{}
 	}
-	v.locks[owner] = &held
+	v.locks.byOwner[owner] = &held
 	v.mu.Unlock()
 	asked := time.Now()
 	call := h.startSetLock(patient, epoch, l)
-	v.ordering.Unlock()
+	v.locks.ordering.Unlock()
 
 	reply, err := call.Wait(patient)
 	v.mu.Lock()
-	if now := v.locks[owner]; err == nil && now != nil {
-		now.granted = true
-	} else if now == &held && before == nil && !errors.Is(err, wire.Unknown) && !held.granted {
-		delete(v.locks, owner)
+	if now := v.locks.byOwner[owner]; err == nil && now != nil {
+		now.state = max(now.state, lockGranted)
+	} else if now == &held && before == nil && !errors.Is(err, wire.Unknown) && held.state == lockRequested {
+		delete(v.locks.byOwner, owner)
 	}
 	v.mu.Unlock()
 	if err != nil {
@@ -251,26 +294,26 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 	if epoch.Ended() {
 		return errLocksLost
 	}
-	return h.moveTo(context.WithoutCancel(ctx), sightingOf(reply, 0).askedAt(asked))
+	return h.moveTo(context.WithoutCancel(ctx), openReplyOf(reply, 0).askedAt(asked))
 }
 
 func (h *Handle) startSetLock(ctx context.Context, epoch metaclient.LockEpoch, l *wire.Lock) *metaclient.Call {
 	set := &wire.SetLock{File: h.access.ref(), Lock: l, Grant: h.access.held()}
 	req := &wire.Request{Session: epoch.Session.ID(), LockEpoch: epoch.Number, Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
-	return h.view.engine.router.Start(ctx, req)
+	return h.vnode.engine.router.Start(ctx, req)
 }
 
 // TestLock returns a lock that conflicts with l, or nil.
 func (h *Handle) TestLock(ctx context.Context, l *wire.Lock) (*wire.Lock, error) {
 	test := &wire.TestLock{File: h.access.ref(), Lock: l}
-	reply, err := h.view.engine.router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TestLock{TestLock: test}})
+	reply, err := h.vnode.engine.router.Do(ctx, &wire.Request{Caller: h.access.caller, Op: &wire.Request_TestLock{TestLock: test}})
 	return reply.GetLock(), err
 }
 
 // Unlock releases all of an owner's locks of one family. If it has none, that is free.
 func (h *Handle) Unlock(ctx context.Context, owner uint64, flock bool) error {
 	l := lockOwner{owner, flock}.everything()
-	return h.unlock(ctx, h.view.toUnlock(l), l)
+	return h.unlock(ctx, h.vnode.toUnlock(l), l)
 }
 
 func (h *Handle) unlock(ctx context.Context, held *heldLock, l *wire.Lock) error {
@@ -288,19 +331,13 @@ func (h *Handle) unlock(ctx context.Context, held *heldLock, l *wire.Lock) error
 
 // leaveLocks returns the locks that were last taken through this handle, to be released.
 func (h *Handle) leaveLocks() map[lockOwner]*heldLock {
-	h.view.mu.Lock()
-	defer h.view.mu.Unlock()
-	if len(h.view.locks) == 0 {
+	h.vnode.mu.Lock()
+	defer h.vnode.mu.Unlock()
+	if len(h.vnode.locks.byOwner) == 0 {
 		return nil
 	}
-	h.view.forfeitLocks()
-	own := map[lockOwner]*heldLock{}
-	for owner, held := range h.view.locks {
-		if held.handle == h {
-			own[owner], held.leaving = held, true
-		}
-	}
-	return own
+	h.vnode.forfeitLocks()
+	return h.vnode.locks.leave(h)
 }
 
 // startUnlock releases a range, or returns nil if its owner has no locks. The
@@ -308,23 +345,30 @@ func (h *Handle) leaveLocks() map[lockOwner]*heldLock {
 // the grid is read-only for now: else others would wait for as long as this
 // client lives. The channel gets the outcome of the first attempt.
 func (h *Handle) startUnlock(held *heldLock, l *wire.Lock, saveFirst bool) <-chan error {
-	v, e := h.view, h.view.engine
-	if held == nil || !e.retain(v) {
+	v, e := h.vnode, h.vnode.engine
+	if held == nil {
+		return nil
+	}
+	retained := e.vnodes.retain(v)
+	if !retained {
 		return nil
 	}
 	result := make(chan error, 1)
-	e.spawn(func() {
-		defer e.release(v)
+	e.workers.spawn(func() {
+		defer e.vnodes.release(v)
 		var saveErr error
 		if saveFirst {
-			saveErr = v.sync(e.ctx)
+			saveErr = v.sync(e.workers.ctx)
 		} else {
-			v.awaitSaving(e.ctx)
+			v.awaitSaving(e.workers.ctx)
 		}
-		e.router.AwaitAbandoned(e.ctx, h.access.caller)
+		e.router.AwaitAbandoned(e.workers.ctx, h.access.caller)
 		err := h.sendUnlock(held, l, false)
 		result <- cmp.Or(saveErr, err)
-		for retryable(err) && wait.Sleep(e.ctx, time.Second) {
+		for retryable(err) {
+			if !wait.Sleep(e.workers.ctx, time.Second) {
+				return
+			}
 			err = h.sendUnlock(held, l, true)
 		}
 	})
@@ -336,10 +380,10 @@ func retryable(err error) bool {
 }
 
 // awaitSaving waits for the saves that have already been asked for.
-func (v *view) awaitSaving(ctx context.Context) {
+func (v *vnode) awaitSaving(ctx context.Context) {
 	v.mu.Lock()
 	d := v.saving
-	if v.open != nil && v.open.wanted {
+	if v.open != nil && v.open.state == dirtyWanted {
 		d = v.open
 	}
 	v.mu.Unlock()
@@ -349,30 +393,30 @@ func (v *view) awaitSaving(ctx context.Context) {
 // sendUnlock makes one attempt. A late one is dropped if the owner has asked
 // for a lock since, as it might release that. So is one whose locks have all gone already.
 func (h *Handle) sendUnlock(held *heldLock, l *wire.Lock, late bool) error {
-	v, owner := h.view, ownerOf(l)
-	v.ordering.Lock()
+	v, owner := h.vnode, ownerOf(l)
+	v.locks.ordering.Lock()
 	v.mu.Lock()
-	now := v.locks[owner]
-	needless := now == nil || now != held && (late || held.leaving) || now.lost
-	if now == held && held.lost && coversEverything(l) {
-		delete(v.locks, owner)
+	now := v.locks.byOwner[owner]
+	needless := now == nil || now != held && (late || held.leaving) || now.state == lockLost
+	if now == held && held.state == lockLost && coversEverything(l) {
+		delete(v.locks.byOwner, owner)
 	}
 	v.mu.Unlock()
 	if needless {
-		v.ordering.Unlock()
+		v.locks.ordering.Unlock()
 		return nil
 	}
-	call := h.startSetLock(v.engine.ctx, now.epoch, l)
-	v.ordering.Unlock()
+	call := h.startSetLock(v.engine.workers.ctx, now.epoch, l)
+	v.locks.ordering.Unlock()
 
-	_, err := call.Wait(v.engine.ctx)
+	_, err := call.Wait(v.engine.workers.ctx)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired) || errors.Is(err, wire.Gone) {
 		err = nil
 	}
-	if err == nil && coversEverything(l) && v.locks[owner] == now {
-		delete(v.locks, owner)
+	if err == nil && coversEverything(l) && v.locks.byOwner[owner] == now {
+		delete(v.locks.byOwner, owner)
 	}
 	return err
 }

@@ -32,7 +32,7 @@ const (
 // mapLeases has the one mapping lease that Pages have at a time, and the reads that wait for it.
 // Its lock comes after Pages.mu, and is not held while waiting.
 type mapLeases struct {
-	opener atomic.Pointer[Handle] // the latest, which lends its view and its right to write
+	opener atomic.Pointer[Handle] // the latest, which lends its vnode and its right to write
 	waited wait.Notifier          // a read has begun to wait
 
 	mu      sync.Mutex
@@ -112,7 +112,8 @@ func (m *mapLeases) noteRead(r ranges.Range) {
 }
 
 func (l *mapLease) give(r ranges.Range) {
-	if l.given = l.given.Union(ranges.Set{r}); len(l.given) > maxGiven {
+	l.given = l.given.Union(ranges.Set{r})
+	if len(l.given) > maxGiven {
 		l.given = ranges.Set{{From: l.given[0].From, To: l.given.Limit()}}
 	}
 }
@@ -163,8 +164,8 @@ func (p *Pages) admit(ctx context.Context, pages ranges.Range) error {
 
 func (p *Pages) newLease() *mapLease {
 	l := &mapLease{begun: make(chan struct{}), over: make(chan struct{})}
-	l.RangeLease = p.engine.router.NewRangeLease(p.leases.opener.Load().view.ino, true, func() {
-		p.engine.spawn(func() { p.retire(l) })
+	l.RangeLease = p.router.NewRangeLease(p.leases.opener.Load().vnode.ino, true, func() {
+		p.workers.spawn(func() { p.retire(l) })
 	})
 	return l
 }
@@ -173,8 +174,8 @@ func (p *Pages) newLease() *mapLease {
 func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 	m, first := &p.leases, !isClosed(l.begun)
 	l.asking = make(chan struct{})
-	p.engine.spawn(func() {
-		term, live, err := m.opener.Load().takeMapLease(p.engine.ctx, l, first)
+	p.workers.spawn(func() {
+		term, live, err := m.opener.Load().takeMapLease(p.workers.ctx, l, first)
 		m.mu.Lock()
 		l.term, l.refused = term, err != nil
 		if first {
@@ -193,14 +194,14 @@ func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 	return l.asking
 }
 
-// takeMapLease also brings the view up to the writes that a new lease has had saved. A store of
+// takeMapLease also brings the vnode up to the writes that a new lease has had saved. A store of
 // the value that an older page shows would go unnoticed.
 func (h *Handle) takeMapLease(ctx context.Context, l *mapLease, first bool) (term metaclient.Term, live bool, err error) {
-	router := h.view.engine.router
+	router := h.vnode.engine.router
 	if err := router.Writable(); err != nil {
 		return term, false, err
 	}
-	if err := h.view.commitCreation(ctx); err != nil {
+	if err := h.vnode.commitCreation(ctx); err != nil {
 		return term, false, err
 	}
 	take := &wire.TakeRanges{File: h.access.ref(), Grant: h.access.held(), Lease: l.name()}
@@ -214,8 +215,8 @@ func (h *Handle) takeMapLease(ctx context.Context, l *mapLease, first bool) (ter
 
 // retireOnceWritable takes back the pages of a lease that was refused, when another may be granted.
 func (p *Pages) retireOnceWritable(l *mapLease) {
-	for wait.Sleep(p.engine.ctx, askAgainAfter) && !isClosed(l.over) {
-		if p.engine.router.Writable() == nil {
+	for wait.Sleep(p.workers.ctx, askAgainAfter) && !isClosed(l.over) {
+		if p.router.Writable() == nil {
 			p.retire(l)
 			return
 		}
@@ -234,9 +235,9 @@ func (p *Pages) retireLocked(l *mapLease) {
 		return
 	}
 	l.retired = true
-	p.engine.spawn(func() { p.giveWayIfStuck(l) })
-	p.engine.spawn(func() {
-		ctx, m := p.engine.ctx, &p.leases
+	p.workers.spawn(func() { p.giveWayIfStuck(l) })
+	p.workers.spawn(func() {
+		ctx, m := p.workers.ctx, &p.leases
 		if !isClosed(l.begun) && await(ctx, l.begun) == nil {
 			wait.Sleep(ctx, firstUse)
 		}
@@ -266,7 +267,7 @@ func (p *Pages) takeBack(ctx context.Context, l *mapLease) {
 		m.mu.Unlock()
 
 		dropped := make(chan struct{})
-		p.engine.spawn(func() {
+		p.workers.spawn(func() {
 			defer close(dropped)
 			for _, r := range given {
 				p.dropPages(r)
@@ -292,12 +293,13 @@ func (p *Pages) giveWayIfStuck(l *mapLease) {
 		select {
 		case <-l.over:
 			return
-		case <-p.engine.ctx.Done():
+		case <-p.workers.ctx.Done():
 			return
 		case <-time.After(stallAfter / 2):
 		}
-		write, resize := p.leases.opener.Load().view.waitingCall()
-		switch stuck += stallAfter / 2; {
+		write, resize := p.leases.opener.Load().vnode.waitingCall()
+		stuck += stallAfter / 2
+		switch {
 		case !write && !resize, p.writtenBack.Load() != before, p.merging.Load(), !l.Recalled():
 			stuck = 0
 		case resize && !stalled && stuck >= stallAfter:

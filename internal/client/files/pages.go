@@ -15,6 +15,8 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
 	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/client/files/spool"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -29,6 +31,15 @@ const (
 	lastMergePause  = 200 * time.Millisecond
 )
 
+// mappings is what all Pages share.
+type mappings struct {
+	router     *metaclient.Router
+	workers    *workers
+	vnodes     *vnodeTable
+	scratch    func() (spool.File, error) // for twins
+	dirtyPages atomic.Int64               // bytes that have yet to be merged
+}
+
 // Pages saves what programs store through shared mappings of one file.
 //
 // The kernel writes back whole pages, though other machines may since have saved other
@@ -39,7 +50,7 @@ const (
 //
 // See journal/mapped-pages.md.
 type Pages struct {
-	engine    *Engine
+	*mappings
 	dropPages func(ranges.Range) // has the kernel write back and forget some of its pages
 	pending   atomic.Bool
 	leases    mapLeases
@@ -62,9 +73,9 @@ type dirtyPage struct {
 
 // NewPages returns the Pages of a file that the handle has open for writing. They outlast the handle.
 func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
-	e := h.view.engine
+	m := h.vnode.engine.mappings
 	p := &Pages{
-		engine: e, dropPages: dropPages, twins: newTwins(e.scratch), dirty: map[int64]*dirtyPage{},
+		mappings: m, dropPages: dropPages, twins: newTwins(m.scratch), dirty: map[int64]*dirtyPage{},
 		leases: mapLeases{waited: wait.NewNotifier(), waiting: map[*ranges.Range]struct{}{}, watches: map[*watch]struct{}{}},
 	}
 	p.Join(h)
@@ -72,7 +83,7 @@ func (h *Handle) NewPages(dropPages func(ranges.Range)) *Pages {
 }
 
 // Join is for each later handle that could map the file. The earlier ones may all have
-// closed by then, and their view is not this one's.
+// closed by then, and their vnode is not this one's.
 func (p *Pages) Join(h *Handle) { p.leases.opener.Store(h) }
 
 // Close drops the twins. Call it once nothing can be written back, after a last Save.
@@ -129,8 +140,8 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 	if p.twins.size < maxTwins || p.retiring != nil {
 		return
 	}
-	p.retiring, p.twins = p.twins, newTwins(p.engine.scratch)
-	p.engine.spawn(func() {
+	p.retiring, p.twins = p.twins, newTwins(p.scratch)
+	p.workers.spawn(func() {
 		p.dropPages(ranges.All)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -141,7 +152,7 @@ func (p *Pages) keepTwins(data []byte, off int64) {
 
 // WriteBack takes whole pages, of which the last may end with the file.
 func (p *Pages) WriteBack(ctx context.Context, h *Handle, pages []byte, off int64) error {
-	if err := p.takePages(h, pages, off); err != nil || p.engine.dirtyPages.Load() < maxDirtyPages {
+	if err := p.takePages(h, pages, off); err != nil || p.dirtyPages.Load() < maxDirtyPages {
 		return err
 	}
 	return p.Save(ctx)
@@ -163,7 +174,7 @@ func (p *Pages) takePages(h *Handle, pages []byte, off int64) error {
 			}
 			page = &dirtyPage{twin: twin, stored: bytes.Clone(twin)}
 			p.dirty[at] = page
-			p.engine.dirtyPages.Add(pageSize)
+			p.dirtyPages.Add(pageSize)
 		}
 		page.update(stored)
 		at += pageSize
@@ -212,7 +223,7 @@ func (d *dirtyPage) changed() (from, to int64) {
 }
 
 func (p *Pages) clearDirty() {
-	p.engine.dirtyPages.Add(-pageSize * int64(len(p.dirty)))
+	p.dirtyPages.Add(-pageSize * int64(len(p.dirty)))
 	clear(p.dirty)
 	p.writer = nil
 	p.pending.Store(false)
@@ -227,13 +238,13 @@ func (p *Pages) Save(ctx context.Context) error {
 	}
 	var err error
 	done := make(chan struct{})
-	p.engine.spawn(func() {
+	p.workers.spawn(func() {
 		defer close(done)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if h := p.writer; len(p.dirty) > 0 {
-			if err = p.merge(p.engine.ctx, h); err != nil {
-				h.view.failWriters(err)
+			if err = p.merge(p.workers.ctx, h); err != nil {
+				h.vnode.failWriters(err)
 				p.retire(p.leases.get()) // it may have lapsed unheard
 			}
 			p.clearDirty()
@@ -263,9 +274,10 @@ func (p *Pages) merge(ctx context.Context, h *Handle) error {
 			spans = rest
 		case !errors.Is(err, wire.Changed):
 			return err
-		case !wait.Sleep(ctx, rand.N(pause)):
-			return interrupted(ctx)
 		default:
+			if !wait.Sleep(ctx, rand.N(pause)) {
+				return interrupted(ctx)
+			}
 			pause = min(2*pause, lastMergePause)
 		}
 	}
@@ -290,19 +302,19 @@ func (p *Pages) spans() (spans []span) {
 }
 
 // tryMerge saves as many of the spans as one save can, and returns the rest. It works in a
-// private view, which stays at the generation that it has read.
+// private vnode, which stays at the generation that it has read.
 func (p *Pages) tryMerge(ctx context.Context, h *Handle, spans []span) (rest []span, err error) {
-	w := &Handle{view: p.engine.acquire(h.view.ino, true), access: h.access, flags: Flags{Write: true, Private: true}}
+	w := &Handle{vnode: p.vnodes.acquire(h.vnode.ino, true), access: h.access, flags: Flags{Write: true, Private: true}}
 	defer w.Discard()
 	if err := w.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	spans, rest = w.view.firstSave(spans)
+	spans, rest = w.vnode.firstSave(spans)
 	return rest, p.mergeInto(ctx, h, w, spans)
 }
 
 // firstSave splits spans where they would replace too many extents.
-func (v *view) firstSave(spans []span) (first, rest []span) {
+func (v *vnode) firstSave(spans []span) (first, rest []span) {
 	room := wire.MaxFingerprinted / 2 // an earlier write of the save may split an extent
 	for i, s := range spans {
 		pieces, _, _ := v.locate(s.from, s.to-s.from)
@@ -317,7 +329,7 @@ func (v *view) firstSave(spans []span) (first, rest []span) {
 
 func (p *Pages) mergeInto(ctx context.Context, h, w *Handle, spans []span) error {
 	before := w.Attr().Generation
-	if err := p.saveSpans(ctx, w, spans); err != nil || h.view.takeOwnSave(before, w) {
+	if err := p.saveSpans(ctx, w, spans); err != nil || h.vnode.takeOwnSave(before, w) {
 		return err
 	}
 	return h.Refresh(ctx)
@@ -346,11 +358,11 @@ func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
 		}
 	}
 	lease := p.leases.get().name()
-	w.view.mu.Lock()
-	if d := w.view.open; d != nil {
+	w.vnode.mu.Lock()
+	if d := w.vnode.open; d != nil {
 		d.guarded, d.mapping = true, lease
 	}
-	w.view.mu.Unlock()
+	w.vnode.mu.Unlock()
 	return w.Flush(ctx)
 }
 
@@ -369,16 +381,16 @@ func (p *Pages) overlay(data []byte, off int64) []byte {
 	return data
 }
 
-// takeOwnSave moves the view to what a merge has saved, if nobody else's save came before
+// takeOwnSave moves the vnode to what a merge has saved, if nobody else's save came before
 // or after it. That is not counted as a move, since the kernel's pages have those bytes.
-func (v *view) takeOwnSave(before uint64, saver *Handle) bool {
+func (v *vnode) takeOwnSave(before uint64, saver *Handle) bool {
 	attr, sites := saver.Attr(), saver.Sites()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.saving != nil || v.base.generation() != before || attr.Generation != before+1 {
 		return false
 	}
-	v.adopt(sighting{attr: attr})
+	v.adopt(openReply{attr: attr})
 	v.base.sites = sites
 	return true
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -30,8 +31,12 @@ const (
 	scanIdle = 10 * time.Second
 )
 
-// scans follows the directories that were read in last. Two that share a slot only lose the gain.
-type scans [61]scan
+type prefetcher struct {
+	router   *metaclient.Router
+	contents *contentReader
+	workers  *workers
+	scans    [61]scan // of the directories that were read in last; two that share a slot only lose the gain
+}
 
 // A scan is one user's reading of small files in one directory.
 type scan struct {
@@ -59,16 +64,16 @@ type listed struct {
 
 // ReadingIn says that the file is about to be read, and where it was found.
 func (h *Handle) ReadingIn(dir *wire.Ref, name string) {
-	e, caller := h.view.engine, h.access.caller
-	pieces, end, _ := h.view.locate(0, blockcache.Whole+1)
+	p, caller := h.vnode.engine.prefetcher, h.access.caller
+	pieces, end, _ := h.vnode.locate(0, blockcache.Whole+1)
 	if len(pieces) == 0 || end > blockcache.Whole {
 		return
 	}
 	blob := pieces[0].blob
-	missed := blob != nil && len(blob.Inline) == 0 && !e.cache.Has(h.source(blob).name())
-	s := &e.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(e.scans))]
+	missed := blob != nil && len(blob.Inline) == 0 && !p.contents.cache.Has(h.source(blob).name())
+	s := &p.scans[(dir.GetIno()+uint64(caller.GetUid()))%uint64(len(p.scans))]
 	if credit := s.note(dir.GetIno(), caller.GetUid(), h.access.ref().GetIno(), missed); credit > 0 {
-		e.spawn(func() { s.finish(e.prefetchNear(s, caller, dir, []byte(name), credit)) })
+		p.workers.spawn(func() { s.finish(p.prefetchNear(s, caller, dir, []byte(name), credit)) })
 	}
 }
 
@@ -83,7 +88,8 @@ func (s *scan) note(dir uint64, uid uint32, file uint64, missed bool) (credit in
 		}
 		s.dir, s.uid, s.lastFile, s.reads, s.credit, s.more, s.page = dir, uid, 0, 0, 0, false, nil
 	}
-	if s.lastRead = now; file == s.lastFile {
+	s.lastRead = now
+	if file == s.lastFile {
 		return 0
 	}
 	s.lastFile, s.reads, s.credit = file, s.reads+1, min(s.credit+creditPerRead, maxCredit)
@@ -104,10 +110,11 @@ func (s *scan) finish(credit int, more bool) {
 }
 
 // prefetchNear starts a batch. It returns the credit that is left, which may be a debt.
-func (e *Engine) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int) (left int, more bool) {
+func (p *prefetcher) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name []byte, credit int) (left int, more bool) {
 	if !s.page.serves(name) {
 		credit -= listingCost
-		if s.page = e.listNear(caller, dir, name, s.page == nil); s.page == nil {
+		s.page = p.listNear(caller, dir, name, s.page == nil)
+		if s.page == nil {
 			return credit - maxCredit, false
 		}
 	}
@@ -115,7 +122,7 @@ func (e *Engine) prefetchNear(s *scan, caller *wire.Caller, dir *wire.Ref, name 
 	if found {
 		next++
 	}
-	started, all := e.Prefetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
+	started, all := p.fetch(slices.Concat(s.page.entries[next:], s.page.entries[:next]), credit)
 	return credit - started, !all || !s.page.last
 }
 
@@ -136,13 +143,13 @@ func (p *listed) serves(name []byte) bool {
 
 // listNear returns a page that serves a name, or nil. A directory's first page is often in the
 // router's cache. Others start at the name, where no other listing would, so they are kept out of it.
-func (e *Engine) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFirst bool) *listed {
+func (p *prefetcher) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFirst bool) *listed {
 	request := func(after []byte, limit uint32) *wire.Request {
 		list := &wire.ReadDir{Dir: dir, After: after, Limit: limit, Attrs: true, Open: true}
 		return &wire.Request{Caller: caller, Op: &wire.Request_ReadDir{ReadDir: list}}
 	}
 	if tryFirst {
-		reply, err := e.router.Do(e.ctx, request(nil, 0))
+		reply, err := p.router.Do(p.workers.ctx, request(nil, 0))
 		if err != nil {
 			return nil
 		}
@@ -150,7 +157,7 @@ func (e *Engine) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFi
 			return first
 		}
 	}
-	reply, err := e.router.Start(e.ctx, request(name, laterPage)).Wait(e.ctx)
+	reply, err := p.router.Start(p.workers.ctx, request(name, laterPage)).Wait(p.workers.ctx)
 	if err != nil {
 		return nil
 	}
@@ -160,6 +167,10 @@ func (e *Engine) listNear(caller *wire.Caller, dir *wire.Ref, name []byte, tryFi
 // Prefetch starts to fetch the contents of up to so many small files, from entries that have
 // layouts and grants. Those at one store share a message. It reports whether it came to the end.
 func (e *Engine) Prefetch(entries []*wire.Entry, limit int) (started int, all bool) {
+	return e.prefetcher.fetch(entries, limit)
+}
+
+func (p *prefetcher) fetch(entries []*wire.Entry, limit int) (started int, all bool) {
 	var span uint64
 	for _, entry := range entries {
 		if !entry.Grant.GetRead() || entry.Attr.GetSize() > blockcache.Whole {
@@ -169,11 +180,12 @@ func (e *Engine) Prefetch(entries []*wire.Entry, limit int) (started int, all bo
 			if len(blob.Inline) > 0 || blob.Size > blockcache.Whole {
 				continue
 			}
-			from := &source{e, entry.Attr.Ino, blob, func(context.Context) *wire.Grant { return entry.Grant }}
-			if span += blob.Size; span > maxPrefetch {
+			from := &source{p.contents, entry.Attr.Ino, blob, func(context.Context) *wire.Grant { return entry.Grant }}
+			span += blob.Size
+			if span > maxPrefetch {
 				return started, false
 			}
-			if e.cache.Has(from.name()) {
+			if p.contents.cache.Has(from.name()) {
 				continue
 			}
 			if started >= limit || !from.prefetch(blockcache.Large, 0, int64(blob.Size)) {

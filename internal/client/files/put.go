@@ -35,7 +35,7 @@ func (c *creation) request(ino uint64, body *wire.Save) *wire.Create {
 }
 
 // numberFor gives a file that is yet to be created a number of the session's.
-func (v *view) numberFor(session *metaclient.Session) {
+func (v *vnode) numberFor(session *metaclient.Session) {
 	if v.creation != nil && !session.Numbered(v.ino) {
 		v.ino = session.NewIno()
 	}
@@ -52,8 +52,8 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 	if err != nil {
 		return nil, err
 	}
-	v := e.acquire(session.NewIno(), true)
-	h := &Handle{view: v, access: newAccess(e.router, caller, false), flags: Flags{Replace: true, Private: true}}
+	v := e.vnodes.acquire(session.NewIno(), true)
+	h := &Handle{vnode: v, access: newAccess(e.router, caller, false), flags: Flags{Replace: true, Private: true}}
 	v.mu.Lock()
 	v.creation = &creation{Create: create, replaces: old}
 	v.mu.Unlock()
@@ -116,7 +116,7 @@ func (p *Put) Write(ctx context.Context, data []byte) error {
 
 // checkRoom refuses an edit for which a handle would save what it has, and go on.
 func (p *Put) checkRoom() error {
-	v := p.handle.view
+	v := p.handle.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.open != nil && v.open.full(v.engine.limits) {
@@ -137,7 +137,7 @@ func (p *Put) Skip(length int64) error {
 // Commit saves the file and ends the Put. The generation and size that it returns are
 // those that it saved, whatever has been saved since. If ctx ends first the outcome is unknown.
 func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
-	h, v := p.handle, p.handle.view
+	h, v := p.handle, p.handle.vnode
 	defer h.Discard()
 	if p.written < p.size { // it ends in a hole
 		if err := p.checkRoom(); err != nil {
@@ -150,7 +150,7 @@ func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
 	v.mu.Lock()
 	err := h.refusal()
 	if err == nil {
-		v.draftFor(h).expect = p.Expect
+		v.dirtySetFor(h).expect = p.Expect
 	}
 	v.mu.Unlock()
 	if err != nil {

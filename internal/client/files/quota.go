@@ -22,7 +22,7 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 	if n := h.written.Add(int64(writing)); n/askQuotaEvery == (n-int64(writing))/askQuotaEvery {
 		return nil
 	}
-	v := h.view
+	v := h.vnode
 	if err := v.commitCreation(ctx); err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (h *Handle) checkQuota(ctx context.Context, writing int) error {
 func (l *layer) stored() int64 {
 	n := l.appended()
 	l.ranges.Scan(func(_ int64, p piece) bool {
-		if p.log != nil {
+		if p.buffer != nil {
 			n += p.length
 		}
 		return true

@@ -15,8 +15,8 @@ const (
 	maxRelocations  = 3       // of one range of a read
 )
 
-// ReadAt fills p from the view at an offset. It returns fewer bytes only at the
-// end of the file, and that is no error. All come from one state of the view.
+// ReadAt fills p from the vnode at an offset. It returns fewer bytes only at the
+// end of the file, and that is no error. All come from one state of the vnode.
 func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 	if off < 0 {
 		return 0, wire.Errorf(wire.Invalid, "a negative offset")
@@ -41,7 +41,8 @@ func (h *Handle) ReadAt(ctx context.Context, p []byte, off int64) (int, error) {
 		case lost.error == errFreed: // saved meanwhile, so the base has it now
 			continue
 		}
-		if relocations[lost.off]++; relocations[lost.off] > maxRelocations {
+		relocations[lost.off]++
+		if relocations[lost.off] > maxRelocations {
 			return 0, lost.error
 		}
 		expired := errors.Is(err, wire.Unauthorized)
@@ -63,15 +64,15 @@ type lostPiece struct {
 
 func (l *lostPiece) Unwrap() error { return l.error }
 
-// stillAt reports whether the view knows of no other place for a piece.
+// stillAt reports whether the vnode knows of no other place for a piece.
 func (h *Handle) stillAt(p piece) bool {
-	pieces, _, gap := h.view.locate(p.off, 1)
-	return gap < 0 && len(pieces) == 1 && pieces[0].log == p.log && pieces[0].blob.EqualVT(p.blob)
+	pieces, _, gap := h.vnode.locate(p.off, 1)
+	return gap < 0 && len(pieces) == 1 && pieces[0].buffer == p.buffer && pieces[0].blob.EqualVT(p.blob)
 }
 
 // locate returns the pieces of a range, and where the range ends within the
 // file. If a page of the layout is missing, gap is an offset in it; else -1.
-func (v *view) locate(off, length int64) (pieces []piece, end, gap int64) {
+func (v *vnode) locate(off, length int64) (pieces []piece, end, gap int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	unsaved := v.unsaved()
@@ -85,11 +86,11 @@ func (v *view) locate(off, length int64) (pieces []piece, end, gap int64) {
 	return pieces, end, gap
 }
 
-// locate is view.locate, with whatever has to be fetched first.
+// locate is vnode.locate, with whatever has to be fetched first.
 func (h *Handle) locate(ctx context.Context, off, length int64) (pieces []piece, end int64, err error) {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
-	// That may be the view's own save, as yet unanswered, but only the answer can tell.
+	// That may be the vnode's own save, as yet unanswered, but only the answer can tell.
 	behind := !v.private && v.newest > v.base.generation()
 	v.mu.Unlock()
 	if behind {
@@ -120,12 +121,12 @@ func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece
 	for _, x := range pieces {
 		clear(p[next-off : x.off-off])
 		next = x.end()
-		if x.log == nil {
+		if x.buffer == nil {
 			for ; x.length > maxFetch; x = x.clip(x.off+maxFetch, next) {
 				remote = append(remote, x.clip(x.off, x.off+maxFetch))
 			}
 			remote = append(remote, x)
-		} else if err := x.log.read(p[x.off-off:next-off], x.at); err == errFreed {
+		} else if err := x.buffer.read(p[x.off-off:next-off], x.at); err == errFreed {
 			remote = append(remote, x)
 		} else if err != nil {
 			return err
@@ -148,8 +149,9 @@ func (h *Handle) gather(ctx context.Context, p []byte, off int64, pieces []piece
 // bytes around it are likely to be wanted too.
 func (h *Handle) fetch(ctx context.Context, p []byte, x piece, nearby bool) error {
 	blob := x.blob
-	if x.log != nil {
-		if blob = x.log.stored(ctx); blob == nil {
+	if x.buffer != nil {
+		blob = x.buffer.stored(ctx)
+		if blob == nil {
 			return &lostPiece{x, errFreed}
 		}
 	}
@@ -190,7 +192,8 @@ func (h *Handle) SeekHole(ctx context.Context, off int64) (int64, error) {
 			}
 			off = p.end()
 		}
-		if hole = off; off < end {
+		hole = off
+		if off < end {
 			break
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/twinfs/twinfs/internal/client/blockcache"
+	"github.com/twinfs/twinfs/internal/client/storeclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -14,17 +15,17 @@ const (
 	aheadStep = 2 << 20 // planned at once, beyond what the reader has just used up
 )
 
-// A streak follows a handle's reads, to notice when they are sequential.
-type streak struct {
+// A readStreak follows a handle's reads, to notice when they are sequential.
+type readStreak struct {
 	mu      sync.Mutex
-	next    int64 // where the furthest read of the streak ended
+	next    int64 // where the furthest read of the readStreak ended
 	bytes   int64
 	fetched int64 // how far reading ahead has got
 }
 
 // advance notes a read, and returns the range to read ahead. The kernel sends a
 // sequential reader's requests several at a time, so near enough is in order.
-func (s *streak) advance(off, end int64) (from, length int64) {
+func (s *readStreak) advance(off, end int64) (from, length int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if slack := 16 * min(end-off, 1<<20); off-s.next > slack || s.next-off > slack {
@@ -41,7 +42,7 @@ func (s *streak) advance(off, end int64) (from, length int64) {
 	return s.fetched, min(window-have, aheadStep+end-off)
 }
 
-func (s *streak) reached(from, to int64) {
+func (s *readStreak) reached(from, to int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fetched == from {
@@ -52,11 +53,11 @@ func (s *streak) reached(from, to int64) {
 // readAhead starts to fetch what a sequential reader will want next, as far as
 // the cache has room.
 func (h *Handle) readAhead(off, end int64) {
-	from, length := h.streak.advance(off, end)
+	from, length := h.readStreak.advance(off, end)
 	if length == 0 {
 		return
 	}
-	pieces, to, gap := h.view.locate(from, length)
+	pieces, to, gap := h.vnode.locate(from, length)
 	if gap >= 0 {
 		to = gap // the reader fetches that page when it gets there
 	}
@@ -76,7 +77,7 @@ func (h *Handle) readAhead(off, end int64) {
 			break
 		}
 	}
-	h.streak.reached(from, max(from, to))
+	h.readStreak.reached(from, max(from, to))
 }
 
 // density returns a test of whether the pieces use enough of one piece's block
@@ -99,37 +100,47 @@ func density(pieces []piece) func(piece) bool {
 	}
 }
 
+// A contentReader reads blobs from the stores, through the cache.
+type contentReader struct {
+	blobs   *storeclient.Client
+	cache   *blockcache.Cache
+	grid    string // its ID
+	workers *workers
+}
+
 // A source is a blob on the stores, with the right to read it. Only these name blobs to the
 // cache, so nobody gets from there what a server has not let them open.
 type source struct {
-	engine *Engine
-	ino    uint64
-	blob   *wire.Blob
-	grant  func(context.Context) *wire.Grant
+	contents *contentReader
+	ino      uint64
+	blob     *wire.Blob
+	grant    func(context.Context) *wire.Grant
 }
 
 func (h *Handle) source(blob *wire.Blob) *source {
-	return &source{h.view.engine, h.access.ref().GetIno(), blob, h.access.fresh}
+	return &source{h.vnode.engine.contents, h.access.ref().GetIno(), blob, h.access.fresh}
 }
 
-func (s *source) name() blockcache.Blob { return blockcache.Name(s.engine.grid, s.ino, s.blob) }
+func (s *source) name() blockcache.Blob { return blockcache.Name(s.contents.grid, s.ino, s.blob) }
 
 // ReadAt implements blockcache.Source.
 func (s *source) ReadAt(ctx context.Context, p []byte, at int64) error {
-	return s.engine.blobs.ReadAt(ctx, s.grant(ctx), s.ino, s.blob, p, at)
+	return s.contents.blobs.ReadAt(ctx, s.grant(ctx), s.ino, s.blob, p, at)
 }
 
 // Go implements blockcache.Source.
-func (s *source) Go(work func(context.Context)) { s.engine.spawn(func() { work(s.engine.ctx) }) }
+func (s *source) Go(work func(context.Context)) {
+	s.contents.workers.spawn(func() { work(s.contents.workers.ctx) })
+}
 
 // read goes through the cache, unless the bytes came with the layout.
 func (s *source) read(ctx context.Context, p []byte, at int64, nearby bool) error {
 	if len(s.blob.Inline) > 0 {
-		return s.engine.blobs.ReadAt(ctx, nil, s.ino, s.blob, p, at)
+		return s.contents.blobs.ReadAt(ctx, nil, s.ino, s.blob, p, at)
 	}
-	return s.engine.cache.ReadAt(ctx, s.name(), s, p, at, nearby)
+	return s.contents.cache.ReadAt(ctx, s.name(), s, p, at, nearby)
 }
 
 func (s *source) prefetch(blockSize, at, length int64) (hadRoom bool) {
-	return s.engine.cache.Prefetch(s.name(), s, blockSize, at, length)
+	return s.contents.cache.Prefetch(s.name(), s, blockSize, at, length)
 }

@@ -29,13 +29,13 @@ func (h *Handle) Flush(ctx context.Context) error { return h.flush(ctx, true) }
 
 // flush is Flush. If the file's only writer is closing, its save also ends the lease.
 func (h *Handle) flush(ctx context.Context, closing bool) error {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	v.forfeitLocks()
 	d, err := h.last, h.failed
 	if err == nil && d != nil {
 		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 {
-			d.lease.ended = true
+			d.lease.state = leaseEnded
 		}
 		v.want(d)
 	}
@@ -63,8 +63,8 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 // reconfirm waits until a file that was saved a while ago is at both sites again, if it
 // has lost a copy since. The writer may not know of that save: a child process that
 // closes its copy of the descriptor causes one. Its own close makes the promise afresh.
-func (h *Handle) reconfirm(ctx context.Context, d *draft) error {
-	v, router := h.view, h.view.engine.router
+func (h *Handle) reconfirm(ctx context.Context, d *dirtySet) error {
+	v, router := h.vnode, h.vnode.engine.router
 	if router.Sites() != wire.BothSites || router.Writable() != nil {
 		return nil
 	}
@@ -82,24 +82,24 @@ func (h *Handle) reconfirm(ctx context.Context, d *draft) error {
 	return nil
 }
 
-func (v *view) noteConfirmed(d *draft) {
+func (v *vnode) noteConfirmed(d *dirtySet) {
 	if v.engine.router.Sites() == wire.BothSites {
 		d.confirmed = time.Now()
 	}
 }
 
-// Save is like Flush, but for the work of every handle of the view.
+// Save is like Flush, but for the work of every handle of the vnode.
 func (h *Handle) Save(ctx context.Context) error {
-	if err := h.view.sync(ctx); err != nil {
+	if err := h.vnode.sync(ctx); err != nil {
 		return cmp.Or(h.flush(ctx, false), err)
 	}
 	return h.flush(ctx, false)
 }
 
-// Sync is fsync(2). It saves, and brings the view up to date with others' saves, since
+// Sync is fsync(2). It saves, and brings the vnode up to date with others' saves, since
 // that is how MPI programs pass data between machines.
 func (h *Handle) Sync(ctx context.Context) error {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	unsaved := v.open != nil
 	v.mu.Unlock()
@@ -113,7 +113,7 @@ func (h *Handle) Sync(ctx context.Context) error {
 // names or attributes. It fails if written bytes have been lost and their writer has yet
 // to hear of it: a rename would then publish half a file.
 func (e *Engine) SaveBeforeChange(ctx context.Context, ino uint64) error {
-	v := e.find(ino)
+	v := e.vnodes.find(ino)
 	if v == nil {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (e *Engine) SaveBeforeChange(ctx context.Context, ino uint64) error {
 	return nil
 }
 
-func (v *view) sync(ctx context.Context) error {
+func (v *vnode) sync(ctx context.Context) error {
 	v.mu.Lock()
 	d := cmp.Or(v.open, v.saving) // if the earlier one fails, so does the later
 	if d != nil {
@@ -143,7 +143,7 @@ func (v *view) sync(ctx context.Context) error {
 	return v.commitCreation(ctx)
 }
 
-func (d *draft) outcome(ctx context.Context) error {
+func (d *dirtySet) outcome(ctx context.Context) error {
 	if d == nil {
 		return nil
 	}
@@ -155,64 +155,67 @@ func (d *draft) outcome(ctx context.Context) error {
 	return d.err
 }
 
-// want asks for a draft to be saved, if it is still open.
-func (v *view) want(d *draft) {
+// want asks for a dirty set to be saved, if it is still open.
+func (v *vnode) want(d *dirtySet) {
 	if d != v.open {
 		return
 	}
-	d.wanted = true
-	if !v.saverRuns && v.engine.retain(v) {
-		v.saverRuns = true
-		v.engine.spawn(v.saveDrafts)
+	d.state = dirtyWanted
+	if v.saverRuns {
+		return
+	}
+	v.saverRuns = v.engine.vnodes.retain(v) // unless its last user has left
+	if v.saverRuns {
+		v.engine.workers.spawn(v.saveWanted)
 	}
 }
 
-// saveDrafts saves drafts in turn for as long as they are wanted. Callers that
+// saveWanted saves dirty sets in turn for as long as they are wanted. Callers that
 // arrive during one save share the next.
-func (v *view) saveDrafts() {
-	defer v.engine.release(v)
+func (v *vnode) saveWanted() {
+	defer v.engine.vnodes.release(v)
 	for s := v.freeze(); s != nil; s = v.freeze() {
-		reply, err := s.commit(stages.With(v.engine.ctx, &s.draft.clock))
+		reply, err := s.commit(stages.With(v.engine.workers.ctx, &s.dirty.clock))
 		v.conclude(s, reply, err)
 	}
 }
 
-// save is a draft on its way to being committed.
+// save is a dirty set on its way to being committed.
 type save struct {
-	view   *view
-	draft  *draft
-	author *Handle
-	edits  []*wire.Edit
-	logs   []*log // that the edits use
+	vnode   *vnode
+	dirty   *dirtySet
+	author  *Handle
+	edits   []*wire.Edit
+	buffers []*writeBuffer // that the edits use
 	// deferred is the file's creation, if that was undecided when the save began.
 	deferred *Creation
-	lease    *wire.RangeLease // nil for a private view's, unless that merges pages
+	lease    *wire.RangeLease // nil for a private vnode's, unless that merges pages
 	term     metaclient.Term  // of the last request
 
 	hurried bool // the last request did not wait for the stores
 	refused bool // the primary had no room for its bytes, or no receipts for them in time
 }
 
-// freeze takes the open draft for saving, or returns nil if it is not wanted.
-func (v *view) freeze() *save {
+// freeze takes the open dirty set for saving, or returns nil if it is not wanted.
+func (v *vnode) freeze() *save {
 	v.writing.Lock()
 	defer v.writing.Unlock()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	d := v.open
-	if d == nil || !d.wanted {
+	if d == nil || d.state != dirtyWanted {
 		v.saverRuns = false
 		return nil
 	}
-	v.saving, v.open = d, nil
+	v.saving, v.open, d.state = d, nil, dirtyPreparing
 	close(d.frozen)
-	for _, l := range d.logs {
-		l.seal(false)
+	for _, buf := range d.buffers {
+		buf.seal(bufferSealed)
 	}
-	s := &save{view: v, draft: d, author: d.writers[len(d.writers)-1], deferred: v.deferred, lease: d.mapping}
-	s.edits, s.logs = d.layers.edits()
+	s := &save{vnode: v, dirty: d, author: d.writers[len(d.writers)-1], deferred: v.deferred, lease: d.mapping}
+	s.edits, s.buffers = d.layers.edits()
 	if l := d.lease; l != nil {
-		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.ended}
+		s.lease = &wire.RangeLease{Id: l.ID(), First: d.beginsLease, Whole: d.beginsLease && v.seemsAlone(), Last: l.state == leaseEnded}
 	}
 	if d.guarded {
 		v.base.guard(s.edits)
@@ -220,8 +223,8 @@ func (v *view) freeze() *save {
 	return s
 }
 
-// conclude replaces the draft that was being saved with its outcome.
-func (v *view) conclude(s *save, reply *wire.Reply, err error) {
+// conclude replaces the dirty set that was being saved with its outcome.
+func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.saving = nil
@@ -233,28 +236,28 @@ func (v *view) conclude(s *save, reply *wire.Reply, err error) {
 		v.moves++
 		v.failOpen(err)
 	} else {
-		s.draft.made = reply.Made
-		v.noteConfirmed(s.draft)
+		s.dirty.made = reply.Made
+		v.noteConfirmed(s.dirty)
 		// Only a save of bytes is sure to make a generation. After any other, the next one may be another's.
-		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.logs) == 0 {
+		if reply.Attr.GetGeneration() != v.base.generation()+1 || reply.Made != nil || len(s.buffers) == 0 {
 			v.moves++
 		}
 		if v.creation != nil {
 			v.creation = nil
 			s.author.access.bind(reply)
 		}
-		v.adopt(sightingOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
+		v.adopt(openReplyOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
-	s.draft.finish(err)
+	s.dirty.finish(err)
 }
 
 func (s *save) concludeLease(reply *wire.Reply, err error) {
-	l := s.draft.lease
+	l := s.dirty.lease
 	switch {
 	case l == nil:
 		return
 	case err != nil:
-		l.ended = true
+		l.state = leaseEnded
 		return
 	case s.lease.Last:
 		l.Forget()
@@ -266,7 +269,7 @@ func (s *save) concludeLease(reply *wire.Reply, err error) {
 	}
 }
 
-// commit brings the logs to the stores and the edits to the primary. A round
+// commit brings the buffers to the stores and the edits to the primary. A round
 // that ends in one of the errors handled here has changed nothing.
 func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 	for round := range maxRounds {
@@ -292,7 +295,7 @@ func (s *save) commit(ctx context.Context) (reply *wire.Reply, err error) {
 }
 
 func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
-	v, e := s.view, s.view.engine
+	v, e := s.vnode, s.vnode.engine
 	if err := e.router.Writable(); err != nil {
 		return nil, nil, err
 	}
@@ -300,7 +303,7 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	uploads, err := s.bring(ctx, session)
+	uploads, err := s.prepareUploads(ctx, session)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -311,7 +314,7 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 	reply, err := s.send(ctx, req)
 	if err != nil {
 		v.mu.Lock()
-		s.draft.sent = false
+		s.dirty.state = dirtyPreparing
 		v.mu.Unlock()
 	}
 	return reply, uploads, err
@@ -319,7 +322,7 @@ func (s *save) round(ctx context.Context) (*wire.Reply, []*upload, error) {
 
 // send commits the save, and with it the file's creation if that has waited for this.
 func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
-	router := s.view.engine.router
+	router := s.vnode.engine.router
 	if s.deferred == nil {
 		return router.Do(ctx, req)
 	}
@@ -345,25 +348,26 @@ func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	return router.Do(ctx, req)
 }
 
-// bring makes the logs ready to be committed under the given session. Unless the
+// prepareUploads makes the buffers ready to be committed under the given session. Unless the
 // save can be hurried, it waits until they are on the stores.
-func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*upload, error) {
-	v, e := s.view, s.view.engine
+func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session) ([]*upload, error) {
+	v, e := s.vnode, s.vnode.engine
 	v.mu.Lock()
 	v.numberFor(session)
 	t := v.target(s.author)
 	v.mu.Unlock()
 
 	small := s.hurry(session, t)
-	if s.hurried = small != nil; s.hurried {
+	s.hurried = small != nil
+	if s.hurried {
 		return []*upload{{result: small}}, nil
 	}
-	uploads := make([]*upload, len(s.logs))
-	for i, l := range s.logs {
-		uploads[i] = e.uploading(l, t)
+	uploads := make([]*upload, len(s.buffers))
+	for i, buf := range s.buffers {
+		uploads[i] = e.uploads.uploading(buf, t)
 	}
 	for _, u := range uploads {
-		if err := e.finished(ctx, u); err != nil {
+		if err := e.uploads.finished(ctx, u); err != nil {
 			return nil, err
 		}
 		if u.session != session {
@@ -376,23 +380,23 @@ func (s *save) bring(ctx context.Context, session *metaclient.Session) ([]*uploa
 // hurry returns an upload that can be named in a request at once, or nil. Its bytes either go inline
 // in the request, or are on their way to the stores, which send the primary their receipts.
 func (s *save) hurry(session *metaclient.Session, t target) *wire.Upload {
-	if len(s.logs) != 1 || s.refused {
+	if len(s.buffers) != 1 || s.refused {
 		return nil
 	}
-	e, l := s.view.engine, s.logs[0]
-	if small := l.offer(session, e.router.InlineLimit()); small != nil {
+	e, buf := s.vnode.engine, s.buffers[0]
+	if small := buf.offer(session, e.router.InlineLimit()); small != nil {
 		return small
 	}
-	// Later changes may pass a save that waits for receipts. A shared view holds those back
+	// Later changes may pass a save that waits for receipts. A shared vnode holds those back
 	// by itself, but the caller of a private one may give up, and save something newer.
 	// Beside the primary there is no time to gain: the receipts pass the client on their way.
-	if s.view.private || e.router.Sites() != wire.BothSites || !e.router.PrimaryIsFar() {
+	if s.vnode.private || e.router.Sites() != wire.BothSites || !e.router.PrimaryIsFar() {
 		return nil
 	}
-	small := l.offer(session, storeclient.SmallBlob)
+	small := buf.offer(session, storeclient.SmallBlob)
 	if small != nil {
 		small.Inline, small.ReceiptsFollow = nil, true
-		e.uploadBesideSave(l, t)
+		e.uploads.uploadBesideSave(buf, t)
 	}
 	return small
 }
@@ -400,7 +404,7 @@ func (s *save) hurry(session *metaclient.Session, t target) *wire.Upload {
 // request builds the commit. It is bound to the lock epoch, so that the primary
 // refuses it if locks have been lost that the client does not yet know of.
 func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Request, error) {
-	v, d := s.view, s.draft
+	v, d := s.vnode, s.dirty
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	epoch := session.LockEpoch()
@@ -411,8 +415,8 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	case v.private && s.author.closed: // its caller gave up, and may have saved something newer since
 		return nil, errDiscarded
 	}
-	d.sent = true
-	// Any other view can fetch the layout when it comes to read.
+	d.state = dirtySent
+	// Any other vnode can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
 	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease}
 	s.term = v.engine.router.BeginTerm()
@@ -432,7 +436,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 // topUp starts more copies of the uploads that were made for another mode. If
 // none was, a store has lost one of them, and there is no telling which.
 func (s *save) topUp(uploads []*upload) {
-	v, e := s.view, s.view.engine
+	v, e := s.vnode, s.vnode.engine
 	v.mu.Lock()
 	t := v.target(s.author)
 	v.mu.Unlock()
@@ -441,7 +445,7 @@ func (s *save) topUp(uploads []*upload) {
 	some := slices.ContainsFunc(uploads, outdated)
 	for i, u := range uploads {
 		if !some || outdated(u) {
-			e.topUp(s.logs[i], t, u)
+			e.uploads.topUp(s.buffers[i], t, u)
 		}
 	}
 }

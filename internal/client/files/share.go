@@ -16,9 +16,9 @@ const (
 	// that it stops only those whose files lie open and idle.
 	DefaultUserSpool = 2 * spoolLimit
 
-	// A user who is over the limit sends up to this many logs at a time.
+	// A user who is over the limit sends up to this many buffers at a time.
 	evictAtOnce = 64
-	// savingPause is how long such a user waits when those logs are all being saved.
+	// savingPause is how long such a user waits when those buffers are all being saved.
 	savingPause = 10 * time.Millisecond
 )
 
@@ -28,15 +28,15 @@ type shares struct {
 	limit int64
 
 	mu    sync.Mutex
-	users map[uint32]*share // only those with logs in the spool
+	users map[uint32]*share // only those with buffers in the spool
 }
 
 type share struct {
-	bytes int64
-	logs  list.List // of *log, the oldest first
+	bytes   int64
+	buffers list.List // of *buffer, the oldest first
 }
 
-// A charge is a log's part in a share. It is guarded by shares.mu.
+// A charge is a buffer's part in a share. It is guarded by shares.mu.
 type charge struct {
 	bytes int64
 	place *list.Element
@@ -44,99 +44,103 @@ type charge struct {
 
 func (h *Handle) user() uint32 { return h.access.caller.GetUid() }
 
-// add counts n more of a log's bytes against whoever began it.
-func (s *shares) add(l *log, n int64) {
+// add counts n more of a buffer's bytes against whoever began it.
+func (s *shares) add(buf *writeBuffer, n int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := s.users[l.user]
+	u := s.users[buf.user]
 	if u == nil {
-		if u = new(share); s.users == nil {
+		u = new(share)
+		if s.users == nil {
 			s.users = map[uint32]*share{}
 		}
-		s.users[l.user] = u
+		s.users[buf.user] = u
 	}
-	if l.charge.place == nil {
-		l.charge.place = u.logs.PushBack(l)
+	if buf.charge.place == nil {
+		buf.charge.place = u.buffers.PushBack(buf)
 	}
 	u.bytes += n
-	l.charge.bytes += n
+	buf.charge.bytes += n
 }
 
-// remove is for a log that has left the spool.
-func (s *shares) remove(l *log) {
+// remove is for a buffer that has left the spool.
+func (s *shares) remove(buf *writeBuffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := s.users[l.user]
-	u.logs.Remove(l.charge.place)
-	u.bytes -= l.charge.bytes
-	if l.charge = (charge{}); u.logs.Len() == 0 {
-		delete(s.users, l.user)
+	u := s.users[buf.user]
+	u.buffers.Remove(buf.charge.place)
+	u.bytes -= buf.charge.bytes
+	buf.charge = (charge{})
+	if u.buffers.Len() == 0 {
+		delete(s.users, buf.user)
 	}
 }
 
-// excess returns the logs that a user is to give up next, if they have too much. Those go to
+// excess returns the buffers that a user is to give up next, if they have too much. Those go to
 // the back, so that one which cannot be sent does not stand in the way of the others.
-func (s *shares) excess(user uint32) (logs []*log) {
+func (s *shares) excess(user uint32) (buffers []*writeBuffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u := s.users[user]
 	if u == nil || u.bytes <= s.limit {
 		return nil
 	}
-	for left := u.bytes; left > s.limit-s.limit/8 && len(logs) < min(evictAtOnce, u.logs.Len()); {
-		l := u.logs.Front().Value.(*log)
-		u.logs.MoveToBack(l.charge.place)
-		logs, left = append(logs, l), left-l.charge.bytes
+	for left := u.bytes; left > s.limit-s.limit/8 && len(buffers) < min(evictAtOnce, u.buffers.Len()); {
+		buf := u.buffers.Front().Value.(*writeBuffer)
+		u.buffers.MoveToBack(buf.charge.place)
+		buffers, left = append(buffers, buf), left-buf.charge.bytes
 	}
-	return logs
+	return buffers
 }
 
 // awaitShare returns once the handle's user is within their share of the spool. It fails if
-// a whole turn of their logs cannot be sent; the files that those belong to are not harmed.
+// a whole turn of their buffers cannot be sent; the files that those belong to are not harmed.
 func (h *Handle) awaitShare(ctx context.Context) error {
-	e := h.view.engine
+	e := h.vnode.engine
 	for {
-		logs := e.space.shares.excess(h.user())
-		if len(logs) == 0 {
+		buffers := e.space.shares.excess(h.user())
+		if len(buffers) == 0 {
 			return nil
 		}
 		var uploads []*upload
-		for _, l := range logs {
-			if u := l.writer.evict(l); u != nil {
+		for _, buf := range buffers {
+			if u := buf.writer.evict(buf); u != nil {
 				uploads = append(uploads, u)
 			}
 		}
 		var failure error
 		for _, u := range uploads {
-			failure = cmp.Or(failure, e.finished(ctx, u))
+			failure = cmp.Or(failure, e.uploads.finished(ctx, u))
 		}
 		switch {
-		case slices.ContainsFunc(logs, (*log).isFreed):
+		case slices.ContainsFunc(buffers, (*writeBuffer).isFreed):
 		case failure != nil:
 			return failure
-		case !wait.Sleep(ctx, savingPause):
-			return interrupted(ctx)
+		default:
+			if !wait.Sleep(ctx, savingPause) {
+				return interrupted(ctx)
+			}
 		}
 	}
 }
 
-// evict ends a log that the handle began, and returns the upload that will free it. It returns
-// nil if a save has taken the log, and will free it anyway.
-func (h *Handle) evict(l *log) *upload {
-	v := h.view
+// evict ends a buffer that the handle began, and returns the upload that will free it. It returns
+// nil if a save has taken the buffer, and will free it anyway.
+func (h *Handle) evict(buf *writeBuffer) *upload {
+	v := h.vnode
 	v.writing.Lock()
 	defer v.writing.Unlock()
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if size, _ := l.state(); size == 0 || v.open == nil || !slices.Contains(v.open.logs, l) {
+	if size, _ := buf.length(); size == 0 || v.open == nil || !slices.Contains(v.open.buffers, buf) {
 		return nil
 	}
-	l.seal(true)
-	return v.engine.uploading(l, v.target(h))
+	buf.seal(bufferEvicting)
+	return v.engine.uploads.uploading(buf, v.target(h))
 }
 
-func (l *log) isFreed() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.freed
+func (buf *writeBuffer) isFreed() bool {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.state == bufferFreed
 }

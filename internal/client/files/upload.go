@@ -15,7 +15,16 @@ import (
 // servers are restarting, since its clock dies with them.
 const maxNewGrants = 3
 
-// target is the inode that a log is uploaded for. Without an access the inode
+// An uploader puts write buffers on the stores, and holds back writers who get too far ahead of it.
+type uploader struct {
+	router  *metaclient.Router
+	blobs   *storeclient.Client
+	workers *workers
+	space   *space
+	limits  *limits
+}
+
+// target is the inode that a buffer is uploaded for. Without an access the inode
 // does not exist yet, and the session's own grant covers it.
 type target struct {
 	ino    uint64
@@ -23,7 +32,7 @@ type target struct {
 	user   uint32 // whose upload it is, while there is no access to tell
 }
 
-// upload is one attempt to put a log on the stores. The fields after done are
+// upload is one attempt to put a buffer on the stores. The fields after done are
 // set by the time it is closed.
 type upload struct {
 	ino uint64
@@ -47,73 +56,74 @@ func (u *upload) usable(ino uint64) bool {
 	return u != nil && u.ino == ino && (!isClosed(u.done) || u.err == nil && !u.session.Ended())
 }
 
-// uploading returns the log's upload, starting one if it has none that is usable.
-func (e *Engine) uploading(l *log, t target) *upload {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.upload.usable(t.ino) {
-		e.startUpload(l, t, &upload{}, nil)
+// uploading returns the buffer's upload, starting one if it has none that is usable.
+func (up *uploader) uploading(buf *writeBuffer, t target) *upload {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if !buf.upload.usable(t.ino) {
+		up.startUpload(buf, t, &upload{}, nil)
 	}
-	return l.upload
+	return buf.upload
 }
 
-// uploadEarly begins to upload a log that is too long to be sent in one piece.
+// uploadEarly begins to upload a buffer that is too long to be sent in one piece.
 // If that fails nobody is told: whoever next needs the upload tries it again.
-func (e *Engine) uploadEarly(l *log, t target) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.upload == nil && !l.freed && l.size > storeclient.SmallBlob {
-		e.startUpload(l, t, &upload{}, nil)
+func (up *uploader) uploadEarly(buf *writeBuffer, t target) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.upload == nil && buf.state != bufferFreed && buf.size > storeclient.SmallBlob {
+		up.startUpload(buf, t, &upload{}, nil)
 	}
 }
 
 // topUp replaces a finished upload with one that has the copies now required.
-func (e *Engine) topUp(l *log, t target, have *upload) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e.startUpload(l, t, &upload{}, have)
+func (up *uploader) topUp(buf *writeBuffer, t target, have *upload) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	up.startUpload(buf, t, &upload{}, have)
 }
 
-// uploadBesideSave begins to upload a log that has just been offered, without its bytes.
-func (e *Engine) uploadBesideSave(l *log, t target) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	e.startUpload(l, t, &upload{awaited: true}, nil)
+// uploadBesideSave begins to upload a buffer that has just been offered, without its bytes.
+func (up *uploader) uploadBesideSave(buf *writeBuffer, t target) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	up.startUpload(buf, t, &upload{awaited: true}, nil)
 }
 
 // startUpload begins the attempt u. The caller holds l.mu.
-func (e *Engine) startUpload(l *log, t target, u, have *upload) {
-	if l.upload != nil {
-		l.upload.cancel()
+func (up *uploader) startUpload(buf *writeBuffer, t target, u, have *upload) {
+	if buf.upload != nil {
+		buf.upload.cancel()
 	}
-	ctx, cancel := context.WithCancel(e.ctx)
-	u.ino, u.offered, u.cancel, u.done = t.ino, l.offered, cancel, make(chan struct{})
+	ctx, cancel := context.WithCancel(up.workers.ctx)
+	u.ino, u.offered, u.cancel, u.done = t.ino, buf.offered, cancel, make(chan struct{})
 	ctx = stages.With(ctx, &u.clock)
-	l.upload, l.offered = u, nil
-	var source *log
-	if !l.freed {
-		source = l
+	buf.upload, buf.offered = u, nil
+	var source *writeBuffer
+	if buf.state != bufferFreed {
+		source = buf
 	}
-	e.spawn(func() {
+	up.workers.spawn(func() {
 		defer cancel()
-		u.err = e.send(ctx, u, source, t, have)
+		u.err = up.send(ctx, u, source, t, have)
 		for tries := 0; tries < maxNewGrants && errors.Is(u.err, wire.Unauthorized) && u.session != nil; tries++ {
-			if u.err = e.reauthorize(ctx, u.session, t); u.err != nil {
+			u.err = up.reauthorize(ctx, u.session, t)
+			if u.err != nil {
 				break
 			}
-			u.err = e.send(ctx, u, source, t, have)
+			u.err = up.send(ctx, u, source, t, have)
 		}
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if u.err == nil && l.passing && l.upload == u && !u.session.Ended() {
-			l.free()
+		buf.mu.Lock()
+		defer buf.mu.Unlock()
+		if u.err == nil && buf.state == bufferEvicting && buf.upload == u && !u.session.Ended() {
+			buf.free()
 		}
 		close(u.done)
-		l.notify()
+		buf.notify()
 	})
 }
 
-func (e *Engine) send(ctx context.Context, u *upload, source *log, t target, have *upload) (err error) {
+func (up *uploader) send(ctx context.Context, u *upload, source *writeBuffer, t target, have *upload) (err error) {
 	job := storeclient.Upload{Ino: t.ino, User: t.user, TellPrimary: u.awaited, Grant: func() *wire.Grant {
 		if t.access == nil {
 			return u.session.Grant()
@@ -121,28 +131,29 @@ func (e *Engine) send(ctx context.Context, u *upload, source *log, t target, hav
 		return t.access.forSession(ctx, u.session)
 	}}
 	if source != nil {
-		job.Source, job.Postponed = logSource{source}, func() { source.postpone(e.limits.lead) }
+		job.Source, job.Postponed = bufferSource{source}, func() { source.postpone(up.limits.lead) }
 	}
-	sites := e.router.Sites()
+	sites := up.router.Sites()
 	switch {
 	case have != nil && !have.session.Ended():
 		u.session, job.ID = have.session, have.result.Id
-		u.result, err = e.blobs.TopUp(ctx, job, have.result)
+		u.result, err = up.blobs.TopUp(ctx, job, have.result)
 	case source == nil:
 		return wire.Errorf(wire.SessionExpired, "what was uploaded can no longer be committed, and was too large to keep")
 	default:
-		if u.session, err = e.router.Session(ctx); err != nil {
+		if u.session, err = up.router.Session(ctx); err != nil {
 			return err
 		}
 		if t.access == nil && !u.session.Numbered(t.ino) {
 			return wire.Errorf(wire.SessionExpired, "it ended while a new file was being written")
 		}
-		if job.ID = u.offered; job.ID.GetSession() != u.session.ID() {
+		job.ID = u.offered
+		if job.ID.GetSession() != u.session.ID() {
 			job.ID = u.session.NewBlob()
 		}
-		u.result, err = e.blobs.Upload(ctx, job)
+		u.result, err = up.blobs.Upload(ctx, job)
 	}
-	if sites == e.router.Sites() {
+	if sites == up.router.Sites() {
 		u.sites = sites
 	}
 	return err
@@ -150,20 +161,20 @@ func (e *Engine) send(ctx context.Context, u *upload, source *log, t target, hav
 
 // reauthorize follows a store's refusal of a grant, which has either run out or
 // names a session that the client does not yet know to have ended.
-func (e *Engine) reauthorize(ctx context.Context, session *metaclient.Session, t target) error {
-	err := e.router.Renew(ctx, session)
+func (up *uploader) reauthorize(ctx context.Context, session *metaclient.Session, t target) error {
+	err := up.router.Renew(ctx, session)
 	if errors.Is(err, wire.SessionExpired) {
 		return nil
 	}
 	if err == nil && t.access != nil {
-		_, err = t.access.look(ctx, 0)
+		_, err = t.access.reopen(ctx, 0)
 	}
 	return err
 }
 
 // awaitStores waits for progress on an upload. It gives up when the grid turns
 // read-only, since the stores out of reach would take much longer to say so.
-func (e *Engine) awaitStores(ctx context.Context, progress <-chan struct{}) error {
+func (up *uploader) awaitStores(ctx context.Context, progress <-chan struct{}) error {
 	ticker := time.NewTicker(200 * time.Millisecond)
 	defer ticker.Stop()
 	for {
@@ -173,7 +184,7 @@ func (e *Engine) awaitStores(ctx context.Context, progress <-chan struct{}) erro
 		case <-ctx.Done():
 			return interrupted(ctx)
 		case <-ticker.C:
-			if err := e.router.Writable(); err != nil {
+			if err := up.router.Writable(); err != nil {
 				return err
 			}
 		}
@@ -181,10 +192,10 @@ func (e *Engine) awaitStores(ctx context.Context, progress <-chan struct{}) erro
 }
 
 // finished waits for an upload's outcome.
-func (e *Engine) finished(ctx context.Context, u *upload) error {
+func (up *uploader) finished(ctx context.Context, u *upload) error {
 	if !isClosed(u.done) {
 		began := time.Now()
-		if err := e.awaitStores(ctx, u.done); err != nil {
+		if err := up.awaitStores(ctx, u.done); err != nil {
 			return err
 		}
 		waited, clock := time.Since(began), stages.Of(ctx)
@@ -193,7 +204,7 @@ func (e *Engine) finished(ctx context.Context, u *upload) error {
 		clock.Add(stages.Store, waited-permit)
 	}
 	if u.err != nil {
-		if err := e.router.Writable(); err != nil {
+		if err := up.router.Writable(); err != nil {
 			return err
 		}
 	}
@@ -204,43 +215,43 @@ func (e *Engine) finished(ctx context.Context, u *upload) error {
 // shares a few leads: filling one each would take all the machine's processors, at
 // the expense of small saves, and none of the files would be safe any sooner. The
 // caller holds l.mu.
-func (e *Engine) lead(l *log) int64 {
+func (up *uploader) lead(buf *writeBuffer) int64 {
 	const leads, leastPart = 4, 8
-	whole := e.limits.lead
-	if l.taken <= storeclient.PartSize { // the stores may have no turn for it until it is closed
+	whole := up.limits.lead
+	if buf.taken <= storeclient.PartSize { // the stores may have no turn for it until it is closed
 		return whole
 	}
-	return min(max(leads*whole/max(e.space.spools.Load(), 1), whole/leastPart), whole)
+	return min(max(leads*whole/max(up.space.spools.Load(), 1), whole/leastPart), whole)
 }
 
-// keepPace waits until the stores have taken all but the last part of a log.
-func (e *Engine) keepPace(ctx context.Context, l *log, t target) error {
+// keepPace waits until the stores have taken all but the last part of a buffer.
+func (up *uploader) keepPace(ctx context.Context, buf *writeBuffer, t target) error {
 	var u *upload
 	for {
-		l.mu.Lock()
-		if postponed := l.sealAt != 0 && !l.sealed; postponed || l.freed || l.size-l.taken <= e.lead(l) {
-			l.mu.Unlock()
+		buf.mu.Lock()
+		if postponed := buf.sealAt != 0 && buf.state == bufferGrowing; postponed || buf.state == bufferFreed || buf.size-buf.taken <= up.lead(buf) {
+			buf.mu.Unlock()
 			return nil
 		}
-		changed := l.nextChange()
-		l.mu.Unlock()
+		changed := buf.nextChange()
+		buf.mu.Unlock()
 		if u == nil {
-			u = e.uploading(l, t)
+			u = up.uploading(buf, t)
 		}
 		if isClosed(u.done) {
-			return e.finished(ctx, u)
+			return up.finished(ctx, u)
 		}
-		if err := e.awaitStores(ctx, changed); err != nil {
+		if err := up.awaitStores(ctx, changed); err != nil {
 			return err
 		}
 	}
 }
 
-// stored returns a freed log's blob, or nil if it has been dropped.
-func (l *log) stored(ctx context.Context) *wire.Blob {
-	l.mu.Lock()
-	u := l.upload
-	l.mu.Unlock()
+// stored returns a freed buffer's blob, or nil if it has been dropped.
+func (buf *writeBuffer) stored(ctx context.Context) *wire.Blob {
+	buf.mu.Lock()
+	u := buf.upload
+	buf.mu.Unlock()
 	if u == nil || await(ctx, u.done) != nil || u.err != nil {
 		return nil
 	}

@@ -55,7 +55,7 @@ func TestAUserWhoFillsTheSpoolWaitsAndOthersDoNot(t *testing.T) {
 			t.Fatalf("the spool holds %d bytes", spooled)
 		}
 	}
-	if _, sealed := bobs.last.logs[0].state(); sealed {
+	if _, sealed := bobs.last.buffers[0].length(); sealed {
 		t.Error("Bob's file was made to give way")
 	}
 	check(t, bobs.Flush(t.Context()))

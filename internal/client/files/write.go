@@ -16,7 +16,7 @@ func (h *Handle) WriteAt(ctx context.Context, p []byte, off int64) error {
 		return err
 	}
 	written := need{Range: ranges.Of(uint64(off), uint64(len(p)))}
-	return h.editInOrder(ctx, edit{need: written, data: p, record: func(d *draft, pieces []piece) {
+	return h.editInOrder(ctx, edit{need: written, data: p, record: func(d *dirtySet, pieces []piece) {
 		h.pattern = h.pattern.after(written.Range)
 		at := off
 		for _, p := range pieces {
@@ -29,13 +29,13 @@ func (h *Handle) WriteAt(ctx context.Context, p []byte, off int64) error {
 
 // Append writes p at the end of the file as it will be when the write is saved.
 func (h *Handle) Append(ctx context.Context, p []byte) error {
-	h.view.mu.Lock()
-	size := h.view.size()
-	h.view.mu.Unlock()
+	h.vnode.mu.Lock()
+	size := h.vnode.size()
+	h.vnode.mu.Unlock()
 	if err := checkRange(size, int64(len(p))); err != nil || len(p) == 0 {
 		return err
 	}
-	return h.editInOrder(ctx, edit{need: need{appends: true}, data: p, record: func(d *draft, pieces []piece) {
+	return h.editInOrder(ctx, edit{need: need{appends: true}, data: p, record: func(d *dirtySet, pieces []piece) {
 		for _, p := range pieces {
 			d.top(true).append(p)
 		}
@@ -57,7 +57,7 @@ func (h *Handle) Allocate(ctx context.Context, off, length int64, zero, extend b
 	if err := checkRange(off, length); err != nil || length == 0 || !zero && !extend {
 		return err
 	}
-	return h.editAndSave(ctx, func(d *draft, _ []piece) {
+	return h.editAndSave(ctx, func(d *dirtySet, _ []piece) {
 		if zero {
 			d.top(false).put(piece{off: off, length: length})
 		}
@@ -67,8 +67,8 @@ func (h *Handle) Allocate(ctx context.Context, off, length int64, zero, extend b
 	})
 }
 
-func truncation(size int64) func(*draft, []piece) {
-	return func(d *draft, _ []piece) {
+func truncation(size int64) func(*dirtySet, []piece) {
+	return func(d *dirtySet, _ []piece) {
 		if size == keepAll {
 			d.top(false).extend(size)
 		} else {
@@ -77,7 +77,7 @@ func truncation(size int64) func(*draft, []piece) {
 	}
 }
 
-func (h *Handle) editAndSave(ctx context.Context, record func(*draft, []piece)) error {
+func (h *Handle) editAndSave(ctx context.Context, record func(*dirtySet, []piece)) error {
 	if err := h.editInOrder(ctx, edit{need: everything, record: record}); err != nil {
 		return err
 	}
@@ -94,11 +94,11 @@ func checkRange(off, length int64) error {
 	return nil
 }
 
-// An edit is one call's change to a file. Its data is logged, and then record adds it to the open draft.
+// An edit is one call's change to a file. Its data is logged, and then record adds it to the open dirty set.
 type edit struct {
 	need
 	data   []byte
-	record func(*draft, []piece)
+	record func(*dirtySet, []piece)
 	// granted is a lease that covered the edit at some moment of this very call. The edit
 	// counts as made then, however long ago that was.
 	granted *lease
@@ -109,7 +109,7 @@ func (h *Handle) edit(ctx context.Context, e edit) error {
 	if !h.flags.writes() {
 		return wire.Errorf(wire.AccessDenied, "the file is not open for writing")
 	}
-	if err := h.view.engine.router.Writable(); err != nil {
+	if err := h.vnode.engine.router.Writable(); err != nil {
 		return err
 	}
 	if err := h.checkQuota(ctx, len(e.data)); err != nil {
@@ -124,7 +124,7 @@ func (h *Handle) edit(ctx context.Context, e edit) error {
 		}
 		err := h.tryEdit(e)
 		switch {
-		case err == errDraftFull:
+		case err == errDirtySetFull:
 		case errors.Is(err, wire.NoSpace) && !emptied:
 			emptied = true
 			if err := h.emptySpool(ctx); err != nil {
@@ -136,10 +136,10 @@ func (h *Handle) edit(ctx context.Context, e edit) error {
 	}
 }
 
-var errDraftFull = errors.New("other writers filled the draft first")
+var errDirtySetFull = errors.New("other writers filled the dirty set first")
 
 func (h *Handle) tryEdit(e edit) error {
-	v := h.view
+	v := h.vnode
 	v.writing.Lock()
 	defer v.writing.Unlock()
 	v.mu.Lock()
@@ -147,21 +147,21 @@ func (h *Handle) tryEdit(e edit) error {
 	if err := h.refusal(); err != nil {
 		return err
 	}
-	if granted := e.granted != nil && !e.granted.ended; !v.private && !granted && !v.lease.allows(e.need) {
+	if granted := e.granted != nil && e.granted.state != leaseEnded; !v.private && !granted && !v.lease.allows(e.need) {
 		return errNotLeased
 	}
-	d := v.draftFor(h)
+	d := v.dirtySetFor(h)
 	d.beginsLease = d.beginsLease || e.granted != nil && e.need == everything
 	if d.full(v.engine.limits) {
-		return errDraftFull
+		return errDirtySetFull
 	}
 	pieces := make([]piece, 0, 1)
 	for data := e.data; len(data) > 0; {
 		n := min(int64(len(data)), v.engine.limits.blob)
-		l, t := v.logFor(h, d, n), v.target(h)
+		buf, t := v.writeBuffer(h, d, n), v.target(h)
 		v.mu.Unlock()
-		p, err := l.append(data[:n])
-		v.engine.uploadEarly(l, t)
+		p, err := buf.append(data[:n])
+		v.engine.uploads.uploadEarly(buf, t)
 		v.mu.Lock()
 		if v.open != d {
 			return d.err
@@ -183,34 +183,34 @@ func (h *Handle) refusal() error {
 	return h.failed
 }
 
-func (v *view) target(h *Handle) target {
+func (v *vnode) target(h *Handle) target {
 	if v.creation != nil || v.deferred != nil {
 		return target{ino: v.ino, user: h.access.caller.GetUid()}
 	}
 	return target{ino: v.ino, access: h.access}
 }
 
-// logFor returns a log of the draft's with room for n more bytes.
-func (v *view) logFor(h *Handle, d *draft, n int64) *log {
+// bufferFor returns a buffer of the dirty set's with room for n more bytes.
+func (v *vnode) writeBuffer(h *Handle, d *dirtySet, n int64) *writeBuffer {
 	e := v.engine
-	if len(d.logs) > 0 {
-		l := d.logs[len(d.logs)-1]
-		size, sealed := l.state()
+	if len(d.buffers) > 0 {
+		buf := d.buffers[len(d.buffers)-1]
+		size, sealed := buf.length()
 		crowded := size > e.limits.lead && e.space.spooled.Load() > spoolLimit
 		if !sealed && !crowded && size+n <= e.limits.blob {
-			return l
+			return buf
 		}
-		l.seal(true)
+		buf.seal(bufferEvicting)
 	}
-	l := &log{space: e.space, writer: h, user: h.user()}
-	d.logs = append(d.logs, l)
-	return l
+	buf := &writeBuffer{space: e.space, writer: h, user: h.user()}
+	d.buffers = append(d.buffers, buf)
+	return buf
 }
 
-// awaitRoom is the back-pressure on writers. It waits for a full draft to be
-// taken for saving, and for the stores to keep up with the logs.
+// awaitRoom is the back-pressure on writers. It waits for a full dirty set to be
+// taken for saving, and for the stores to keep up with the buffers.
 func (h *Handle) awaitRoom(ctx context.Context) error {
-	v, e := h.view, h.view.engine
+	v, e := h.vnode, h.vnode.engine
 	v.mu.Lock()
 	d := v.open
 	if err := h.refusal(); err != nil || d == nil {
@@ -222,39 +222,39 @@ func (h *Handle) awaitRoom(ctx context.Context) error {
 		v.mu.Unlock()
 		return await(ctx, d.frozen)
 	}
-	logs, t := d.logs, v.target(h)
+	buffers, t := d.buffers, v.target(h)
 	v.mu.Unlock()
 
-	n := len(logs)
+	n := len(buffers)
 	if n == 0 {
 		return nil
 	}
-	err := e.keepPace(ctx, logs[n-1], t)
-	// The tail of one log may overlap with the start of the next, but no more.
-	if size, _ := logs[n-1].state(); err == nil && n > 1 && size > e.limits.lead/2 {
-		err = e.finished(ctx, e.uploading(logs[n-2], t))
+	err := e.uploads.keepPace(ctx, buffers[n-1], t)
+	// The tail of one buffer may overlap with the start of the next, but no more.
+	if size, _ := buffers[n-1].length(); err == nil && n > 1 && size > e.limits.lead/2 {
+		err = e.uploads.finished(ctx, e.uploads.uploading(buffers[n-2], t))
 	}
 	return h.uploadFailed(ctx, d, err)
 }
 
-// emptySpool frees the disk space of the open draft by finishing its uploads.
+// emptySpool frees the disk space of the open dirty set by finishing its uploads.
 func (h *Handle) emptySpool(ctx context.Context) error {
-	v, e := h.view, h.view.engine
+	v, e := h.vnode, h.vnode.engine
 	v.writing.Lock()
 	v.mu.Lock()
 	d, t := v.open, v.target(h)
-	var logs []*log
+	var buffers []*writeBuffer
 	if d != nil {
-		logs = d.logs
+		buffers = d.buffers
 	}
-	for _, l := range logs {
-		l.seal(true)
+	for _, buf := range buffers {
+		buf.seal(bufferEvicting)
 	}
 	v.mu.Unlock()
 	v.writing.Unlock()
-	for _, l := range logs {
-		if size, _ := l.state(); size > 0 {
-			if err := e.finished(ctx, e.uploading(l, t)); err != nil {
+	for _, buf := range buffers {
+		if size, _ := buf.length(); size > 0 {
+			if err := e.uploads.finished(ctx, e.uploads.uploading(buf, t)); err != nil {
 				return h.uploadFailed(ctx, d, err)
 			}
 		}
@@ -262,13 +262,13 @@ func (h *Handle) emptySpool(ctx context.Context) error {
 	return nil
 }
 
-// uploadFailed fails a draft whose upload a writer has waited for in vain. If
-// the draft has been taken for saving meanwhile, that will judge it.
-func (h *Handle) uploadFailed(ctx context.Context, d *draft, err error) error {
+// uploadFailed fails a dirty set whose upload a writer has waited for in vain. If
+// the dirty set has been taken for saving meanwhile, that will judge it.
+func (h *Handle) uploadFailed(ctx context.Context, d *dirtySet, err error) error {
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.open != d {

@@ -150,7 +150,8 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 				t.users.pair(mapping.Local, mapping.Grid)
 			}
 		}
-		if from = page.GetNext(); err != nil || len(from) == 0 {
+		from = page.GetNext()
+		if err != nil || len(from) == 0 {
 			return err
 		}
 	}

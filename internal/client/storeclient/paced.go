@@ -58,7 +58,8 @@ func (s *Stream) awaitPermit(pacer Pacer, bytes int) error {
 	for {
 		brief, cancel := context.WithTimeout(s.op, stillHereEvery)
 		err := pacer.Wait(brief, flow, bytes)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return nil
 		} else if s.op.Err() != nil {
 			return ended(s.op)

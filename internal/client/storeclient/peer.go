@@ -85,7 +85,8 @@ func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
 		}
 		c.peers[key] = p
 	}
-	if p.load.Add(1); c.dozing {
+	p.load.Add(1)
+	if c.dozing {
 		c.dozing = false
 		c.roused.Notify()
 	}
@@ -231,7 +232,8 @@ func (c *Client) watch() {
 		doze := c.opts.Sites == nil // which can only be polled
 		for key, p := range c.peers {
 			idle, settled := p.tick(dozed)
-			if doze = doze && settled; idle >= idleTicks {
+			doze = doze && settled
+			if idle >= idleTicks {
 				unused = append(unused, p)
 				delete(c.peers, key)
 			}
@@ -241,7 +243,8 @@ func (c *Client) watch() {
 		for _, p := range unused {
 			p.close()
 		}
-		if dozed = 0; doze {
+		dozed = 0
+		if doze {
 			ticker.Stop()
 			dozed = c.doze()
 			ticker.Reset(tick)
@@ -268,10 +271,12 @@ func (p *peer) tick(dozed int) (idle int, settled bool) {
 	busy := p.load.Load() > 0
 	p.shunned = max(p.shunned-1, 0)
 	p.sincePing += 1 + dozed
-	if p.idle += 1 + dozed; busy {
+	p.idle += 1 + dozed
+	if busy {
 		p.idle = 0
 	}
-	if p.silent++; p.heard.Swap(false) || !busy {
+	p.silent++
+	if p.heard.Swap(false) || !busy {
 		p.silent = 0
 	}
 	if p.silent >= silentTicks {

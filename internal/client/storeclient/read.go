@@ -81,7 +81,8 @@ func (r *reading) round(ctx context.Context) error {
 		for past := min(end, r.Offset+PartSize); r.Offset < past; {
 			r.Length = min(end-r.Offset, wire.ChecksumBlock-r.Offset%wire.ChecksumBlock)
 			err := r.tryEach(ctx)
-			if r.Length = end - r.Offset; err != nil {
+			r.Length = end - r.Offset
+			if err != nil {
 				return err
 			}
 		}
@@ -126,7 +127,8 @@ func (r *reading) tryEach(ctx context.Context) error {
 			holders = append(holders, h)
 		case errors.Is(err, wire.Damaged), errors.Is(err, wire.NotFound):
 			r.client.reports.add(&wire.ReportCopy{Ino: r.Ino, Blob: r.Blob.Id, Copy: h.copy})
-			if bad++; bad == len(r.Blob.Copies) {
+			bad++
+			if bad == len(r.Blob.Copies) {
 				r.allBad = true
 				failure = wire.Errorf(wire.Damaged, "no copy is good: %s: %v", h.store.Name, err)
 			}

@@ -58,7 +58,8 @@ func (u *uploader) stream(ctx context.Context, to *wire.StoreInfo, header *wire.
 		part := &wire.UploadPart{Data: buffer[:min(u.size-sent, PartSize)]}
 		if err = readSource(u.Source, part.Data, sent); err == nil {
 			sent, sum = sent+int64(len(part.Data)), wire.Checksum(sum, part.Data)
-			if last = u.final && sent == u.size; last {
+			last = u.final && sent == u.size
+			if last {
 				part.Last, part.Size, part.Checksum = true, uint64(sent), sum
 			}
 			err = s.Send(part)

@@ -66,7 +66,8 @@ func (c *Client) TopUp(ctx context.Context, u Upload, have *wire.Upload) (*wire.
 		up.donors[0], up.donors[i] = up.donors[i], up.donors[0]
 	}
 	if sites != 0 && len(up.missing(l, sites)) == 0 {
-		if up.receipts = nil; u.Source != nil {
+		up.receipts = nil
+		if u.Source != nil {
 			up.donors = nil
 		}
 	}
@@ -131,7 +132,8 @@ func (u *uploader) run(ctx context.Context) (*wire.Upload, error) {
 		case overLimit:
 			pause = turnPause/2 + rand.N(turnPause)
 		default:
-			if spent += min(time.Since(began), maxAttemptCharge) + pause; spent > u.client.opts.Patience {
+			spent += min(time.Since(began), maxAttemptCharge) + pause
+			if spent > u.client.opts.Patience {
 				return nil, u.exhausted(err)
 			}
 		}
@@ -173,7 +175,8 @@ func (u *uploader) awaitSource(ctx context.Context, have int64) (err error) {
 	if err != nil {
 		return err
 	}
-	if u.size, u.final = size, final; size > wire.MaxBlob {
+	u.size, u.final = size, final
+	if size > wire.MaxBlob {
 		return wire.Errorf(wire.TooLarge, "a blob holds at most %d bytes", wire.MaxBlob)
 	}
 	return nil

@@ -27,7 +27,8 @@ func (c *Client) keepWarm() {
 		}
 		// While a large grid is starting, each listing would give other partners.
 		steady := len(l.byID) == listed && pause > minListingAge
-		if listed = len(l.byID); !steady && len(l.bySite[1-c.site]) > windowStores {
+		listed = len(l.byID)
+		if !steady && len(l.bySite[1-c.site]) > windowStores {
 			continue
 		}
 		for _, store := range c.forwardees(l) {

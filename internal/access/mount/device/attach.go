@@ -72,7 +72,8 @@ func attachByHelper(dir, source, subtype, options string) (int, error) {
 	cmd := exec.Command(helper, "-o", fmt.Sprintf("%s,fsname=%s,subtype=%s", options, source, subtype), "--", dir)
 	cmd.Env, cmd.ExtraFiles = []string{"_FUSE_COMMFD=3"}, []*os.File{theirs}
 	err = run(cmd)
-	if theirs.Close(); err != nil {
+	theirs.Close()
+	if err != nil {
 		return 0, err
 	}
 

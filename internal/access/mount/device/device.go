@@ -190,12 +190,14 @@ func (w *worker) work(t *turn) {
 		case header(request).Opcode == opNotifyReply: // it was for the device itself
 			continue
 		}
-		if t.streak++; t.streak%backlog == 0 {
+		t.streak++
+		if t.streak%backlog == 0 {
 			w.addTurn()
 		}
 		unique := header(request).Unique
 		t.current.Store(unique)
-		if w.received.Add(1); !w.watched.Load() {
+		w.received.Add(1)
+		if !w.watched.Load() {
 			w.rouse.Notify()
 		}
 		if header(request).Opcode == opWrite && len(request) > quickTransfer+headroom || payloadWanted(request) > quickTransfer {
@@ -242,13 +244,15 @@ func (d *Device) watch() {
 			last, idle = received, 0
 		}
 		for i, was := range answering {
-			if answering[i] = d.turns[i].current.Load(); answering[i] == was {
+			answering[i] = d.turns[i].current.Load()
+			if answering[i] == was {
 				d.StepAside(was)
 			}
 		}
 		if idle >= idleTicks {
 			// Whoever counts a request after this check sees the flag, and rings.
-			if d.watched.Store(false); d.received.Load() == last {
+			d.watched.Store(false)
+			if d.received.Load() == last {
 				select {
 				case <-d.rouse:
 				case <-d.ended:

@@ -80,7 +80,8 @@ func (w *worker) answer(request []byte) {
 	unique := header(request).Unique
 	w.vectors = [2][]byte{request, reply}
 	n, status := w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
-	if w.vectors = [2][]byte{}; w.large != nil {
+	w.vectors = [2][]byte{}
+	if w.large != nil {
 		w.buffers.Put(w.large)
 		w.large = nil
 	}

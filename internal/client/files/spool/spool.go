@@ -150,7 +150,8 @@ func (b *Buffer) leaveFile() (last bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f.free = append(f.free, b.blocks...)
-	if f.buffers--; f.buffers == 0 {
+	f.buffers--
+	if f.buffers == 0 {
 		s.files = slices.DeleteFunc(s.files, func(other *sharedFile) bool { return other == f })
 	}
 	return f.buffers == 0

@@ -9,25 +9,40 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// draft is the work that one save will commit. It is guarded by view.mu, and no
-// longer edited once it is view.saving.
-type draft struct {
+// dirtyState is how far a dirty set has got:
+//
+//	taking ──▶ wanted ──▶ preparing ──▶ sent ──▶ finished
+//	                          ▲── refused ─┘
+//
+// It takes edits in the first two, and a failure finishes it from any.
+type dirtyState int
+
+const (
+	dirtyTaking    dirtyState = iota
+	dirtyWanted               // someone waits for it to be saved
+	dirtyPreparing            // its bytes are on their way to the stores
+	dirtySent                 // a primary may have it
+	dirtyFinished
+)
+
+// A dirtySet is the work that one save will commit. It is guarded by vnode.mu, and no
+// longer edited once it is vnode.saving.
+type dirtySet struct {
 	layers  stack
-	logs    []*log
+	buffers []*writeBuffer
 	writers []*Handle
 	written time.Time // of the last edit
 
-	lease       *lease // under which it was written; nil in a private view
+	lease       *lease // under which it was written; nil in a private vnode
 	beginsLease bool   // its save does
 
 	expect *wire.Expect // the save's condition
 	// guarded makes the save fail with Changed unless the ranges that it writes are
-	// still as the view's base has them.
+	// still as the vnode's base has them.
 	guarded bool
 	mapping *wire.RangeLease // under which its bytes were stored, if they were
 
-	wanted bool          // someone waits for it to be saved
-	sent   bool          // a primary may have it
+	state  dirtyState
 	lost   bool          // it was written under locks that have been lost
 	frozen chan struct{} // closed when it stops taking edits
 	done   chan struct{} // closed when it has been saved, or has failed
@@ -38,10 +53,10 @@ type draft struct {
 	clock     stages.Clock // of its save
 }
 
-// draftFor returns the open draft, with the handle noted as one of its writers.
-func (v *view) draftFor(h *Handle) *draft {
+// dirtySetFor returns the open dirty set, with the handle noted as one of its writers.
+func (v *vnode) dirtySetFor(h *Handle) *dirtySet {
 	if v.open == nil {
-		v.open = &draft{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
+		v.open = &dirtySet{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
 	}
 	if h.last != v.open {
 		h.last = v.open
@@ -51,7 +66,7 @@ func (v *view) draftFor(h *Handle) *draft {
 }
 
 // top returns the layer that takes the next edit.
-func (d *draft) top(appending bool) *layer {
+func (d *dirtySet) top(appending bool) *layer {
 	if n := len(d.layers); n == 0 || !appending && len(d.layers[n-1].appends) > 0 {
 		d.layers = append(d.layers, newLayer())
 	}
@@ -59,20 +74,20 @@ func (d *draft) top(appending bool) *layer {
 	return d.layers[len(d.layers)-1]
 }
 
-func (d *draft) full(l limits) bool {
-	return len(d.layers) >= l.layers || len(d.logs) >= l.logs || d.layers.count() >= l.edits
+func (d *dirtySet) full(l limits) bool {
+	return len(d.layers) >= l.layers || len(d.buffers) >= l.buffers || d.layers.count() >= l.edits
 }
 
-// truncates reports whether the draft sets the size, whatever it was before.
-func (d *draft) truncates() bool {
+// truncates reports whether the dirty set sets the size, whatever it was before.
+func (d *dirtySet) truncates() bool {
 	return slices.ContainsFunc(d.layers, func(l *layer) bool { return l.keep != keepAll })
 }
 
 // finish records the outcome, and lets go of everything else: handles keep a
-// pointer to their last draft.
-func (d *draft) finish(err error) {
-	for _, l := range d.logs {
-		l.drop()
+// pointer to their last dirty set.
+func (d *dirtySet) finish(err error) {
+	for _, buf := range d.buffers {
+		buf.drop()
 	}
 	for _, h := range d.writers {
 		if h.failed == nil {
@@ -82,12 +97,13 @@ func (d *draft) finish(err error) {
 	if d.beginsLease && err != nil {
 		d.lease.failToBegin()
 	}
-	d.layers, d.logs, d.writers, d.lease, d.err = nil, nil, nil, nil, err
+	d.layers, d.buffers, d.writers, d.lease, d.err = nil, nil, nil, nil, err
+	d.state = dirtyFinished
 	close(d.done)
 }
 
-// failOpen drops the open draft, if there is one.
-func (v *view) failOpen(err error) {
+// failOpen drops the open dirty set, if there is one.
+func (v *vnode) failOpen(err error) {
 	if d := v.open; d != nil {
 		v.open = nil
 		v.moves++
@@ -96,18 +112,18 @@ func (v *view) failOpen(err error) {
 	}
 }
 
-func (v *view) abandon(err error) {
+func (v *vnode) abandon(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.failOpen(err)
 	if l := v.lease; l != nil {
-		l.ended = true
+		l.state = leaseEnded
 		l.End()
 	}
 }
 
 // failWriters is for written bytes that are lost, when there is no telling whose they were.
-func (v *view) failWriters(err error) {
+func (v *vnode) failWriters(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.moves++

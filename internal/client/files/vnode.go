@@ -9,14 +9,13 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// view is a file as some handles see it. All of a mount's handles of one inode
-// share a view; a private one has a single handle, and moves only when asked.
-type view struct {
+// A vnode is an open inode: a file as some handles see it. All of a mount's handles of one inode
+// share a vnode; a private one has a single handle, and moves only when asked.
+type vnode struct {
 	engine  *Engine
 	private bool
 
-	writing  sync.Mutex // held through each edit, so that a save cannot split one
-	ordering sync.Mutex // keeps lock requests in the order of their bookkeeping
+	writing sync.Mutex // held through each edit, so that a save cannot split one
 
 	mu        sync.Mutex
 	ino       uint64    // changes only while creation is set
@@ -26,11 +25,11 @@ type view struct {
 	newest    uint64 // a later generation than the base's that has been seen to exist
 	moves     uint64
 	doubts    uint64 // how many possibly stale answers it has been given
-	saving    *draft
-	open      *draft
-	saverRuns bool // a goroutine is saving drafts
+	saving    *dirtySet
+	open      *dirtySet
+	saverRuns bool // a goroutine is saving dirty sets
 	writers   []*Handle
-	locks     map[lockOwner]*heldLock
+	locks     lockTable
 
 	lease    *lease
 	leasing  chan struct{} // nil unless a call is asking for more of a lease; closed when it is done
@@ -38,7 +37,7 @@ type view struct {
 }
 
 // unsaved returns the edits that lie on the base.
-func (v *view) unsaved() stack {
+func (v *vnode) unsaved() stack {
 	switch {
 	case v.saving == nil && v.open == nil:
 		return nil
@@ -50,10 +49,10 @@ func (v *view) unsaved() stack {
 	return slices.Concat(v.saving.layers, v.open.layers)
 }
 
-func (v *view) size() int64 { return v.unsaved().size(v.base.size()) }
+func (v *vnode) size() int64 { return v.unsaved().size(v.base.size()) }
 
-// sighting is a server's account of the file.
-type sighting struct {
+// An openReply is a server's account of the file.
+type openReply struct {
 	attr   *wire.Attr
 	layout *wire.Layout
 	from   int64
@@ -61,20 +60,20 @@ type sighting struct {
 	stale  bool
 }
 
-func sightingOf(reply *wire.Reply, from int64) sighting {
-	return sighting{attr: reply.Attr, layout: reply.Layout, from: from, stale: reply.Stale}
+func openReplyOf(reply *wire.Reply, from int64) openReply {
+	return openReply{attr: reply.Attr, layout: reply.Layout, from: from, stale: reply.Stale}
 }
 
-func (s sighting) askedAt(t time.Time) sighting {
+func (s openReply) askedAt(t time.Time) openReply {
 	s.asked = t
 	return s
 }
 
-// catchUp brings the view up to a sighting that has just arrived.
-func (v *view) catchUp(ctx context.Context, s sighting) error {
+// catchUp brings the vnode up to a reply that has just arrived.
+func (v *vnode) catchUp(ctx context.Context, s openReply) error {
 	v.mu.Lock()
-	if d := v.saving; d != nil && d.sent && s.attr.GetGeneration() > v.base.generation() {
-		// The sighting may include the draft, and only the draft's own reply can tell.
+	if d := v.saving; d != nil && d.state == dirtySent && s.attr.GetGeneration() > v.base.generation() {
+		// The reply may include the dirty set, and only the dirty set's own reply can tell.
 		v.mu.Unlock()
 		if err := await(ctx, d.done); err != nil {
 			return err
@@ -93,8 +92,8 @@ func (v *view) catchUp(ctx context.Context, s sighting) error {
 	return nil
 }
 
-// adopt takes from a sighting whatever is not older than the base.
-func (v *view) adopt(s sighting) {
+// adopt takes from a reply whatever is not older than the base.
+func (v *vnode) adopt(s openReply) {
 	b := &v.base
 	generation := s.attr.GetGeneration()
 	// A current answer to a later question cannot be older, unless an operator has
@@ -125,7 +124,7 @@ func (v *view) adopt(s sighting) {
 }
 
 // adoptAttr takes attributes that came without a layout.
-func (v *view) adoptAttr(a *wire.Attr) {
+func (v *vnode) adoptAttr(a *wire.Attr) {
 	switch {
 	case a.Generation > v.base.generation():
 		v.newest = max(v.newest, a.Generation)
@@ -134,13 +133,13 @@ func (v *view) adoptAttr(a *wire.Attr) {
 	}
 }
 
-// Refresh brings the view up to the last close on any machine.
+// Refresh brings the vnode up to the last close on any machine.
 func (h *Handle) Refresh(ctx context.Context) error {
-	v := h.view
+	v := h.vnode
 	v.mu.Lock()
 	newest := v.newest
 	v.mu.Unlock()
-	s, err := h.access.look(ctx, 0)
+	s, err := h.access.reopen(ctx, 0)
 	if err != nil {
 		return err
 	}
@@ -162,8 +161,8 @@ var errChangingTooFast = wire.Errorf(wire.Unreachable, "the file changes faster 
 
 // moveTo is catchUp, and for a private reader also fetches the whole layout:
 // servers keep only the newest, so later would be too late.
-func (h *Handle) moveTo(ctx context.Context, s sighting) error {
-	v := h.view
+func (h *Handle) moveTo(ctx context.Context, s openReply) error {
+	v := h.vnode
 	for chases := 0; chases < maxChases; {
 		if err := v.catchUp(ctx, s); err != nil || !v.private || !h.access.read {
 			return err
@@ -176,7 +175,7 @@ func (h *Handle) moveTo(ctx context.Context, s sighting) error {
 		}
 		last := s
 		var err error
-		if s, err = h.access.look(ctx, gap); err != nil {
+		if s, err = h.access.reopen(ctx, gap); err != nil {
 			return err
 		}
 		if s.attr.GetGeneration() != last.attr.GetGeneration() || gap == last.from {
@@ -186,14 +185,14 @@ func (h *Handle) moveTo(ctx context.Context, s sighting) error {
 	return errChangingTooFast
 }
 
-// relocate asks again where the bytes from an offset on are. A private view keeps
+// relocate asks again where the bytes from an offset on are. A private vnode keeps
 // its generation, and a shared one moves to the newest.
 func (h *Handle) relocate(ctx context.Context, from int64) error {
-	s, err := h.access.look(ctx, from)
+	s, err := h.access.reopen(ctx, from)
 	if err != nil {
 		return err
 	}
-	v := h.view
+	v := h.vnode
 	if !v.private {
 		return v.catchUp(ctx, s)
 	}

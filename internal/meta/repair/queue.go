@@ -117,7 +117,7 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 	err = r.primary.View(ctx, func(rd kv.Reader) error {
 		return catalog.EachQueued(rd, q.need, span, func(d catalog.QueueEntry) bool {
 			// A blob that is only untidy can wait to learn whether it still has a copy.
-			if r.canReplicate(sc, d) && !(q.need == catalog.Untidy && d.Comparing) {
+			if sc.canReplicate(d) && !(q.need == catalog.Untidy && d.Comparing) {
 				batch, bytes = append(batch, d), bytes+d.Size
 			} else {
 				q.skip(d.Place)
@@ -144,13 +144,13 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 }
 
 // canReplicate reports whether anything can be done about a debt just now.
-func (r *Repairer) canReplicate(sc *clusterState, d catalog.QueueEntry) bool {
+func (sc *clusterState) canReplicate(d catalog.QueueEntry) bool {
 	if d.Inline != 0 {
 		return d.Inline&^sc.sites == 0
 	}
-	// A blob is hopeless because of the copies that were tried. One that has been taken back since was not.
-	hopeless := r.hopeless.has(d.BlobName)
-	return slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool { return sc.readable(c.Store) && (c.Unproven || !hopeless) })
+	return slices.ContainsFunc(d.Copies, func(c catalog.Copy) bool {
+		return sc.readable(c.Store) && (c.Unproven || !sc.unreadable.has(suspect{d.BlobName, c.Store, c.Serial}))
+	})
 }
 
 func (r *Repairer) replicateBatch(ctx context.Context, q *queueCursor, batch []catalog.QueueEntry) {

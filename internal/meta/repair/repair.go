@@ -80,7 +80,6 @@ type Repairer struct {
 	urgings  urgings
 	hurries  timeBudget // for audits that find nothing
 	retries  timeBudget
-	hopeless recent[catalog.BlobName] // no source was sound at the last try
 	verified recent[suspect]
 	suspects chan suspect
 	progress progress
@@ -103,7 +102,7 @@ func newRepairer(p Primary, sites [2]string, near int, t config.Tuning, log *slo
 		primary: p, sites: sites, near: near, tuning: t, log: log,
 		look: wait.NewNotifier(), suspects: make(chan suspect, maxSuspects),
 	}
-	r.clusterState.Store(&clusterState{outdated: make(chan struct{})})
+	r.clusterState.Store(&clusterState{outdated: make(chan struct{}), unreadable: new(recent[suspect])})
 	r.patience.Store(int64(firstPatience))
 	return r
 }

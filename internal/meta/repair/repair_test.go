@@ -365,3 +365,19 @@ func TestCopiesThatAGivenUpHistoryDeletedAreReplaced(t *testing.T) {
 		g.wantCopies(files, files)
 	})
 }
+
+// The try fails only after the last news of the stores, so no news comes to cancel its failure.
+func TestFailureToReadOneCopyDoesNotHoldUpCopyingFromAnother(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "the only text", north1, south1)
+		own := g.disks[south1]
+		g.locked(func() { g.copying, g.disks[south1] = 5*time.Second, &disk{copies: map[uint64]*held{}} })
+		time.Sleep(2 * time.Second) // Northgate's copy is about to be read
+		g.locked(func() {
+			own.life, g.copying = 0, 0
+			g.disks[north1], g.disks[south1] = &disk{copies: map[uint64]*held{}}, own
+		})
+		time.Sleep(10 * time.Second)
+		g.wantCopies(1, 1)
+	})
+}

@@ -213,7 +213,7 @@ func (r *Repairer) carryOut(ctx context.Context, sc *clusterState, o *order, urg
 		err := placed.GetFailure().Err()
 		failure = cmp.Or(failure, err)
 		if err != nil && wire.KindOf(err) == wire.Damaged && !o.inline {
-			r.doubt(o.backlog[i].Blob)
+			r.doubt(sc, o.backlog[i].Blob)
 		}
 	}
 	return failure
@@ -240,12 +240,14 @@ func (r *Repairer) commandInTime(ctx context.Context, store *wire.StoreInfo, ite
 	return reply, err
 }
 
-// doubt is for a blob that could not be read from any copy.
-func (r *Repairer) doubt(b *catalog.Blob) {
-	r.hopeless.add(b.BlobName, time.Minute)
+// doubt is for a blob that could not be read from any copy. That says nothing of a copy that
+// has been found since, nor of a store that has changed since the cluster state in which the try began.
+func (r *Repairer) doubt(sc *clusterState, b *catalog.Blob) {
 	for _, c := range b.Copies {
+		s := suspect{b.BlobName, c.Store, c.Serial}
+		sc.unreadable.add(s, time.Minute)
 		if !c.Damaged {
-			r.suspect(suspect{b.BlobName, c.Store, c.Serial})
+			r.suspect(s)
 		}
 	}
 }

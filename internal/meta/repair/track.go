@@ -113,12 +113,6 @@ func (r *recent[K]) has(key K) bool {
 	return r.until[key].After(time.Now())
 }
 
-func (r *recent[K]) clear() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.until = nil
-}
-
 // progress measures how fast missing copies are paid, over the last few seconds.
 type progress struct {
 	mu                 sync.Mutex

@@ -32,6 +32,8 @@ type clusterState struct {
 	// outdated is closed when there is news.
 	outdated     chan struct{}
 	storeWorkers map[uint32]*storeWorker
+	// unreadable has the copies that could not be copied from, in a try begun since the last news.
+	unreadable *recent[suspect]
 }
 
 // up reports whether a store is worth asking.
@@ -232,7 +234,7 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 	is := &clusterState{
 		stores: make(map[uint32]*catalog.Store, len(table)), sites: r.primary.Sites(), since: was.since,
 		ripe: deaths.observe(now, place, r.tuning.Grace), news: was.news, outdated: was.outdated,
-		storeWorkers: make(map[uint32]*storeWorker, len(table)),
+		storeWorkers: make(map[uint32]*storeWorker, len(table)), unreadable: was.unreadable,
 	}
 	changed := is.sites != was.sites
 	for site := range is.since {
@@ -254,8 +256,7 @@ func (r *Repairer) observe(ctx context.Context, deaths *delay) error {
 		}
 	}
 	if changed {
-		is.news, is.outdated = is.news+1, make(chan struct{})
-		r.hopeless.clear()
+		is.news, is.outdated, is.unreadable = is.news+1, make(chan struct{}), new(recent[suspect])
 		defer close(was.outdated)
 	}
 	r.clusterState.Store(is)

@@ -18,9 +18,8 @@ import (
 	"github.com/twinfs/twinfs/internal/testing/faults"
 )
 
-// canaries are files that are never changed or removed, and whose bytes can be found on a disk
-// with no knowledge of its format. They hold what the grid says and does against what has really
-// been synced:
+// canaries are files that are never changed or removed, and whose bytes can be found by searching
+// a disk. They hold what the grid says and does against what has really been synced:
 //   - When a close returns, the file is on two machines, and at both sites unless a fault excuses that.
 //   - A file is at each site that its mark names.
 //   - The grid never deletes a site's last copy.
@@ -65,7 +64,7 @@ func newPiece() []byte {
 	return piece
 }
 
-// A survey says which machines have synced each piece.
+// A survey says which machines have synced each piece, and have not deleted it.
 type survey map[string][]*machine
 
 func (c *canaries) survey() survey {
@@ -74,12 +73,9 @@ func (c *canaries) survey() survey {
 		if !m.isServer() || m.node.Role == config.RoleWitness {
 			continue
 		}
-		synced := m.disk.Synced()
-		for i, marker := range markers {
-			for piece := range synced.Search(marker, i*secondMarker, pieceBytes) {
-				if !slices.Contains(s[string(piece)], m) {
-					s[string(piece)] = append(s[string(piece)], m)
-				}
+		for piece := range piecesOn(m.disk.Synced()) {
+			if !slices.Contains(s[string(piece)], m) {
+				s[string(piece)] = append(s[string(piece)], m)
 			}
 		}
 	}

@@ -72,7 +72,7 @@ func (c *cluster) addServer(node config.Node) {
 			return err
 		}
 		m.disk.SyncTime = func() time.Duration { return c.world.SyncTime/2 + rand.N(c.world.SyncTime) + m.syncDelay }
-		return servers[node.Role](ctx, grid, node.Name, faultfs.Wrap(m.disk, dataDir, &m.faults), m.log)
+		return servers[node.Role](ctx, grid, node.Name, faultfs.Wrap(watchedDisk{m.disk}, dataDir, &m.faults), m.log)
 	}
 }
 

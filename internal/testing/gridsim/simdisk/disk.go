@@ -35,6 +35,8 @@ const capacity = 1 << 40
 type Disk struct {
 	// SyncTime returns how long a sync takes.
 	SyncTime func() time.Duration
+	// Notes are for a judge to keep, about files that are gone. A copy of the disk starts with the same.
+	Notes map[string][]string
 
 	root    *inode
 	pending []dirChange // oldest first
@@ -58,7 +60,9 @@ func (e dirEntry) applyTo(entries map[string]*inode) {
 }
 
 // New returns an empty disk.
-func New() *Disk { return &Disk{SyncTime: func() time.Duration { return 0 }, root: newDir()} }
+func New() *Disk {
+	return &Disk{SyncTime: func() time.Duration { return 0 }, Notes: map[string][]string{}, root: newDir()}
+}
 
 // AfterPowerLoss returns what would be left if the power failed now.
 func (d *Disk) AfterPowerLoss() *Disk {
@@ -101,7 +105,7 @@ func (d *Disk) copy(changes int, survival float64) *Disk {
 		made.syncedEntries = maps.Clone(made.entries)
 		return made
 	}
-	return &Disk{SyncTime: d.SyncTime, root: copyOf(d.root)}
+	return &Disk{SyncTime: d.SyncTime, Notes: maps.Clone(d.Notes), root: copyOf(d.root)}
 }
 
 func (d *Disk) change(c ...dirEntry) {
@@ -145,10 +149,16 @@ func (d *Disk) Files(dir string) (paths []string) {
 	return paths
 }
 
+// A Place is that of one byte.
+type Place struct {
+	File   string
+	Offset int64
+}
+
 // Search yields, for each place where a marker lies within one page of a file, the bytes
-// of that file from a little before it.
-func (d *Disk) Search(marker []byte, before, length int) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+// of that file from a little before it, and where they start.
+func (d *Disk) Search(marker []byte, before, length int) iter.Seq2[Place, []byte] {
+	return func(yield func(Place, []byte) bool) {
 		for _, name := range d.Files("/") {
 			n, _ := d.find("", name)
 			for i, p := range n.pages {
@@ -159,7 +169,7 @@ func (d *Disk) Search(marker []byte, before, length int) iter.Seq[[]byte] {
 					}
 					at += found
 					data, start := make([]byte, length), int64(i*pageSize+at-before)
-					if _, err := (&file{inode: n}).ReadAt(data, max(start, 0)); err == nil && !yield(data) {
+					if _, err := (&file{inode: n}).ReadAt(data, max(start, 0)); err == nil && !yield(Place{name, start}, data) {
 						return
 					}
 				}

@@ -55,6 +55,11 @@ Seeds were drawn as usual, with no choice of faults, but for the one row that sa
 | a brief heal keeps the cut-off site's reads | 2 of 356; 2 of 183 with only `chaos` | a flagged read gives `EIO` |
 | a lost lock stops a new descriptor's save | 3 of 32 | the save succeeds |
 | [a late change is refused](changes-that-arrive-late.md) | 9 of 103 | a confirmed save is undone |
+| [a provisional reply waits for its commit](the-far-site-commits.md) | 9 of 10 | a saved file is on no disk |
+| the far servers sync a record before they commit it | 3 of 21 | a saved file is synced at one site |
+| the primary's reads wait for what the far site may have committed | 6 of 20 | an answer that is not flagged is old |
+| [a save waits for the stores' receipts](receipts-go-to-the-primary.md) | 6 of 11 | a file is lost |
+| it waits for both of them | 4 of 21 | a site alone cannot read a file |
 
 ## Coverage
 80 seeds reached 85.5% of the 22,759 statements in the servers and the client. They never, or hardly, reach the cache of contents on a

@@ -25,6 +25,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [routing-changes](routing-changes.md): a client's changes keep their order through a failover.
 - [changes-that-arrive-late](changes-that-arrive-late.md): a save that failed in a cut could overwrite a later one when the cut healed.
 - [locks-expire-before-sessions](locks-expire-before-sessions.md): a long cut takes a client's locks, but not its open files.
+- [freeing-waits-for-reports](freeing-waits-for-reports.md): a removed file is kept until every client has said whether it has it open.
 - [pauses-after-a-heal](pauses-after-a-heal.md): TCP's back-off outlasted a cut, and a glimpse of the primary restarted a client's wait.
 - [slow-restarts](slow-restarts.md): a metadata server cleared its whole row cache before it answered.
 - [elections-on-slow-disks](elections-on-slow-disks.md): candidates started their own and each other's elections over, and there was never a primary.

@@ -24,3 +24,4 @@ failover therefore delays the freeing of space by 10 minutes, not 30 s. Writing 
 cost of two keys for each file that stays open for seconds, and of a window in which a new reference is unprotected. We chose not to guess.
 
 **Not covered.** A client reports an open file within 2 s. One that is cut off sooner, with no failover, has not protected that file.
+That was [later closed](freeing-waits-for-reports.md).

@@ -122,7 +122,7 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	o.Agent = commands.Socket()
 	o.Engine = files.New(files.Options{
 		Router: o.Router, Dialer: dialer, Spool: spool.In(f.spool), UserSpool: userSpool(f.spool),
-		Cache: blockcache.New(int64(f.cacheMemory), disk), Log: a.log,
+		Cache: blockcache.New(int64(f.cacheMemory), disk), RootIsOpen: true, Log: a.log,
 	})
 	defer o.Engine.Close()
 

@@ -56,6 +56,9 @@ type Options struct {
 	UserSpool   int64                      // bytes of the spool that one user may fill; the default is DefaultUserSpool
 	Cache       *blockcache.Cache          // of contents; the default is one of its own, of DefaultCacheBytes
 	Log         *slog.Logger
+	// RootIsOpen counts the root among the open files, as it is for a mount. There is then always
+	// a session, and it outlasts a long silence even if the primary has heard of no other open file.
+	RootIsOpen bool
 }
 
 // DefaultCacheBytes is the memory for contents that have been read.
@@ -102,7 +105,12 @@ func New(o Options) *Engine {
 	e.contents = &contentReader{blobs: blobs, cache: cmp.Or(o.Cache, blockcache.New(DefaultCacheBytes, nil)), grid: o.Dialer.Grid.ID, workers: e.workers}
 	e.prefetcher = &prefetcher{router: o.Router, contents: e.contents, workers: e.workers}
 	e.mappings = &mappings{router: o.Router, workers: e.workers, vnodes: e.vnodes, scratch: o.Spool}
-	o.Router.SetOpenFiles(e.vnodes.openFiles)
+	o.Router.SetOpenFiles(func() []*wire.Hold {
+		if o.RootIsOpen {
+			return append(e.vnodes.openFiles(), &wire.Hold{Ino: wire.RootIno})
+		}
+		return e.vnodes.openFiles()
+	})
 	return e
 }
 

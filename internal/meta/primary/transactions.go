@@ -97,6 +97,8 @@ func (r forRepair) Retains(ctx context.Context, store uint32, d catalog.Dead) bo
 	return r.sessions.Retains(ctx, store, d)
 }
 
+func (r forRepair) Unreported() time.Duration { return r.sessions.Unreported() }
+
 func (r forRepair) Changes() (uint64, time.Duration) {
 	return uint64(r.changes.count.Load()), time.Duration(r.changes.took.Load())
 }

@@ -84,10 +84,11 @@ func (k *storeWorker) nextCandidates(ctx context.Context, span catalog.Span) (s 
 
 // inUse reports whether a reader may have a layout with a dead copy, or a writer may
 // yet commit it. Until the clients at its site have had time to say what they hold,
-// since the promotion and since the site came into sync, any may.
+// since the promotion and since the site came into sync, any may. So may one that
+// has not said so since the copy died.
 func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) bool {
 	sc := r.clusterState.Load()
-	if !sc.sites.Has(s.Site) || r.clock.now()-sc.since[s.Site] <= r.tuning.Grace {
+	if !sc.sites.Has(s.Site) || r.clock.now()-sc.since[s.Site] <= r.tuning.Grace || d.Place > sc.reported {
 		return true
 	}
 	return d.Orphan && (r.busy.has(d.BlobName) || r.urged.has(d.BlobName)) || r.primary.Retains(ctx, s.ID, d)

@@ -244,6 +244,23 @@ func TestADeadCopyOutlastsItsGraceAndItsReaders(t *testing.T) {
 	})
 }
 
+func TestADeadCopyWaitsForAClientThatHasNotReportedSinceItDied(t *testing.T) {
+	withRig(t, func(g *rig) {
+		g.write(file, "old", north1, south1)
+		g.write(file+1, "old", north1, south1)
+		time.Sleep(aWhile)
+		g.write(file, "replaced before the silence", north1, south1)
+		time.Sleep(grace / 2)
+		g.locked(func() { g.silentSince = time.Now() })
+		g.write(file+1, "replaced during it", north1, south1)
+		time.Sleep(10 * grace)
+		g.wantCopies(3, 3)
+		g.locked(func() { g.silentSince = time.Time{} })
+		time.Sleep(grace)
+		g.wantCopies(2, 2)
+	})
+}
+
 func TestAReadersReportIsVerifiedBeforeItIsBelieved(t *testing.T) {
 	withRig(t, func(g *rig) {
 		u := g.write(file, "data", north1, south1)

@@ -44,6 +44,8 @@ type rig struct {
 	stop func()
 	bug  atomic.Pointer[func(*wire.StoreCommand)]
 
+	silentSince time.Time // under mu: since when some client has not reported, if one has not
+
 	mu         sync.Mutex
 	repairer   *Repairer
 	keys       kv.Memory
@@ -182,6 +184,15 @@ func (g *rig) Held(ino uint64) (version uint64, ok bool) {
 }
 
 func (g *rig) Changes() (uint64, time.Duration) { return 0, 0 }
+
+func (g *rig) Unreported() (d time.Duration) {
+	g.locked(func() {
+		if !g.silentSince.IsZero() {
+			d = time.Since(g.silentSince)
+		}
+	})
+	return d
+}
 
 func (g *rig) Retains(_ context.Context, _ uint32, d catalog.Dead) bool {
 	version, held := g.Held(d.Ino)

@@ -8,6 +8,10 @@
 // generations that it reads, so those are kept until session_autoclose.
 // See journal/locks-expire-before-sessions.md.
 //
+// Opening a file tells the primary nothing: clients report their open files every few seconds.
+// So nothing that has lost its name or been replaced is freed until every session has reported
+// since. See journal/freeing-waits-for-reports.md.
+//
 // None of this knowledge is durable. A new primary starts every clock afresh, and
 // counts every file as held until each session has reported or ended. So a
 // failover can only make a session, a lock or a file last longer.
@@ -37,6 +41,10 @@ const (
 	maxHolds = 1 << 18
 	// holdsAtOnce is how many are dealt with under the lock, which others' KeepAlives need.
 	holdsAtOnce = 512
+	// reportGap is how far apart two reports must be for the later to vouch for the time of the
+	// earlier. A report says nothing of its own time of arrival: a pause or a cut may have held it
+	// up, or the answer to an open may have been waiting for the client as it was written.
+	reportGap = time.Second
 )
 
 // A Primary runs transactions, and tells the time in nanoseconds since 1970.
@@ -60,6 +68,7 @@ type Manager struct {
 	sessions map[uint64]*session
 	holds    map[uint64]map[uint64]hold // by inode, then session
 	silent   int                        // sessions that have not reported in this term
+	covered  time.Time                  // the earliest of the sessions', at the last survey
 
 	retaining  sync.Mutex // never held with mu
 	retained   retained
@@ -82,6 +91,9 @@ type session struct {
 	reported bool // it has said what it holds, or began in this term
 	holding  bool // its last report named a file
 	excused  int  // reasons not to expect to hear from it
+	// Whatever it opened before covered, and still has open, is among its holds. That
+	// will be true of nextCovered after its next report.
+	covered, nextCovered time.Time
 
 	reporting sync.Mutex // taken before Manager.mu
 	holds     []*wire.Hold
@@ -111,7 +123,9 @@ func (m *Manager) heard(id uint64) *session {
 func (m *Manager) addSession(id uint64) *session {
 	// Only a session from before this term can hold files unreported.
 	s := &session{met: time.Now(), reported: m.surveyed}
-	if !s.reported {
+	if s.reported {
+		s.covered, s.nextCovered = s.met, s.met
+	} else {
 		m.silent++
 	}
 	m.sessions[id] = s
@@ -191,6 +205,18 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 		s.reported = true
 		m.silent--
 	}
+	if now := time.Now(); now.Sub(s.nextCovered) >= reportGap {
+		s.covered, s.nextCovered = s.nextCovered, now
+	}
+}
+
+// Unreported returns how far back the opens go that a session may have yet to report. Whatever has
+// been out of reach for longer is either held or not open. One that keeps itself alive without
+// reporting is waited for no longer than a silent one would be, so that it cannot stop all deletion.
+func (m *Manager) Unreported() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return min(time.Since(m.covered), m.tuning.SessionAutoclose+2*m.tuning.SessionTimeout)
 }
 
 // inSteps visits the holds' inodes with the lock held.
@@ -328,7 +354,12 @@ func (m *Manager) survey(open map[uint64]bool, at time.Time) {
 			m.addSession(id).heard = at
 		}
 	}
-	m.surveyed = true
+	m.surveyed, m.covered = true, at
+	for _, s := range m.sessions {
+		if s.covered.Before(m.covered) {
+			m.covered = s.covered
+		}
+	}
 }
 
 func (m *Manager) ended(open map[uint64]bool, at time.Time) map[uint64]*session {

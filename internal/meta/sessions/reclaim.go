@@ -30,8 +30,8 @@ type orphanReaper struct {
 	since map[uint64]time.Time // when each was last known to be wanted
 }
 
-// reclaim frees the orphans that nobody has held for a grace period, which is
-// long enough for a client that opened one to have reported it.
+// reclaim frees the orphans that nobody has held for a grace period, once any client
+// that opened one has had to report it.
 func (o *orphanReaper) reclaim(ctx context.Context) error {
 	var orphans []uint64
 	counted := map[uint64]bool{}
@@ -53,6 +53,7 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 		return err
 	}
 	now, since := time.Now(), make(map[uint64]time.Time, len(orphans))
+	unwanted := max(o.tuning.Grace, o.Unreported())
 	var due, miscounted []uint64
 	for _, ino := range orphans {
 		first, known := o.since[ino]
@@ -65,7 +66,7 @@ func (o *orphanReaper) reclaim(ctx context.Context) error {
 			miscounted = append(miscounted, ino)
 		}
 		since[ino] = first
-		if now.Sub(first) >= o.tuning.Grace {
+		if now.Sub(first) >= unwanted {
 			due = append(due, ino)
 		}
 	}

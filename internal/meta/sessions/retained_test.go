@@ -29,6 +29,8 @@ type quotaRig struct {
 	serial   uint64
 	hers     uint64 // a file of Ada's
 	mallorys uint64
+	session  uint64              // which made both
+	do       func(*wire.Request) // runs a change in that session
 }
 
 func (r *quotaRig) View(_ context.Context, do func(kv.Reader) error) error { return do(&r.keys) }
@@ -36,28 +38,30 @@ func (r *quotaRig) View(_ context.Context, do func(kv.Reader) error) error { ret
 func newQuotaRig(t *testing.T) *quotaRig {
 	r := &quotaRig{T: t}
 	env := namespace.Env{Env: catalog.Env{Now: 1, Seal: auth.NewSeal(make([]byte, 32))}, Peer: auth.Identity{Role: auth.RoleAdmin, Name: "admin"}}
+	var opened *wire.Reply
 	r.keys.Update(func(tx kv.Txn) error {
 		namespace.Format(tx, 1, namespace.OpenRoot)
-		opened := namespace.Change(tx, env, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
-		var id uint64
-		do := func(req *wire.Request) {
-			id++
-			req.Id, req.Session, req.Secret = id, opened.Session, opened.Secret
-			if err := namespace.Change(tx, env, req).Failure.Err(); err != nil {
-				t.Fatal(err)
-			}
-		}
-		enrol := func(uid uint32, quota int64) (file uint64) {
-			file = wire.FirstIno(opened.Session) + uint64(uid)
-			create := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte{byte(uid)}, Ino: file}
-			do(&wire.Request{Op: &wire.Request_Create{Create: create}})
-			do(&wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: &wire.Ref{Ino: file}, Change: &wire.AttrChange{Uid: &uid}}}})
-			do(&wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: &wire.QuotaChange{Kind: wire.Quota_USER, Id: uid, MaxBytes: &quota}}})
-			return file
-		}
-		r.hers, r.mallorys = enrol(ada, 100*gib), enrol(mallory, 4*gib)
+		opened = namespace.Change(tx, env, &wire.Request{Op: &wire.Request_OpenSession{OpenSession: &wire.OpenSession{}}})
 		return nil
 	})
+	var id uint64
+	r.session = opened.Session
+	r.do = func(req *wire.Request) {
+		id++
+		req.Id, req.Session, req.Secret = id, opened.Session, opened.Secret
+		if err := r.keys.Update(func(tx kv.Txn) error { return namespace.Change(tx, env, req).Failure.Err() }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	enrol := func(uid uint32, quota int64) (file uint64) {
+		file = wire.FirstIno(opened.Session) + uint64(uid)
+		create := &wire.Create{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte{byte(uid)}, Ino: file}
+		r.do(&wire.Request{Op: &wire.Request_Create{Create: create}})
+		r.do(&wire.Request{Op: &wire.Request_SetAttr{SetAttr: &wire.SetAttr{File: &wire.Ref{Ino: file}, Change: &wire.AttrChange{Uid: &uid}}}})
+		r.do(&wire.Request{Op: &wire.Request_QuotaChange{QuotaChange: &wire.QuotaChange{Kind: wire.Quota_USER, Id: uid, MaxBytes: &quota}}})
+		return file
+	}
+	r.hers, r.mallorys = enrol(ada, 100*gib), enrol(mallory, 4*gib)
 	r.Manager = New(r, config.DefaultTuning(), slog.New(slog.DiscardHandler))
 	r.survey(nil, time.Now())
 	return r

@@ -44,7 +44,7 @@ func (c *cluster) addMount(name, site string) *machine {
 		if o.IDs, err = idmap.Load(ctx, o.Router, dialer.Cred.Identity().Role); err != nil {
 			return err
 		}
-		o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: c.newSpoolFile, MemoryBytes: c.world.ClientMemory, Log: m.log})
+		o.Engine = files.New(files.Options{Router: o.Router, Dialer: dialer, Spool: c.newSpoolFile, MemoryBytes: c.world.ClientMemory, RootIsOpen: true, Log: m.log})
 		defer o.Engine.Close()
 		var refresher sync.WaitGroup
 		defer refresher.Wait()

@@ -22,3 +22,17 @@ which it resigns. On an overloaded machine, five trials went from 3.8 to 4.5 s, 
 shortened, so busy disks are treated as before.
 
 The simulation's tests of this are in `internal/testing/sim/guards_test.go`.
+
+## Later: several disks that hang
+
+In the whole-grid simulation, calls took over a minute while all of a site's disks hung. Five gaps were behind it or beside it.
+
+| gap | cure |
+|---|---|
+| A server that is stuck in a read still answers pings, so a look-up stayed with it for its whole minute. | After a second it says that its disk hangs. Look-ups that wait there move to a server that is no older, or fail after 15 s. |
+| With no disk left to commit on, the primary still offered to take changes, and they waited 10 minutes. | It stops offering after 3.5 s at a sole site, so `EROFS` comes within 10 s. Two sites get 16 s, since a drop takes 8, and four disks that stop together are more likely busy. |
+| A change that hung in a read had numbered no record, so nothing showed the primary to be late. | The time that a record has been in the making counts too, if the probe blames the disk. |
+| A primary never resigned if a disk at the other site hung with its own. | Any two servers that do better are enough. |
+| After all disks had stood still for 8 s, the first to move dropped the others at once, and saves became single-site. | Their 8 s start afresh. |
+
+Moving every slow look-up, whatever its server says, was not tried: it would double the work of servers that are only overloaded.

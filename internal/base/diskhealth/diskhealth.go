@@ -158,10 +158,13 @@ type probeError struct{ error }
 func (e probeError) Unwrap() []error { return []error{e.error, errProbe} }
 
 // Stalled reports whether a probe is taking longer than one should. The disk may only be busy.
-func (m *Monitor) Stalled() bool {
+func (m *Monitor) Stalled() bool { return m.StalledFor(stallLimit) }
+
+// StalledFor reports whether the probe that is under way has taken longer than a limit.
+func (m *Monitor) StalledFor(limit time.Duration) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return !m.probing.IsZero() && time.Since(m.probing) > stallLimit
+	return !m.probing.IsZero() && time.Since(m.probing) > limit
 }
 
 // Note records an error that the disk gave. It ignores nil. For want of space, it gives

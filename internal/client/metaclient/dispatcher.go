@@ -45,7 +45,8 @@ const (
 	// to redial before it would refuse a change.
 	idleFailover = readOnlyAfter - backdating - redialledAfter
 
-	queryLimit  = time.Minute // for a server that answers pings but not the query
+	queryLimit  = time.Minute      // for a server that answers pings but not the query
+	hungLimit   = 15 * time.Second // likewise, if it says that its disk hangs
 	changeLimit = 10 * time.Minute
 
 	// callerWindow leaves room for the other users of a shared client.

@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -139,6 +140,35 @@ func (d *dispatcher) takeBackQueries(l *conn) {
 			d.takeBack(c)
 		}
 	}
+}
+
+// leaveHungDisks deals with the queries that wait at servers whose disks hang. Such a server
+// answers pings, so it is never suspected. They go to one that is as good, if there is one.
+func (d *dispatcher) leaveHungDisks(now time.Time) {
+	for _, l := range d.servers.conns {
+		if !l.standing.GetDiskHangs() {
+			continue
+		}
+		replaceable := slices.ContainsFunc(d.servers.conns, l.canYieldTo)
+		for _, c := range l.calls {
+			switch waited := now.Sub(c.started); {
+			case c.class == wire.Change || waited < pingAfter:
+			case c.class == wire.Read && replaceable, c.class == wire.ForPrimary && l != d.servers.primary():
+				l.backOffUntil = now.Add(suspectAfter)
+				d.takeBack(c)
+			case waited >= hungLimit:
+				d.finish(c, nil, wire.Errorf(wire.Unreachable, "the disk of %s does not answer, and no other server can", l.name))
+			}
+		}
+	}
+}
+
+// canYieldTo reports whether another server has a disk that works, and answers that are no older.
+func (l *conn) canYieldTo(other *conn) bool {
+	if other.standing.GetDiskHangs() || other.role() == wire.Standing_NONE {
+		return false
+	}
+	return other.role() >= wire.Standing_FOLLOWER || l.role() <= wire.Standing_STALE && compareStale(other.standing, l.standing) >= 0
 }
 
 func (d *dispatcher) expireQueries(now time.Time) {

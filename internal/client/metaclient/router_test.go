@@ -321,6 +321,22 @@ func TestARefusedCredentialFailsAtOnce(t *testing.T) {
 	})
 }
 
+func TestAReadLeavesAServerWhoseDiskHangs(t *testing.T) {
+	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
+		hung := &wire.Standing{Role: wire.Standing_FOLLOWER, DiskHangs: true}
+		g.stand(hung, south1, south2)
+		within(t, 0, 2*pingAfter, func() { answerer(t, r) })
+
+		// With no other current server it fails, and takes no old answer.
+		g.kill(north1)
+		g.stand(stale(1), north2)
+		within(t, hungLimit, hungLimit+time.Second, func() {
+			_, err := r.Do(t.Context(), read())
+			wantKind(t, err, wire.Unreachable)
+		})
+	})
+}
+
 func TestAskFailsForASilentServerOnly(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 		g.pause(north1)

@@ -169,6 +169,8 @@ func (s *serverSet) describe() string {
 			state = "does not answer"
 		case l.standing.Writable:
 			state = "has only just come within reach"
+		case l.standing.DiskHangs:
+			state = "has a disk that does not answer"
 		case l.role() == wire.Standing_PRIMARY:
 			state = "has too few servers in sync"
 		case l.role() == wire.Standing_NONE:

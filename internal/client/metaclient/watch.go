@@ -37,6 +37,7 @@ func (d *dispatcher) watch(ctx context.Context) {
 		now := time.Now()
 		d.mu.Lock()
 		d.listen(now)
+		d.leaveHungDisks(now)
 		if len(d.changes.pending) > 0 {
 			d.leases.renew()
 		}

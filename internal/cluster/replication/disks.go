@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A disk that hangs must cost a short pause, and disks that are all busy must cost
@@ -22,12 +23,23 @@ const (
 	calm = 5 * time.Second
 	// letGo is how long a successor waits before it drops a primary whose disk hung.
 	letGo = 300 * time.Millisecond
+
+	// stuckAlone is how long a sole site's commits may stand still before it says that it takes
+	// no changes. Clients wait 5 s more, and so refuse them within 10 s of the fault.
+	stuckAlone = 3500 * time.Millisecond
+	// stuck takes its place with two sites, which must first have the time to drop a server.
+	stuck = 2 * stall
 )
 
 // diskWatch is what a primary knows of slow disks.
 type diskWatch struct {
 	laggard   membership.Set // the one server that is slow alone, if any
 	busyUntil time.Duration  // until then none counts as slow alone; see calm
+	// frozenUntil is stall after all the disks last stood still together. The first to move
+	// again must not find the others too slow for the time that it lost itself.
+	frozenUntil time.Duration
+	// suspectUntil is calm after each follower's probe last found its disk slow.
+	suspectUntil [membership.Witness]time.Duration
 }
 
 func (p *primary) syncedAt(member membership.ID) uint64 {
@@ -44,12 +56,18 @@ func (p *primary) watchDisks(now time.Duration) {
 		return
 	}
 	p.tryStalledDisks(now)
-	var slow membership.Set
+	var slow, frozen membership.Set
 	var member membership.ID
 	for s := range p.waitFor.All() {
 		if p.waited(now, p.syncedAt(s)) > prompt {
 			slow, member = slow.With(s), s
 		}
+		if p.waited(now, p.syncedAt(s)) > stall/2 {
+			frozen = frozen.With(s)
+		}
+	}
+	if frozen == p.waitFor {
+		p.frozenUntil = now + stall
 	}
 	if slow.Count() > 1 {
 		p.busyUntil = now + calm
@@ -72,7 +90,9 @@ func (p *primary) watchDisks(now time.Duration) {
 func (p *primary) tryStalledDisks(now time.Duration) {
 	stalled := p.journal.DiskStalled()
 	for member := range p.waitFor.Without(p.ID).All() {
-		stalled = stalled || p.peers[member].lastAck.GetDiskStalled()
+		if p.peers[member].lastAck.GetDiskStalled() {
+			stalled, p.suspectUntil[member] = true, now+calm
+		}
 	}
 	if stalled && len(p.window) == 0 && !p.drafting && now >= p.nextBeat {
 		p.number(now, nil)
@@ -85,19 +105,65 @@ func (p *primary) hangs(now time.Duration, member membership.ID) bool {
 	return p.laggard.Has(member) && p.waited(now, p.syncedAt(member)) > hang
 }
 
-// ownDiskStalls reports whether others would do better. The neighbour's disk may hang with
-// this one, as when they share an array, so it need not be among them if the other site is whole.
+// tooSlow reports whether a server has used up the time that any has to sync a record.
+func (p *primary) tooSlow(now time.Duration, member membership.ID) bool {
+	return p.waited(now, p.syncedAt(member)) > stall && now >= p.frozenUntil
+}
+
+// draftWaited returns how long the next record has been in the making, if the disk may be
+// to blame. A change that hangs in a read numbers nothing, so no record shows that wait.
+func (p *primary) draftWaited(now time.Duration) time.Duration {
+	if !p.drafting || !p.journal.DiskStalled() {
+		return 0
+	}
+	return now - p.draftedAt
+}
+
+// ownDiskStalls reports whether others would do better. Two are enough to go on with, so
+// another disk may hang with this one, as when neighbours share an array.
 func (p *primary) ownDiskStalls(now time.Duration) bool {
 	own, others := p.journal.Synced(), p.waitFor.Without(p.ID)
-	if p.waitFor == membership.Servers {
-		others = others.Without(p.ID ^ 1)
-	}
+	var ahead, unsuspected membership.Set
 	for member := range others.All() {
-		if p.peers[member].synced <= own {
-			return false
+		if p.peers[member].synced > own {
+			ahead = ahead.With(member)
+		}
+		if now >= p.suspectUntil[member] {
+			unsuspected = unsuspected.With(member)
 		}
 	}
-	return p.waited(now, own) > stall || p.hangs(now, p.ID)
+	if ahead.Count() >= min(2, others.Count()) && p.tooSlow(now, p.ID) || ahead == others && p.hangs(now, p.ID) {
+		return true
+	}
+	limit := stall
+	if unsuspected == others && p.staysAt(p.ID^1) {
+		limit = hang
+	}
+	return unsuspected.Count() >= 2 && p.draftWaited(now) > limit
+}
+
+// yieldIfStalled resigns if this server's disk is holding up commits.
+func (p *primary) yieldIfStalled(now time.Duration) {
+	if p.phase != serving && p.phase != opening || !p.ownDiskStalls(now) {
+		return
+	}
+	p.Log.Warn("this server's disk is holding up commits")
+	if p.journal.Synced() == p.lastSeq() {
+		p.number(now, nil) // for stillHung to go by
+	}
+	p.candidacy.restUntil = now + 2*stall
+	p.candidacy.hungOn = p.journal.Synced() + 1
+	p.resign(now, 0)
+}
+
+// isStuck reports whether commits have stood still for longer than any drop or failover
+// could explain. Too many disks hang, and clients should not go on waiting for them.
+func (p *primary) isStuck(now time.Duration) bool {
+	limit := stuck
+	if p.waitFor.Sites() != wire.BothSites {
+		limit = stuckAlone
+	}
+	return max(p.waited(now, p.journal.Committed()), p.draftWaited(now)) > limit
 }
 
 // stillHung reports whether the record that made this server resign is not synced yet.

@@ -63,7 +63,7 @@ func (p *primary) ailment(now time.Duration, f *follower) string {
 		return "is not taking the journal"
 	case p.hangs(now, f.member) || p.resignedHung(now, f) && p.staysAt(f.member^1):
 		return "has a disk that hangs"
-	case f.synced < p.journal.Synced() && p.waited(now, f.synced) > stall && now-f.since > stall:
+	case f.synced < p.journal.Synced() && p.tooSlow(now, f.member) && now-f.since > stall:
 		return "is too slow"
 	}
 	return ""

@@ -57,6 +57,8 @@ type primary struct {
 	window   []numbered // consecutive, oldest first
 	bytes    int        // in the window
 	drafting bool       // the next record is between Begin and Propose
+	// draftedAt is when Begin was last called.
+	draftedAt time.Duration
 
 	// waitFor is the servers that must sync a record before it is committed, this one included.
 	// It has all that the membership lists, or may come to list, and all that may hold a read lease.
@@ -118,12 +120,7 @@ func (p *primary) review(now time.Duration) {
 	p.watchDisks(now)
 	p.reviewMembers(now)
 	p.advanceCommit(now)
-	if p.phase == serving && p.ownDiskStalls(now) {
-		p.Log.Warn("this server's disk is holding up commits")
-		p.candidacy.restUntil = now + 2*stall
-		p.candidacy.hungOn = p.journal.Synced() + 1
-		p.resign(now, 0)
-	}
+	p.yieldIfStalled(now)
 	p.yieldIfFull(now)
 	p.yieldIfExcluded(now)
 	if p.primary != p {
@@ -183,7 +180,7 @@ func (r *Replica) Begin(now time.Duration, epoch uint64) (wire.Sites, error) {
 	case p.bytes >= windowBytes || len(p.window) >= windowRecords:
 		return 0, ErrWindowFull
 	}
-	p.drafting = true
+	p.drafting, p.draftedAt = true, now
 	return p.waitFor.Sites(), nil
 }
 

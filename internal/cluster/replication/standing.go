@@ -55,7 +55,7 @@ func (r *Replica) Standing(now time.Duration) Standing {
 	switch p, f := r.primary, &r.following; {
 	case p != nil && p.phase == serving && now < r.voter.LeaseEnd():
 		s.Role, s.Until = wire.Standing_PRIMARY, r.voter.LeaseEnd()
-		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now), p.full(now)
+		s.Sites, s.Writable, s.Full = p.waitFor.Sites(), p.writable(now) && !p.isStuck(now), p.full(now)
 	case p == nil && now < f.leaseEnd:
 		s.Role, s.Until = wire.Standing_FOLLOWER, f.leaseEnd
 		s.Epoch, s.Primary, s.LeftOut = f.epoch, f.primary, false
@@ -142,6 +142,8 @@ func (r *Replica) waitingFor(now time.Duration, s Standing) string {
 		return ""
 	case r.voter.Recovering():
 		return fmt.Sprintf("it has restarted, and must hear from more voters before it can trust its disk (silent: %s)", unheard)
+	case s.Role == wire.Standing_PRIMARY && r.primary.writable(now):
+		return "the metadata servers' disks do not answer, so no change can be made safe"
 	case s.Role == wire.Standing_PRIMARY:
 		return fmt.Sprintf("too few machines are in sync to make a change safe (silent: %s)", unheard)
 	case r.primary != nil:

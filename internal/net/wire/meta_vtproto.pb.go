@@ -112,6 +112,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Full = m.Full
 	r.Lagging = m.Lagging
 	r.Checkpoint = m.Checkpoint
+	r.DiskHangs = m.DiskHangs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1653,6 +1654,9 @@ func (this *Standing) EqualVT(that *Standing) bool {
 		return false
 	}
 	if this.Checkpoint != that.Checkpoint {
+		return false
+	}
+	if this.DiskHangs != that.DiskHangs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4204,6 +4208,18 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskHangs {
+		i--
+		if m.DiskHangs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Checkpoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
@@ -8343,6 +8359,9 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Checkpoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
 	}
+	if m.DiskHangs {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10735,6 +10754,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHangs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskHangs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,6 +71,17 @@ func (w *World) HangDisks(hung bool, members ...membership.ID) {
 	}
 }
 
+// HangInRead hangs the primary's disk just as a change is reading from it, when no record is in flight.
+func (w *World) HangInRead(member membership.ID) {
+	n := w.nodes[member]
+	w.Until(time.Minute, func() bool { return n.disk.committed == n.disk.end() })
+	w.HangDisks(true, member)
+	n.disk.suspect, n.process.reading = true, true
+	if _, err := n.process.replica.Begin(n.clock(), n.process.replica.Office()); err != nil {
+		w.referee.fatalf("%s cannot begin a change: %v", names[member], err)
+	}
+}
+
 // SlowDisks has each write of the membership take this long. It is not for use with Pause.
 func (w *World) SlowDisks(write time.Duration, members ...membership.ID) {
 	w.each(fmt.Sprint("set writes to ", write, " at"), members, func(n *node) { n.membershipWrite = write })

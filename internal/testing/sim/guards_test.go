@@ -120,6 +120,37 @@ func TestASitesLastServerIsGivenLongerForItsDisk(t *testing.T) {
 	})
 }
 
+func TestAPrimaryHandsOverThoughAFarDiskHangsWithItsOwn(t *testing.T) {
+	tell(t, func(s story) {
+		s.HangDisks(true, N1, S1)
+		s.saves(south, 3*site, wire.BothSites)
+	})
+}
+
+func TestAPrimaryThatHangsInAReadHandsOver(t *testing.T) {
+	tell(t, func(s story) {
+		s.HangInRead(N1)
+		s.saves(south, server, wire.BothSites)
+		s.primaryIs(N2)
+	})
+}
+
+func TestDisksThatAllHangMakeTheGridReadOnly(t *testing.T) {
+	refusesWithin := func(s story, limit time.Duration, members ...membership.ID) {
+		s.StallDisks(true, members...)
+		s.expect(s.Until(limit, func() bool { return !s.nodes[N1].standing().Writable }), "changes to be refused")
+		s.StallDisks(false, members...)
+	}
+	tell(t, func(s story) {
+		refusesWithin(s, 4*site, N1, N2, S1, S2)
+		s.saves(north, server, wire.BothSites)
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+		refusesWithin(s, 4*time.Second, N1, N2)
+		s.saves(north, server, northOnly)
+	})
+}
+
 func TestNothingIsCutForAForcedPrimaryBeforeTheMembershipNamesIt(t *testing.T) {
 	tell(t, func(s story) {
 		s.Cut(Northgate, Southmere|Witness)

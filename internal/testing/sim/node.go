@@ -41,6 +41,7 @@ type process struct {
 	writes  int  // of the membership, that it has yet to sit through
 	backlog []func()
 	syncing bool
+	reading bool // a change is stuck in a read, and no other can run
 	waiters []waiter
 	upkeep  *upkeep // nil unless it is primary
 }

@@ -76,6 +76,9 @@ func (p *process) change(req *wire.Request, answer func(*wire.Reply)) {
 // update runs a transaction, if the server can, and says when all that it wrote or
 // read is committed.
 func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, seq uint64)) bool {
+	if p.reading {
+		return false
+	}
 	epoch := p.replica.Office()
 	sites, err := p.replica.Begin(p.clock(), epoch)
 	if err != nil {

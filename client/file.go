@@ -152,7 +152,7 @@ func (f *File) ReadAt(p []byte, offset int64) (n int, err error) {
 			return wire.Invalid
 		}
 		n, err = h.ReadAt(f.ctx, p, offset)
-		return err
+		return files.BeyondReach(err, h.Stale())
 	})
 	if err == nil && n < len(p) {
 		err = io.EOF

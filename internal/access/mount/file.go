@@ -85,7 +85,7 @@ func (fs *fileSystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) 
 	}
 	n, err := read(c, in, buf[:in.Size])
 	if err != nil {
-		return nil, fs.status(beyondReach(err, f.Stale()))
+		return nil, fs.status(files.BeyondReach(err, f.Stale()))
 	}
 	return fuse.ReadResultData(buf[:n]), fuse.OK
 }

@@ -98,15 +98,6 @@ func (fs *fileSystem) status(err error) fuse.Status {
 	return status
 }
 
-// beyondReach is for a call on an open file. If that is flagged and no longer exists, it may
-// never have been committed. That is EIO, where ESTALE would say that it had been replaced.
-func beyondReach(err error, flagged bool) error {
-	if flagged && errors.Is(err, wire.Gone) {
-		return wire.Errorf(wire.Unreachable, "a file that was opened while stale does not exist")
-	}
-	return err
-}
-
 // dirStatus is status for a call on a directory, in which nothing can be found
 // or made once it is gone.
 func (fs *fileSystem) dirStatus(err error) fuse.Status {

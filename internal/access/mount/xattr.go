@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/client/agent"
+	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -70,7 +71,7 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 	}
 	reply, err := c.getAttr(n, name == sitesXattr)
 	if err != nil {
-		return nil, beyondReach(err, flagged)
+		return nil, files.BeyondReach(err, flagged)
 	}
 	switch name {
 	case generationXattr:

@@ -170,6 +170,16 @@ func (h *Handle) Stale() bool {
 	return h.flags.Stale || h.vnode.doubts > h.doubts
 }
 
+// BeyondReach is for a call on an open file. If that is flagged and no longer exists, it may
+// never have been committed, or have been deleted long before it was opened. That is EIO, where ESTALE
+// would say that it had been replaced.
+func BeyondReach(err error, flagged bool) error {
+	if flagged && errors.Is(err, wire.Gone) {
+		return wire.Errorf(wire.Unreachable, "a file that was opened while stale does not exist")
+	}
+	return err
+}
+
 // Sites returns the sites that hold the vnode's generation.
 func (h *Handle) Sites() wire.Sites {
 	h.vnode.mu.Lock()

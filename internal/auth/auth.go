@@ -65,9 +65,9 @@ type Identity struct {
 
 // A Term is when a short-lived certificate ends, in two ways that need no one's time of day.
 type Term struct {
-	Life  time.Duration `json:"life"`  // from when it was signed, for its holder
-	Clock uint64        `json:"clock"` // a steady clock, for the servers; zero for none
-	Ends  int64         `json:"ends"`  // on that clock
+	Lifetime time.Duration `json:"life"`  // from when it was signed, for its holder
+	Clock    uint64        `json:"clock"` // a steady clock, for the servers; zero for none
+	Ends     int64         `json:"ends"`  // on that clock
 }
 
 // Holder returns what grants, handle signatures and sessions are bound to. It stays the

@@ -197,8 +197,8 @@ func (c *Credential) redeemed(redeem Redeemer) (*Credential, error) {
 	}
 	// The date that it bears is wrong if our clock or its signer's is. It is cut to a second.
 	id := &issued.held.Load().identity
-	if life := id.Term.Life; life != 0 && (id.Expires.Before(asked.Add(life-time.Second)) || time.Until(id.Expires) > life) {
-		id.Expires = asked.Add(life)
+	if lifetime := id.Term.Lifetime; lifetime != 0 && (id.Expires.Before(asked.Add(lifetime-time.Second)) || time.Until(id.Expires) > lifetime) {
+		id.Expires = asked.Add(lifetime)
 	}
 	return issued, nil
 }

@@ -110,7 +110,7 @@ func TestAShortLivedCertificateEndsByTheClockThatItNames(t *testing.T) {
 		"a dead clock, in date":     {3, future, future, true},
 		"a dead clock, out of date": {3, future, past, false},
 	} {
-		term := Term{Life: time.Hour, Clock: test.clock, Ends: 100 + int64(test.left)}
+		term := Term{Lifetime: time.Hour, Clock: test.clock, Ends: 100 + int64(test.left)}
 		issued := shortLived(t, meta, Identity{Role: RoleUser, Name: "ada", Expires: time.Now().Add(test.date), Term: term})
 		if err := issued.Identity().CheckExpiry(); err != nil {
 			t.Errorf("%s: its holder, who has just got it, says %v", name, err)

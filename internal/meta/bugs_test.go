@@ -170,7 +170,7 @@ func TestABugCostsOneRequestOrOneServer(t *testing.T) {
 	})
 	t.Run("a follower that misplaces a record", func(t *testing.T) {
 		g.plant(t, "cannot follow", func(primary *server) *server {
-			follower := g.runs()[g.Metas()[primary.holder.ID^1].Name]
+			follower := g.runs()[g.Metas()[primary.holder.ID.Neighbour()].Name]
 			follower.driver.step(func(*replication.Replica, time.Duration) { follower.database.Append([]*wire.Record{{Seq: 1}}) })
 			return follower
 		})
@@ -211,8 +211,8 @@ func proposeAndDamage(t *testing.T, s *server, r *replication.Replica, now time.
 		draft := kv.NewDraft(nil)
 		draft.Delete([]byte("~unused"))
 		changes := draft.Changes()
-		_, reserveErr := r.Begin(now, r.Office())
-		_, err := r.Propose(now, r.Office(), changes)
+		_, reserveErr := r.Begin(now, r.ServingEpoch())
+		_, err := r.Propose(now, r.ServingEpoch(), changes)
 		if err := errors.Join(reserveErr, err); err != nil {
 			t.Error(err)
 		}

@@ -91,7 +91,7 @@ func (d *driver) request(input func(*replication.Replica, time.Duration) error) 
 
 // publish brings the primary and the standing into line with the replica.
 func (d *driver) publish(now time.Duration) {
-	epoch := d.replica.Office()
+	epoch := d.replica.ServingEpoch()
 	if p := d.primary.Load(); p != nil && p.Epoch() != epoch {
 		p.Stop()
 		d.primary.Store(nil)
@@ -201,7 +201,7 @@ func (d *driver) describe(st *standing, l *metadb.DB) *wire.Standing {
 	return described
 }
 
-// inlineLimit returns the most bytes that this server wants to go inline in a save.
+// inlineLimit returns the most bytes that this server wants a save to carry inline.
 func (d *driver) inlineLimit() uint32 {
 	if p := d.primary.Load(); p != nil {
 		return p.InlineLimit()

@@ -53,7 +53,7 @@ func (h *host) OpenEpoch(r *wire.Membership) ([]byte, error) {
 	}
 	namespace.Format(tx, time.Now().UnixNano(), mode)
 	last, _ := h.database.Last()
-	namespace.Forsake(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
+	namespace.RecoverFromForce(tx, replication.ForcedSince(r, last), 1-int(r.ForcedSite))
 	return tx.Changes(), view.Close()
 }
 
@@ -85,7 +85,7 @@ func (h *host) Restore(from membership.ID) {
 	since := h.database.Committed()
 	// A membership that lists this server is out of date, and says nothing of its neighbour.
 	self, inSync := h.holder.ID, membership.InSync(h.driver.replica.Membership())
-	together := from.Site() != self.Site() && (inSync.Has(self) || !inSync.Has(self^1))
+	together := from.Site() != self.Site() && (inSync.Has(self) || !inSync.Has(self.Neighbour()))
 	h.tasks.Go(func() {
 		began := time.Now()
 		if err := h.snapshots.restore(from, since, together); err != nil {

@@ -2,11 +2,11 @@
 // database and the namespace's rules to real sockets, disks and time.
 //
 // Its parts, which serve puts together:
-//   - The frontend (calls.go) serves the clients' streams. It passes a read to the readers
+//   - The frontend (frontend.go) serves the clients' streams. It passes a read to the readers
 //     (readers.go, read.go), a change to package primary, and anything else to handle.go.
 //   - The driver (driver.go) runs the replica, and starts and stops the primary. The replica
 //     acts through the host (host.go).
-//   - A server that is far behind catches up from snapshots (restore.go), and first keeps a
+//   - A server that is far behind catches up from snapshots (snapshots.go), and first keeps a
 //     checkpoint (checkpoints.go).
 //
 // Invariants:

@@ -19,7 +19,7 @@ const (
 	tellWithin = 2 * time.Second
 )
 
-// A subscribers is the open streams, which are to hear whenever the standing changes.
+// The subscribers are the open streams, which are to hear whenever the standing changes.
 type subscribers struct {
 	news wait.Notifier
 

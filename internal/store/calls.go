@@ -47,7 +47,7 @@ type answer struct {
 // Calls implements wire.StoreServer.
 func (s *server) Calls(stream wire.Store_CallsServer) error {
 	peer := transport.Peer(stream.Context())
-	return s.attend(func(timer peerTimer) error {
+	return s.serveStream(func(timer peerTimer) error {
 		c := &calls{
 			server: s, stream: stream, peer: peer,
 			own:     semaphore.NewWeighted(streamMemory),

@@ -63,7 +63,7 @@ func (s *server) command(ctx context.Context, cmd *wire.StoreCommand) (reply *wi
 	case len(cmd.Replicate) > 0:
 		reply.Results = s.replicate(ctx, memory, cmd)
 	case len(cmd.Put) > 0:
-		reply.Results = s.settle(cmd.Put)
+		reply.Results = s.destage(cmd.Put)
 	case cmd.Compose != nil:
 		reply.Results = eachItem(ctx, memory, 1, fixedCost(largeItemCost), func(int) (*wire.Receipt, error) {
 			return s.compose(ctx, cmd.Compose, !cmd.Urgent)
@@ -134,8 +134,8 @@ func (s *server) replicate(ctx context.Context, memory *semaphore.Weighted, cmd 
 	})
 }
 
-// settle keeps blobs that have been going inline in the journal.
-func (s *server) settle(items []*wire.InodeBlob) []*wire.Placed {
+// destage keeps blobs that have so far been inline in the journal.
+func (s *server) destage(items []*wire.InodeBlob) []*wire.Placed {
 	results, sound := make([]*wire.Placed, len(items)), make([]disk.Small, 0, len(items))
 	for i, item := range items {
 		switch data := item.Blob.GetInline(); {

@@ -55,18 +55,18 @@ type rig struct {
 }
 
 type node struct {
-	rig       *rig
-	info      *wire.StoreInfo
-	fs        *vfs.MemFS
-	capacity  int64
-	timeout   time.Duration
-	stop      func()
-	life      atomic.Uint64
-	stamp     atomic.Uint64 // of its last registration
-	forget    atomic.Bool   // the next heartbeat is told to register again
-	frozen    atomic.Bool
-	readsHang atomic.Bool // on its disk
-	received  atomic.Int64
+	rig         *rig
+	info        *wire.StoreInfo
+	fs          *vfs.MemFS
+	capacity    int64
+	timeout     time.Duration
+	stop        func()
+	incarnation atomic.Uint64
+	stamp       atomic.Uint64 // of its last registration
+	forget      atomic.Bool   // the next heartbeat is told to register again
+	frozen      atomic.Bool
+	readsHang   atomic.Bool // on its disk
+	received    atomic.Int64
 }
 
 // newRig starts a store at each of the given sites.
@@ -150,7 +150,7 @@ func (n *node) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
 		return nil, wire.ReadOnly
 	case upkeep.GetRegister() != nil:
 		n.stamp.Store(upkeep.GetRegister().Stamp)
-		reply.Incarnation = n.life.Add(1)
+		reply.Incarnation = n.incarnation.Add(1)
 	case upkeep.GetHeartbeat() != nil:
 		reply.Register = n.forget.Swap(false)
 	case upkeep.GetReport() != nil:

@@ -99,10 +99,10 @@ func (t peerTimer) during(wait func() error) error {
 	return wait()
 }
 
-// attend runs a stream's work, and ends the stream if the peer keeps it waiting too
+// serveStream runs a stream's work, and ends the stream if the peer keeps it waiting too
 // long. Only a handler's return can interrupt a blocked Send or Recv, so the work
 // has a goroutine of its own.
-func (s *server) attend(work func(peerTimer) error) error {
+func (s *server) serveStream(work func(peerTimer) error) error {
 	t := peerTimer{time.NewTimer(s.PeerTimeout), s.PeerTimeout}
 	t.timer.Stop()
 	done := make(chan error, 1)

@@ -19,7 +19,7 @@ var parts = sync.Pool{New: func() any { return new([storeclient.PartSize]byte) }
 func (s *server) Read(req *wire.ReadCopy, stream wire.Store_ReadServer) error {
 	ctx := stream.Context()
 	peer := transport.Peer(ctx)
-	return s.attend(func(timer peerTimer) error {
+	return s.serveStream(func(timer peerTimer) error {
 		turns, who := s.limits.of(peer).reads, limits.Of(peer.Holder()).For(req.Grant.GetUid())
 		if err := turns.Acquire(ctx, who, 1); err != nil {
 			return err

@@ -46,10 +46,10 @@ func (s *server) within(incarnation uint64, do func() error) error {
 	s.orders.mu.RLock()
 	defer s.orders.mu.RUnlock()
 	over := wire.Errorf(wire.Changed, "incarnation %d of the store is over", incarnation)
-	if s.orders.incarnation != incarnation || !s.disk.Living() {
+	if s.orders.incarnation != incarnation || !s.disk.Active() {
 		return over
 	}
-	if err := do(); err != nil || s.disk.Living() {
+	if err := do(); err != nil || s.disk.Active() {
 		return err
 	}
 	return over

@@ -22,10 +22,10 @@ func (r *rig) putInline(data []byte) *wire.Receipt {
 
 // restart cuts a store's power, and returns the stamp that it then registers with.
 func (r *rig) restart(n *node) uint64 {
-	before := n.life.Load()
+	before := n.incarnation.Load()
 	n.stop()
 	n.powerCycle()
-	r.eventually("the store registers", func() bool { return n.life.Load() > before })
+	r.eventually("the store registers", func() bool { return n.incarnation.Load() > before })
 	return n.stamp.Load()
 }
 

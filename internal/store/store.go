@@ -116,8 +116,8 @@ type server struct {
 	limits         peerLimits
 	growingBytes   *limits.Pool // of first and second hops alike, since nothing waits for it
 	capacity       atomic.Int64 // as last measured
-	crowd          crowd
-	visitors       visitors
+	uploadCount    uploadCount
+	revocations    revocations
 	repair, urgent *semaphore.Weighted // memory for commands
 }
 
@@ -179,7 +179,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 
 // Ping implements wire.StoreServer.
 func (s *server) Ping(context.Context, *wire.StorePing) (*wire.StorePing, error) {
-	reply := &wire.StorePing{Uploads: uint32(s.crowd.open.Load()), Stalled: s.disk.Stalled() > stallLimit}
+	reply := &wire.StorePing{Uploads: uint32(s.uploadCount.open.Load()), Stalled: s.disk.Stalled() > stallLimit}
 	return reply, transport.Error(s.checkDisk())
 }
 

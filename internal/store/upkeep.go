@@ -68,7 +68,7 @@ func (s *server) stayRegistered(ctx context.Context) {
 	for s.register(ctx) {
 		for again := false; !again && wait.Sleep(ctx, wait.Coarse(about(heartbeatEvery))); {
 			// A heartbeat vouches for the incarnation's copies, so none is sent once the disk may be another.
-			again = !s.disk.Living() || s.heartbeat(ctx)
+			again = !s.disk.Active() || s.heartbeat(ctx)
 		}
 	}
 }
@@ -77,10 +77,10 @@ func (s *server) stayRegistered(ctx context.Context) {
 func (s *server) heartbeat(ctx context.Context) bool {
 	space := s.disk.Space()
 	sent, received := transport.Crossed()
-	visitors := s.visitors.toAsk()
+	credentials := s.revocations.toAsk()
 	reply, err := s.upkeep(ctx, &wire.Upkeep{Op: &wire.Upkeep_Heartbeat{Heartbeat: &wire.StoreHeartbeat{
 		Incarnation: cmp.Or(s.identity.Load(), new(identity)).incarnation, Findings: s.disk.Findings(), Capacity: uint64(space.Capacity), Free: uint64(space.Free), Full: space.Full,
-		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Visitors: visitors,
+		LinkSent: sent - s.reported.sent, LinkReceived: received - s.reported.received, Credentials: credentials,
 		Disk: s.disk.Fault(), Care: s.care(),
 	}}})
 	s.reported.sent, s.reported.received = sent, received
@@ -89,7 +89,7 @@ func (s *server) heartbeat(ctx context.Context) bool {
 		s.Log.Debug("a heartbeat failed", "error", err)
 		return false
 	}
-	s.visitors.heard(visitors, reply.GetRevoked())
+	s.revocations.heard(credentials, reply.GetRevoked())
 	return reply.GetRegister()
 }
 

@@ -16,7 +16,7 @@ import (
 // Upload implements wire.StoreServer.
 func (s *server) Upload(stream wire.Store_UploadServer) error {
 	ctx := stream.Context()
-	return s.attend(func(timer peerTimer) error {
+	return s.serveStream(func(timer peerTimer) error {
 		var last storeclient.ReusedPart
 		defer last.Release()
 		next := func() (*wire.UploadPart, error) {
@@ -32,15 +32,15 @@ func (s *server) Upload(stream wire.Store_UploadServer) error {
 			return err
 		}
 		header := first.Header
-		s.crowd.open.Add(1)
-		defer s.crowd.open.Add(-1)
+		s.uploadCount.open.Add(1)
+		defer s.uploadCount.open.Add(-1)
 		release, err := s.admit(ctx, header)
 		if err != nil {
 			return err
 		}
 		defer release()
 		send := func(reply *wire.UploadReply) error { return timer.during(func() error { return stream.Send(reply) }) }
-		w := window{crowd: &s.crowd}
+		w := window{uploadCount: &s.uploadCount}
 		reply, err := s.receive(ctx, header, func() (*wire.UploadPart, error) {
 			if allow, raised := w.open(); raised {
 				if err := send(&wire.UploadReply{Allow: allow}); err != nil {
@@ -141,9 +141,9 @@ func (s *server) receive(ctx context.Context, h *wire.UploadHeader, next func() 
 		if err != nil {
 			return nil, err
 		}
-		s.crowd.heldUp.Add(1)
+		s.uploadCount.heldUp.Add(1)
 		onward.send(part)
-		s.crowd.heldUp.Add(-1)
+		s.uploadCount.heldUp.Add(-1)
 		if _, err := w.Write(part.Data); err != nil {
 			return nil, err
 		}

@@ -272,10 +272,10 @@ func TestWithoutMetadataServersAStoreReadsButTakesNothing(t *testing.T) {
 func TestStoreRegistersAgainWhenAsked(t *testing.T) {
 	r := newRig(t, 0, 1)
 	r.nodes[0].forget.Store(true)
-	r.eventually("it registers", func() bool { return r.nodes[0].life.Load() == 2 })
+	r.eventually("it registers", func() bool { return r.nodes[0].incarnation.Load() == 2 })
 	for _, receipt := range r.save(random(small)).Receipts {
-		if life := receipt.Copy.Serial >> 40; life != r.nodes[receipt.Copy.Store].life.Load() {
-			t.Errorf("store %d numbers its copies in life %d", receipt.Copy.Store, life)
+		if incarnation := receipt.Copy.Serial >> 40; incarnation != r.nodes[receipt.Copy.Store].incarnation.Load() {
+			t.Errorf("store %d numbers its copies in incarnation %d", receipt.Copy.Store, incarnation)
 		}
 	}
 }

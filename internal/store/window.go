@@ -18,9 +18,9 @@ const (
 	streamWindow = maxWindow * 4 / 3
 )
 
-// A crowd counts the uploads that moved in this second, or in the one before, or
+// An uploadCount counts the uploads that moved in this second, or in the one before, or
 // those that are held up by their second hop if they are more.
-type crowd struct {
+type uploadCount struct {
 	open   atomic.Int64 // moving or not, and with or without a turn
 	heldUp atomic.Int64
 
@@ -30,8 +30,8 @@ type crowd struct {
 	current, recent int
 }
 
-// size counts the upload whose last round is given, and returns the crowd's size.
-func (c *crowd) size(round *int) int {
+// size counts the upload whose last round is given, and returns the count.
+func (c *uploadCount) size(round *int) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.since) >= time.Second {
@@ -46,7 +46,7 @@ func (c *crowd) size(round *int) int {
 
 // A window is how far one upload's sender may run ahead.
 type window struct {
-	crowd          *crowd
+	uploadCount    *uploadCount
 	round          int
 	taken, allowed uint64
 }
@@ -54,7 +54,7 @@ type window struct {
 // open returns the offset that the sender may reach, if it is worth telling. The
 // window starts small, so that uploads which pause early hold no large claim.
 func (w *window) open() (allow uint64, raised bool) {
-	share := uint64(windowBudget / w.crowd.size(&w.round))
+	share := uint64(windowBudget / w.uploadCount.size(&w.round))
 	width := max(min(share, storeclient.FirstWindow+w.taken, maxWindow), storeclient.PartSize)
 	if w.taken+width < w.allowed+width/8 {
 		return 0, false

@@ -10,12 +10,12 @@ import (
 
 func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var c crowd
+		var c uploadCount
 		windows := make([]window, 256)
 		move := func(windows []window) (ahead uint64) {
 			for i := range windows {
 				w := &windows[i]
-				w.crowd, w.taken = &c, w.allowed
+				w.uploadCount, w.taken = &c, w.allowed
 				if _, raised := w.open(); !raised {
 					t.Fatal("a sender that has used its window is left waiting")
 				}
@@ -25,7 +25,7 @@ func TestMovingUploadsShareOneBudgetAndPausedOnesCostNothing(t *testing.T) {
 		}
 		move(windows)
 		if ahead := move(windows); ahead > windowBudget || ahead < 256*storeclient.PartSize {
-			t.Errorf("a crowd may be %d bytes ahead", ahead)
+			t.Errorf("a uploadCount may be %d bytes ahead", ahead)
 		}
 		for range 5 {
 			time.Sleep(time.Second)

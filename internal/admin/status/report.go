@@ -25,7 +25,7 @@ const (
 	Up         = "up"
 	CatchingUp = "catching-up" // running, but not yet voting or in sync
 	CutOff     = "cut-off"     // out of the primary's reach, which is not for want of running
-	LeftOut    = "left-out"    // running, and kept out of the membership at an operator's wish or for a full disk
+	LeftOut    = "left-out"    // running, and kept out of the membership by an operator's order or for a full disk
 	Down       = "down"
 	Draining   = "draining"
 	Gone       = "gone"    // a store whose copies have been given up

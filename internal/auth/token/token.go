@@ -63,7 +63,7 @@ type Verifier struct {
 	issuers sync.Map // of URL to *keyring
 }
 
-// Verify returns whom a token stands for, and in Term.Life how long it has left. It
+// Verify returns whom a token stands for, and in Term.Lifetime how long it has left. It
 // fails with Unauthorized, or with Unreachable if the issuer's keys cannot be had.
 func (v *Verifier) Verify(ctx context.Context, grid *config.Grid, raw string) (auth.Identity, error) {
 	peeked, err := Peek(raw)
@@ -113,7 +113,7 @@ func identify(issuer config.Issuer, t *oidc.IDToken, now time.Time) (id auth.Ide
 		claimed, _ = claims[issuer.UserClaim].(string)
 	}
 	// A token that does not say when it was issued counts as older than any revocation.
-	id = auth.Identity{Role: auth.RoleUser, Expires: t.Expiry, TokenIssued: 1, Term: auth.Term{Life: t.Expiry.Sub(now)}}
+	id = auth.Identity{Role: auth.RoleUser, Expires: t.Expiry, TokenIssued: 1, Term: auth.Term{Lifetime: t.Expiry.Sub(now)}}
 	if t.IssuedAt.Unix() > 0 {
 		id.TokenIssued = t.IssuedAt.UnixNano()
 	}

@@ -125,8 +125,8 @@ func TestTokensAreJudgedByTheirIssuersClock(t *testing.T) {
 	for _, off := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
 		v := Verifier{Wall: func() time.Time { return time.Now().Add(off) }}
 		id, err := v.Verify(t.Context(), trusting(issuer), issuer.Token(nil))
-		if err != nil || (id.Term.Life-time.Hour).Abs() > time.Minute {
-			t.Errorf("with a clock %v off, a token for an hour has %v left: %v", off, id.Term.Life, err)
+		if err != nil || (id.Term.Lifetime-time.Hour).Abs() > time.Minute {
+			t.Errorf("with a clock %v off, a token for an hour has %v left: %v", off, id.Term.Lifetime, err)
 		}
 		if _, err := v.Verify(t.Context(), trusting(issuer), ended); !errors.Is(err, wire.Unauthorized) {
 			t.Errorf("with a clock %v off, an expired token gives %v", off, err)

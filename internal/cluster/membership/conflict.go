@@ -29,13 +29,13 @@ func BeginEpoch(r *wire.Membership, epoch, boot uint64) {
 
 // Conflict returns the conflict that awaits an operator, or nil.
 func (v *Voter) Conflict() *wire.Conflict {
-	if v.settled(v.conflict) {
+	if v.resolved(v.conflict) {
 		return nil
 	}
 	return v.conflict
 }
 
-func (v *Voter) settled(c *wire.Conflict) bool {
+func (v *Voter) resolved(c *wire.Conflict) bool {
 	return c == nil || c.ThroughEpoch < v.Committed().Choice.GetEpoch()
 }
 
@@ -48,7 +48,7 @@ func (v *Voter) ReportConflict(epoch uint64) {
 // noteConflict widens the known conflict to cover c. It is saved before anything else is
 // done, since merging the logs is about to destroy the evidence.
 func (v *Voter) noteConflict(c *wire.Conflict) {
-	if v.settled(c) {
+	if v.resolved(c) {
 		return
 	}
 	known := v.Conflict()

@@ -143,7 +143,7 @@ func (l *raftLog) record(rd raft.Ready) error {
 func raftID(member ID) uint64 { return uint64(member) + 1 }
 
 // allVoters is the group's membership. It never changes: a replacement machine
-// takes over a member, as if it were the old one with an empty disk.
+// takes over an ID, as if it were the old one with an empty disk.
 func allVoters() *raftpb.ConfState {
 	return &raftpb.ConfState{Voters: []uint64{1, 2, 3, 4, 5}, AutoLeave: new(false)}
 }

@@ -37,19 +37,22 @@ import (
 type ID int
 
 const (
-	// Witness is the third site's member.
+	// Witness is the third site's voter.
 	Witness ID = 4
-	// Voters is the number of members.
+	// Voters is the number of voters.
 	Voters = 5
 
 	majority    = 3
 	nobody   ID = -1
 )
 
-// Site returns the index of the member's site. The witness's is 2.
+// Site returns the index of the voter's site. The witness's is 2.
 func (s ID) Site() int { return int(s) / 2 }
 
-// Set is a set of members.
+// Neighbour returns the other metadata server at the same site. The witness has none.
+func (s ID) Neighbour() ID { return s ^ 1 }
+
+// Set is a set of voters.
 type Set uint32
 
 const (
@@ -59,7 +62,7 @@ const (
 	everyone Set = 0b11111
 )
 
-// AtSite returns the members of a site's metadata servers.
+// AtSite returns a site's metadata servers.
 func AtSite(site int) Set { return 0b11 << (2 * site) }
 
 // Has reports whether member is in the set.

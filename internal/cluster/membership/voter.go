@@ -29,23 +29,23 @@ type Config struct {
 	Log     *slog.Logger
 }
 
-// A Voter is one member's part in the membership. Its methods take the time on a
+// A Voter is one server's part, or the witness's, in the membership. Its methods take the time on a
 // monotonic clock that is above zero, and are for one caller at a time.
 type Voter struct {
 	Config
 	host Host
 	err  error // the disk failed, and the voter has stopped for good
 
-	log  raftLog
+	log  raftLog       // all that it keeps on disk, but for the conflict
 	raft *raft.RawNode // nil until needed, and whenever the log has changed under it
 
 	trust    trust
 	forcing  bool           // an operator is promoting this server; see Force
-	conflict *wire.Conflict // the last that it has heard of, which may have been settled
+	conflict *wire.Conflict // the last that it has heard of, which may have been resolved
 
-	peers     [Voters]peer
+	peers     [Voters]peer   // by ID; of its own, only granted is used
 	highWater *wire.Position // see HighWater
-	nextBeat  time.Duration
+	nextBeat  time.Duration  // when it next gossips to all, news or not
 
 	promise  promise   // its share of some primary's lease, which may be its own
 	ownLease ownLease  // its side of the lease, if it is the primary
@@ -77,7 +77,7 @@ type peer struct {
 	echoBoot uint64
 	echoSent int64
 
-	// The process that has proved to hold the member now.
+	// The process that has proved to be that voter now.
 	boot     uint64
 	accepted time.Duration // when it proved that
 	reached  time.Duration // when the last message that it has echoed was sent
@@ -135,7 +135,7 @@ func (v *Voter) Knows(member ID) bool {
 	return v.peers[member].gossip.GetBaseIndex() >= v.log.base.Index
 }
 
-// BootOf returns the name of the process that holds member, or zero.
+// BootOf returns the name of the process that is member, or zero.
 func (v *Voter) BootOf(member ID) uint64 { return v.peers[member].boot }
 
 // HighWater returns the newest journal commit that this voter has heard of. The
@@ -188,14 +188,14 @@ func (v *Voter) noteForEcho(from ID, m *wire.PeerMessage) {
 	}
 }
 
-// isNewest reports whether a message is the newest from the process that holds the
-// member now. Boots are random and cannot be ordered. So a new process proves that
+// isNewest reports whether a message is the newest from the process that is that
+// voter now. Boots are random and cannot be ordered. So a new process proves that
 // it is the later one by echoing something sent since the last was accepted.
 func (v *Voter) isNewest(now time.Duration, from ID, m *wire.PeerMessage) bool {
 	p, echo := &v.peers[from], time.Duration(m.Gossip.Echo)
 	switch {
 	case m.ToBoot != v.Boot || echo > now:
-		return false // it answers an earlier process in this member
+		return false // it answers an earlier process with this ID
 	case m.Boot != p.boot:
 		return echo > p.accepted
 	}

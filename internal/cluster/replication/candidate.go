@@ -24,17 +24,26 @@ const (
 type candidacy struct {
 	// willing means that it would stand if there were a vacancy. It is gossiped, and others give
 	// way to it, so it bears on who wins and how soon, but never on safety.
-	willing     bool
-	vacantSince time.Duration // since when a majority has been free to elect; zero if it is not
-	restUntil   time.Duration // after failing as primary, it lets the others go first until then
-	forceUntil  time.Duration // when an operator's order to promote it lapses; zero without one
-	forcedBlind bool          // when it was forced, some voter's disk was empty
-	hungOn      uint64        // the record that its disk had not synced when it resigned
-	retired     bool          // it is shutting down
-
-	// The epoch that this process has proposed for itself. A membership from before
-	// its start may name the same member, and must not be taken for its own.
+	willing bool
+	// retired means that it is shutting down, and will never be willing again.
+	retired bool
+	// vacantSince is since when a majority has been free to elect, or zero if it is not.
+	// Candidates take their turns from then.
+	vacantSince time.Duration
+	// bid is the epoch that this process has proposed for itself. A membership from before
+	// its start may name the same server, and must not be taken for its own.
 	bid *wire.Membership
+
+	// After resigning for a slow disk, it lets the others go first until restUntil.
+	// hungOn is the record that its disk had not synced by then.
+	restUntil time.Duration
+	hungOn    uint64
+
+	// forceUntil is when an operator's order to promote it lapses, or zero without one.
+	forceUntil time.Duration
+	// forcedBlind means that some voter's disk was empty when the order came, so that the
+	// voters may not know all the memberships of the site that is given up.
+	forcedBlind bool
 }
 
 func (r *Replica) journalState() *wire.JournalState {
@@ -49,11 +58,13 @@ func (r *Replica) considerBidding(now time.Duration) {
 		r.endForce()
 	}
 	if r.voter.Recovering() {
-		return
+		return // the membership that lists it as in sync may be an old one
 	}
 	if r.Membership().Epoch == 0 {
 		r.setWhole() // a new grid: there is nothing to have missed
 	}
+	// The voters' promises to the last primary ran out before they committed the bid, so that
+	// primary's lease is over. A later membership in the log could only mean a rival.
 	if c.bid != nil && c.bid.EqualVT(r.Membership()) && c.bid.EqualVT(r.voter.Latest()) && !r.following.restoring {
 		r.becomePrimary(now)
 		return
@@ -127,6 +138,10 @@ func (r *Replica) impose(next *wire.Membership) {
 }
 
 // unfit says why this server may not become primary, or is empty if it may.
+//
+// A primary must have every commit. A server that is listed as in sync had each on its disk, so
+// the only doubt is whether that is still the same disk. Being vouched for settles that. Failing
+// that, it needs another listed server to show a journal that is no newer than its own.
 func (r *Replica) unfit(now time.Duration) string {
 	inSync := membership.InSync(r.voter.Latest())
 	switch {
@@ -177,7 +192,7 @@ func (r *Replica) compareJournals(inSync membership.Set, known func(membership.I
 }
 
 // turn returns how long to leave a vacancy to better candidates: those that the
-// last primary named, then those at its site, then the lower members.
+// last primary named, then those at its site, then those with lower IDs.
 func (r *Replica) turn(now time.Duration) time.Duration {
 	latest, named := r.voter.Latest(), r.voter.Successors()
 	rank := func(member membership.ID) int {
@@ -191,7 +206,7 @@ func (r *Replica) turn(now time.Duration) time.Duration {
 	}
 	var wait time.Duration
 	for member := range membership.InSync(latest).Without(r.ID).All() {
-		// In a new grid the first member may simply not have said yet that it is willing.
+		// In a new grid the first server may simply not have said yet that it is willing.
 		theirs := r.voter.Gossip(member).GetJournal()
 		willing := theirs.GetWilling() && !theirs.GetHung() || latest.Epoch == 0
 		if r.voter.Heard(now, member) && willing && rank(member) < rank(r.ID) {

@@ -72,7 +72,7 @@ func (p *primary) watchDisks(now time.Duration) {
 	if slow.Count() > 1 {
 		p.busyUntil = now + calm
 	}
-	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(member^1) {
+	if slow == 0 || now < p.busyUntil || p.waitFor.Count() < 3 || !p.staysAt(member.Neighbour()) {
 		return
 	}
 	if f := p.peers[member]; member != p.ID && f.lastAck.GetLast().GetSeq() <= f.synced {
@@ -136,7 +136,7 @@ func (p *primary) ownDiskStalls(now time.Duration) bool {
 		return true
 	}
 	limit := stall
-	if unsuspected == others && p.staysAt(p.ID^1) {
+	if unsuspected == others && p.staysAt(p.ID.Neighbour()) {
 		limit = hang
 	}
 	return unsuspected.Count() >= 2 && p.draftWaited(now) > limit
@@ -196,13 +196,13 @@ func (p *primary) sound(now time.Duration, member membership.ID) bool {
 		return false
 	}
 	f := p.peers[member]
-	return member == p.ID || f.lastAck != nil && f.transition != leaving && p.ailment(now, f) == ""
+	return member == p.ID || f.lastAck != nil && f.transition != leaving && p.obstruction(now, f) == ""
 }
 
 // sparedAsFull reports whether a server is full, and both sites would be in sync without
 // it. The primary also needs its standby to be willing to take over.
 func (p *primary) sparedAsFull(now time.Duration, member membership.ID) bool {
-	neighbour := member ^ 1
+	neighbour := member.Neighbour()
 	if !p.isFull(member) || p.isFull(neighbour) || !p.sound(now, neighbour) {
 		return false
 	}
@@ -232,6 +232,6 @@ func (p *primary) full(now time.Duration) bool {
 func (p *primary) yieldIfFull(now time.Duration) {
 	if p.phase == serving && p.sparedAsFull(now, p.ID) {
 		p.Log.Warn("handing over, as this server's disk is full")
-		p.resign(now, membership.Set(0).With(p.ID^1))
+		p.resign(now, membership.Set(0).With(p.ID.Neighbour()))
 	}
 }

@@ -14,7 +14,7 @@ import (
 // relay tells the far followers how much the primary's site has synced, if that has risen.
 func (p *primary) relay() {
 	synced := p.journal.Synced()
-	if standby := p.ID ^ 1; p.waitFor.Has(standby) {
+	if standby := p.ID.Neighbour(); p.waitFor.Has(standby) {
 		synced = min(synced, p.peers[standby].synced)
 	}
 	// While it is serving, it has committed a record of its own epoch, and these follow that.
@@ -28,7 +28,7 @@ func (p *primary) relay() {
 		}
 		// A server that joins later is not listed until it has every record that exists by then.
 		word := &wire.Relay{Epoch: p.epoch, Synced: synced}
-		if neighbour := member ^ 1; p.waitFor.Has(neighbour) {
+		if neighbour := member.Neighbour(); p.waitFor.Has(neighbour) {
 			word.AwaitNeighbour, word.NeighbourBoot = true, p.peers[neighbour].boot
 		}
 		p.send(member, &wire.PeerMessage{Relay: word})

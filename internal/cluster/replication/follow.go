@@ -14,6 +14,8 @@ const reunion = time.Second
 
 // following is a follower's state under one primary.
 type following struct {
+	// epoch is the latest in which a primary has spoken to it, and primary is that server. It
+	// never falls, which is what keeps a deposed primary from committing.
 	epoch   uint64
 	primary membership.ID
 	round   uint64 // of the last Append, for Acks to echo
@@ -74,63 +76,74 @@ func (r *Replica) follow(now time.Duration, from membership.ID, m *wire.Append) 
 		return
 	}
 	r.becomeFollower(now, from, m)
+	if !r.continuesJournal(now, m) {
+		return
+	}
+	if accepted := r.accept(m.Prev.GetSeq(), m.Records); !accepted {
+		return
+	}
 	f := &r.following
-	prev := m.Prev.GetSeq()
-	switch {
-	case f.restoring:
-		return
-	case r.journal.Whole() && Ambiguous(r.Membership(), r.ID.Site(), r.last().Epoch):
-		// Comparing it with the primary's could take it for a prefix, and splice the two. One
-		// that is not whole was emptied since, and is being filled with the chosen history.
-		r.err = ErrDiverged
-		return
-	case m.Diverged:
-		// The word may be old, so see for ourselves that a commit is at stake.
-		if r.journal.Committed() > max(prev, f.matched) {
-			r.diverge()
-			return
-		}
-		r.ack(now, true)
-		return
-	case prev > r.lastSeq() || r.epochAt(prev) != m.Prev.GetEpoch():
-		r.ack(now, true)
-		return
-	}
-	accepted := r.accept(prev, m.Records)
-	if !accepted {
-		return
-	}
 	f.singleSiteIn = max(f.singleSiteIn, m.SingleSiteIn)
+	// The primary's commit says nothing of records beyond matched, which may be another epoch's.
 	if commit := min(m.Commit, f.matched); commit > r.journal.Committed() && r.knowsOfDrop() {
 		r.journal.Commit(commit)
 	}
-	switch {
-	case m.Restore && r.journal.Committed() > prev:
-		r.ack(now, true) // it has been done, and the primary has not heard
-		return
-	case m.Restore && r.givenUp(prev+1):
-		r.err = ErrDiverged
-		return
-	case m.Restore:
-		f.restoring, f.leaseEnd = true, 0
-		r.Log.Info("too far behind for the journal; fetching the state", "from", r.Names[from], "since", prev)
-		r.host.Restore(from)
+	if m.Restore {
+		r.startRestoring(now, from, m.Prev.GetSeq())
 		return
 	}
 	if retain := min(m.Retain, r.journal.Committed()); retain > r.journal.Retained() {
 		r.journal.Retain(retain)
 	}
 	if m.Level {
+		// This process has every commit, and the primary makes no more without it.
 		r.vouched = true
 		r.setWhole()
 	}
 	if m.LeaseNanos > 0 && !f.revoked {
+		// LeaseFrom is this server's own time from before the grant, so no delay can stretch the lease.
 		f.leaseEnd = max(f.leaseEnd, time.Duration(m.LeaseFrom)+membership.Shorten(time.Duration(m.LeaseNanos)))
 	}
 	if m.Beat {
 		r.ack(now, false)
 	} else {
 		r.ackProgress(now)
+	}
+}
+
+// continuesJournal reports whether an Append's records follow one that this journal has. As in Raft,
+// the two journals are then the same up to there. Otherwise it refuses the Append, or stops the replica.
+func (r *Replica) continuesJournal(now time.Duration, m *wire.Append) bool {
+	f, prev := &r.following, m.Prev.GetSeq()
+	switch {
+	case f.restoring:
+		// The journal is the import's. Restored will answer.
+	case r.journal.Whole() && Ambiguous(r.Membership(), r.ID.Site(), r.last().Epoch):
+		// Comparing it with the primary's could take it for a prefix, and splice the two. One
+		// that is not whole was emptied since, and is being filled with the chosen history.
+		r.err = ErrDiverged
+	case m.Diverged && r.journal.Committed() > max(prev, f.matched):
+		// The word may be old, but we have seen for ourselves that a commit is at stake.
+		r.diverge()
+	case m.Diverged || prev > r.lastSeq() || r.epochAt(prev) != m.Prev.GetEpoch():
+		r.ack(now, true)
+	default:
+		return true
+	}
+	return false
+}
+
+// startRestoring obeys a primary which no longer has the records after prev.
+func (r *Replica) startRestoring(now time.Duration, from membership.ID, prev uint64) {
+	switch f := &r.following; {
+	case r.journal.Committed() > prev:
+		r.ack(now, true) // it has been done, and the primary has not heard
+	case r.givenUp(prev + 1):
+		r.err = ErrDiverged // the import would drop records that salvage may want
+	default:
+		f.restoring, f.leaseEnd = true, 0
+		r.Log.Info("too far behind for the journal; fetching the state", "from", r.Names[from], "since", prev)
+		r.host.Restore(from)
 	}
 }
 
@@ -241,6 +254,6 @@ func (r *Replica) ack(now time.Duration, refused bool) {
 	}
 	r.send(f.primary, &wire.PeerMessage{Ack: ack})
 	if news && !refused && r.atFarSite() {
-		r.send(r.ID^1, &wire.PeerMessage{Ack: ack})
+		r.send(r.ID.Neighbour(), &wire.PeerMessage{Ack: ack})
 	}
 }

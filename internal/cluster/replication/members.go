@@ -18,18 +18,18 @@ const rest = time.Second
 // A transition is a follower's way into or out of the membership. The primary waits for it
 // throughout, so the servers that commits wait for always include those that are listed.
 //
-//	            mayJoin                     the join is committed
-//	settled, ───────────────▶ joining ───────────────────────────▶ settled,
-//	not awaited ◀─────────────── ┘ a fault                         listed
-//	   ▲                                                            │   ▲
-//	   │  the drop is committed, and its read lease is over a fault ▼   │ the drop was not committed
-//	   └─────────────────────────────────────────────────────────── leaving
+//	        mayJoin             the join is committed
+//	steady, ───────▶ joining ───────────────────────▶ steady,
+//	  out   ◀───────────┘ a fault                     listed
+//	   ▲                                      a fault │    ▲ the drop was
+//	   │     the drop is committed,                   ▼    │ not committed
+//	   └──── and its read lease is over ───────────── leaving
 type transition int
 
 const (
-	settled transition = iota
-	joining            // it is awaited, and will be proposed once it has every commit
-	leaving            // its drop has been proposed, and it gets no more read leases
+	steady  transition = iota // it is both listed and awaited, or neither
+	joining                   // it is awaited, and will be proposed once it has every commit
+	leaving                   // its drop has been proposed, and it gets no more read leases
 )
 
 // syncState is a follower's standing in the membership. It outlasts the follower's restarts.
@@ -42,26 +42,26 @@ type syncState struct {
 // fault says why a follower should be dropped, or is empty if it should not.
 func (p *primary) fault(now time.Duration, f *follower) string {
 	if p.dispensable(now, f.member) && !p.excluded(p.ID) {
-		return "is left out at an operator's wish"
+		return "is left out by an operator's order"
 	}
 	if p.sparedAsFull(now, f.member) {
-		return cmp.Or(p.ailment(now, f), "has a full disk")
+		return cmp.Or(p.obstruction(now, f), "has a full disk")
 	}
-	return p.ailment(now, f)
+	return p.obstruction(now, f)
 }
 
-// ailment says why a follower is holding up commits, or is empty if it is not.
-func (p *primary) ailment(now time.Duration, f *follower) string {
+// obstruction says why a follower is holding up commits, or is empty if it is not.
+func (p *primary) obstruction(now time.Duration, f *follower) string {
 	switch {
 	case !p.voter.Heard(now, f.member):
 		return "fell silent"
-	case f.revoked && p.phase != resigning && p.staysAt(f.member^1):
+	case f.revoked && p.phase != resigning && p.staysAt(f.member.Neighbour()):
 		return "is shutting down"
 	case f.lacks:
 		return "came back with an old or empty disk"
 	case f.progress != replicating && now-f.since > membership.Lease:
 		return "is not taking the journal"
-	case p.hangs(now, f.member) || p.resignedHung(now, f) && p.staysAt(f.member^1):
+	case p.hangs(now, f.member) || p.resignedHung(now, f) && p.staysAt(f.member.Neighbour()):
 		return "has a disk that hangs"
 	case f.synced < p.journal.Synced() && p.tooSlow(now, f.member) && now-f.since > stall:
 		return "is too slow"
@@ -130,7 +130,7 @@ func (p *primary) reviewMembers(now time.Duration) {
 func (p *primary) reviewTransition(now time.Duration, f *follower, listed, faulty bool) {
 	switch awaited := p.waitFor.Has(f.member); {
 	case listed:
-		f.transition = settled
+		f.transition = steady
 	case awaited && (f.transition != joining || faulty):
 		// Unlisted, it cannot be promoted. Once its lease is over, it cannot answer reads either.
 		if now >= f.leaseEnd {

@@ -50,7 +50,7 @@ type primary struct {
 	// way, and having none is no reason to step down.
 	leased     bool
 	successors membership.Set // if it is resigning, those who should stand first
-	nextBeat   time.Duration
+	nextBeat   time.Duration  // when the read leases are next renewed
 
 	first    uint64     // the sequence of the epoch's first record
 	relayed  uint64     // the far site may have found every record up to this one to be committed
@@ -63,7 +63,7 @@ type primary struct {
 	// waitFor is the servers that must sync a record before it is committed, this one included.
 	// It has all that the membership lists, or may come to list, and all that may hold a read lease.
 	waitFor membership.Set
-	peers   [membership.Witness]*follower // by member; nil for its own
+	peers   [membership.Witness]*follower // by ID; nil for its own
 	// onlySite is an operator's order for the membership's OnlySite, until that is committed.
 	onlySite *wire.Sites
 	diskWatch
@@ -189,7 +189,7 @@ func (r *Replica) Begin(now time.Duration, epoch uint64) (wire.Sites, error) {
 // wire.WrongServer if the epoch has ended meanwhile.
 func (r *Replica) Propose(now time.Duration, epoch uint64, changes []byte) (seq uint64, err error) {
 	p := r.primary
-	if p == nil || r.Office() != epoch {
+	if p == nil || r.ServingEpoch() != epoch {
 		return 0, wire.WrongServer
 	}
 	if !p.drafting {
@@ -276,7 +276,7 @@ func (p *primary) finishResigning(now time.Duration) {
 }
 
 // readLeased reports whether any follower may still be answering reads, or any client
-// using its cache. It is for a primary that is leaving office.
+// using its cache. It is for a primary that is stepping down.
 func (p *primary) readLeased(now time.Duration) bool {
 	cachesEnd := time.Duration(0)
 	if p.EndCacheLeases != nil {

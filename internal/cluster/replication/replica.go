@@ -8,6 +8,14 @@
 // A Replica does no I/O and reads no clock. Messages and the time come in, and it
 // acts through a Journal and a Host, neither of which may call back into it.
 //
+// A server is always in one of three roles:
+//
+//	             a majority is free to elect,          the voters commit
+//	              and it has every commit                  its bid
+//	follower ───────────────────────────────▶ candidate ─────────────▶ primary
+//	   ▲ ◀─────────── another wins ──────────────┘                        │
+//	   └────────── its lease ends, it resigns, or it learns of a later epoch
+//
 // To follow a failover, read candidate.go (who bids, and when), primary.go (the phases
 // of an epoch) and members.go (who is dropped, and who may rejoin). Records go out in
 // stream.go, and are taken in by follow.go.
@@ -99,9 +107,9 @@ type Replica struct {
 	// for as long as the membership lists it, it has every commit.
 	vouched bool
 
-	following following
-	candidacy candidacy
-	primary   *primary // nil unless it is one
+	following following // its state under the last primary that it heard
+	candidacy candidacy // its bid to be the next
+	primary   *primary  // nil unless it is one
 }
 
 // New returns a replica that follows nobody yet.
@@ -153,7 +161,7 @@ func (r *Replica) Step(now time.Duration, m *wire.PeerMessage) {
 		r.follow(now, from, m.Append)
 	case m.Ack != nil && r.primary != nil:
 		r.primary.acked(now, from, m.Ack)
-	case m.Ack != nil && from == r.ID^1:
+	case m.Ack != nil && from == r.ID.Neighbour():
 		r.takeNeighboursAck(m.Boot, m.Ack)
 	case m.Relay != nil:
 		r.takeRelay(from, m.Relay)

@@ -39,7 +39,7 @@ func (p *primary) proposeOnlySite(now time.Duration) {
 
 func (p *primary) canDoAlone(now time.Duration, only wire.Sites) bool {
 	for member := range membership.Servers.All() {
-		if only.Has(member.Site()) && (!p.staysAt(member) || member != p.ID && p.ailment(now, p.peers[member]) != "") {
+		if only.Has(member.Site()) && (!p.staysAt(member) || member != p.ID && p.obstruction(now, p.peers[member]) != "") {
 			return false
 		}
 	}

@@ -11,7 +11,8 @@ import (
 
 // Standing is what a server may do for clients.
 type Standing struct {
-	Role    wire.Standing_Role
+	Role wire.Standing_Role
+	// Epoch and Primary are those of its lease, or without one, of the last membership that it knows.
 	Epoch   uint64
 	Primary membership.ID
 	// Sites are those that a save must reach. A joining site counts at once, and a
@@ -19,10 +20,12 @@ type Standing struct {
 	Sites wire.Sites
 	// Listed are those that are sure to have every commit: neither of those counts.
 	// If that is one site, Parted is the first record that the other may lack.
-	Listed   wire.Sites
-	Parted   uint64
+	Listed wire.Sites
+	Parted uint64
+	// Writable means that it is primary, and that a change could be committed, at worst after a drop.
 	Writable bool
-	LeftOut  bool
+	// LeftOut means that it knows that the membership does not list it, so that waiting will not help.
+	LeftOut bool
 	// Lagging means that it is stale, and its neighbour would give newer answers.
 	Lagging bool
 	// Full means that a server which cannot be spared has room only for deletions.
@@ -73,14 +76,14 @@ const restartTime = 4 * time.Second
 // lagsNeighbour reports whether the site's other server has a newer journal, and is worth
 // waiting for. With no primary in reach, this one cannot catch up.
 func (r *Replica) lagsNeighbour(now time.Duration) bool {
-	neighbour := r.ID ^ 1
+	neighbour := r.ID.Neighbour()
 	theirs := r.voter.Gossip(neighbour).GetJournal()
 	return theirs.GetWhole() && theirs.Last.Compare(r.last()) > 0 && now-r.voter.LastHeard(neighbour) < restartTime
 }
 
-// Office returns the epoch in which the server is primary, from when it has
+// ServingEpoch returns the epoch in which the server is primary, from when it has
 // committed the epoch's first record until it resigns. Otherwise it is zero.
-func (r *Replica) Office() uint64 {
+func (r *Replica) ServingEpoch() uint64 {
 	if p := r.primary; p != nil && p.phase == serving && r.Err() == nil {
 		return p.epoch
 	}

@@ -49,9 +49,9 @@ type follower struct {
 	lastAck *wire.Ack
 	// synced is how far its disk is known to hold the primary's records. Commits rest on it.
 	synced uint64
-	// owes is what the far site may have found to be committed on the word of this server's last
+	// relayed is what the far site may have found to be committed on the word of this server's last
 	// process. Until it has that, it is not level, though the primary knows of no such commit.
-	owes uint64
+	relayed uint64
 	// lacks means that it has turned out to lack committed records, and has yet to get them.
 	// If it is listed as in sync, then its disk has gone back in time.
 	lacks bool
@@ -85,7 +85,7 @@ type flight struct {
 func (f *follower) meet(now time.Duration, boot, last, relayed uint64) {
 	if boot != f.boot {
 		// The read lease is kept: the old process may be alive somewhere.
-		*f = follower{member: f.member, boot: boot, since: now, round: f.round + 1, next: last + 1, owes: relayed, leaseEnd: f.leaseEnd, syncState: f.syncState}
+		*f = follower{member: f.member, boot: boot, since: now, round: f.round + 1, next: last + 1, relayed: relayed, leaseEnd: f.leaseEnd, syncState: f.syncState}
 	}
 }
 
@@ -243,7 +243,7 @@ func (p *primary) sendTo(now time.Duration, f *follower, records []*wire.Record,
 		m.Commit, m.Retain = p.journal.Committed(), p.journal.Retained()
 		f.told = m.Commit
 	}
-	if beat && p.phase == serving && p.waitFor.Has(f.member) && f.synced >= max(m.Commit, f.owes) {
+	if beat && p.phase == serving && p.waitFor.Has(f.member) && f.synced >= max(m.Commit, f.relayed) {
 		m.Level = true
 		if p.mayGrantReadLease(now, f) {
 			// It is timed from the Ack, which was sent before now, so it ends before the write lease.

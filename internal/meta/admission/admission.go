@@ -1,7 +1,7 @@
 // Package admission decides how large a save may be and still carry its contents in the
-// journal ("go inline" there). That spares the save a round trip, but costs the grid three
+// journal, inline. That spares the save a round trip, but costs the grid three
 // times the writing. So all small saves go inline while that is affordable. When it is not, a
-// ration goes to the smallest, where it buys the most round trips.
+// limited rate goes to the smallest, where it buys the most round trips.
 //
 // Invariants:
 //   - The limit is advice to clients. A save is turned away only while admission control is shut.
@@ -29,7 +29,7 @@ const (
 
 	// Shares of the rate: what goes inline when not all can, and a load too light to be
 	// the cause of any trouble.
-	rationShare = 4
+	inlineShare = 4
 	lightShare  = 32
 
 	// The journal has a queue if, for queueTicks, even the quickest commit took this much
@@ -179,7 +179,7 @@ func (v *Controller) Adjust(elapsed time.Duration, c Conditions) {
 	v.learn(elapsed)
 	allowed := v.rate
 	if v.offeredRate > v.rate {
-		allowed /= rationShare
+		allowed /= inlineShare
 	}
 	v.calm++
 	switch {

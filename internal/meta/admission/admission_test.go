@@ -42,7 +42,7 @@ func TestTheValve(t *testing.T) {
 	const roundTrip = 10 * time.Millisecond
 	tuning := config.DefaultTuning()
 	affordable := load{saves: 5, commit: roundTrip}
-	ration := float64(tuning.InlineRate) / rationShare
+	ration := float64(tuning.InlineRate) / inlineShare
 	for name, test := range map[string]struct {
 		load        load
 		least, most float64

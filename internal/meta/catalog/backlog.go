@@ -75,10 +75,10 @@ func (b *Blob) condition() condition {
 type totals struct {
 	place  uint64 // the last given out, in any queue
 	files  tally
-	bytes  uint64     // of the blobs that are underReplicated
+	bytes  uint64     // of the blobs that are under-replicated
 	untidy uint64     // blobs
 	dead   uint64     // copies
-	inline uint64     // bytes that have yet to destage
+	inline uint64     // bytes that have yet to be destaged
 	behind wire.Sites // those that missed a save, and have not caught up since
 }
 

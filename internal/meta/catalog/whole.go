@@ -142,7 +142,7 @@ func NeedsSurvey(r kv.Reader, ino uint64, sites wire.Sites) (bool, error) {
 }
 
 // BeginSurvey starts to watch a file for changes that leave it less than whole. If
-// Shortfalls then finds none, the caller hands the handle signature to EndSurvey.
+// Shortfalls then finds none, the caller hands the ticket to EndSurvey.
 func BeginSurvey(tx kv.Txn, ino uint64, sites wire.Sites) (signature uint64, err error) {
 	f, ok := writing(tx).open(ino)
 	if ok {

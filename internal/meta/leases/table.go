@@ -76,7 +76,7 @@ type Stats struct {
 	Late map[string]uint64
 }
 
-// New returns the table of a primary that takes office now.
+// New returns the table of a primary whose epoch begins now.
 func New[C any](now time.Duration, c Config) *Table[C] {
 	if c.Limits == (Limits{}) {
 		c.Limits = DefaultLimits

@@ -13,7 +13,7 @@ import (
 
 // The applier lets records gather, and gives Pebble only their net effect. Most of
 // what a busy journal holds is soon replaced: counters, directories' times, and above
-// all the contents that go inline in it until they have settled.
+// all the inline contents until they are destaged.
 const (
 	gatherTime   = 500 * time.Millisecond
 	gatherLayers = 4
@@ -21,9 +21,9 @@ const (
 
 // The applier puts records in Pebble once they are committed and durable.
 type applier struct {
-	history *history
-	db      *engine.Engine
-	life    *engine.Lifetime
+	history  *history
+	db       *engine.Engine
+	lifetime *engine.Lifetime
 	// recentBytes of applied records stay in memory, for followers that lag a little.
 	recentBytes int
 }
@@ -88,7 +88,7 @@ func (a *applier) apply(records []*wire.Record) error {
 		return err
 	}
 
-	next := newBase(a.db, a.life, p)
+	next := newBase(a.db, a.lifetime, p)
 	h.mu.Lock()
 	previous := h.setBase(next)
 	h.overlay = h.overlay.without(p.seq)

@@ -43,7 +43,7 @@ func withFiles(b *testing.B) *DB {
 		l.Append(fileRecord(file+1, file, keysPerFile))
 		l.Commit(l.Synced())
 	}
-	settle(b, l)
+	wake(b, l)
 	return l
 }
 
@@ -75,7 +75,7 @@ func BenchmarkTransaction(b *testing.B) {
 		l.Append(fileRecord(file+1, file, 10))
 		l.Commit(l.Synced())
 	}
-	settle(b, l)
+	wake(b, l)
 }
 
 // BenchmarkRestart replays a tail that nearly fills the largest memtable.
@@ -85,7 +85,7 @@ func BenchmarkRestart(b *testing.B) {
 	for file := range uint64(100_000) {
 		l.Append(fileRecord(file+1, file, keysPerFile))
 	}
-	settle(b, l)
+	wake(b, l)
 	must(b, l.writer.writeAll())
 	for b.Loop() {
 		b.StopTimer()
@@ -102,7 +102,7 @@ func BenchmarkCatchUp(b *testing.B) {
 				b.StopTimer()
 				source, target := withFiles(b), onDisk(b)
 				target.Append(fileRecord(1, 0, keysPerFile))
-				settle(b, target)
+				wake(b, target)
 				if name == "from the index" {
 					export(b, source, since)
 				}

@@ -38,7 +38,7 @@ type Checkpoints struct {
 	stagingDir string
 	history    *history
 	source     *engine.Engine
-	life       *engine.Lifetime
+	lifetime   *engine.Lifetime
 	log        *slog.Logger
 
 	changing sync.Mutex   // held while one is made or removed
@@ -70,10 +70,10 @@ func (c *Checkpoints) Oldest() uint64 { return c.oldest.Load() }
 // Add durably keeps the keys as the Latest view shows them, until Drop.
 // The history must not be changed meanwhile.
 func (c *Checkpoints) Add() error {
-	if err := c.life.Enter(); err != nil {
+	if err := c.lifetime.Enter(); err != nil {
 		return err
 	}
-	defer c.life.Leave()
+	defer c.lifetime.Leave()
 	c.changing.Lock()
 	defer c.changing.Unlock()
 
@@ -85,7 +85,7 @@ func (c *Checkpoints) Add() error {
 	// It is built where a crash leaves nothing behind.
 	staged := c.fs.PathJoin(c.stagingDir, name)
 	err := c.build(staged, end, unapplied)
-	if err = cmp.Or(c.life.Err(), err); err != nil {
+	if err = cmp.Or(c.lifetime.Err(), err); err != nil {
 		return errors.Join(err, c.fs.RemoveAll(staged))
 	}
 	if err := c.fs.Rename(staged, c.path(name)); err != nil {
@@ -201,10 +201,10 @@ func (c *Checkpoints) open(name string) error {
 
 // Drop removes them all.
 func (c *Checkpoints) Drop() {
-	if err := c.life.Enter(); err != nil {
+	if err := c.lifetime.Enter(); err != nil {
 		return
 	}
-	defer c.life.Leave()
+	defer c.lifetime.Leave()
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	for len(c.list) > 0 {
@@ -235,10 +235,10 @@ func (c *Checkpoints) close() {
 // Read calls read with the checkpoints, newest first. If it returns an error,
 // nothing read may be believed, and the checkpoint that was at fault has been dropped.
 func (c *Checkpoints) Read(read func([]kv.Reader)) error {
-	if err := c.life.Enter(); err != nil {
+	if err := c.lifetime.Enter(); err != nil {
 		return err
 	}
-	defer c.life.Leave()
+	defer c.lifetime.Leave()
 	var readers []kv.Reader
 	c.mu.RLock()
 	for _, each := range slices.Backward(c.list) {

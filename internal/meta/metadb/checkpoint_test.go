@@ -102,6 +102,6 @@ func TestADamagedCheckpointIsDroppedAndTheDatabaseGoesOn(t *testing.T) {
 			t.Errorf("a checkpoint with a damaged %s is still used", kind)
 		}
 		fill(t, l, "b", 5)
-		must(t, l.life.Err())
+		must(t, l.lifetime.Err())
 	}
 }

@@ -107,14 +107,14 @@ func (d *DB) Scrub(ctx context.Context, bytesPerSecond int64, rest time.Duration
 func (d *DB) work(wake wait.Notifier, tick <-chan time.Time, step func() (more bool, err error)) {
 	for {
 		select {
-		case <-d.life.Stopped():
+		case <-d.lifetime.Stopped():
 			return
 		case <-wake:
 		case <-tick:
 		}
 		more, err := step()
 		if err != nil {
-			d.life.Stop(err)
+			d.lifetime.Stop(err)
 			return
 		}
 		if more {
@@ -125,8 +125,8 @@ func (d *DB) work(wake wait.Notifier, tick <-chan time.Time, step func() (more b
 
 // report tells the owner of a failure, from a goroutine that holds no lock.
 func (d *DB) report() {
-	<-d.life.Stopped()
-	if err := d.life.Err(); err != ErrClosed {
+	<-d.lifetime.Stopped()
+	if err := d.lifetime.Err(); err != ErrClosed {
 		d.options.Log.Error("the database has stopped", slog.String("dir", d.dir), slog.Any("error", err))
 		d.options.OnError(err)
 	}

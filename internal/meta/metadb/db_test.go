@@ -67,7 +67,7 @@ func TestViewsStayConsistentUnderWrites(t *testing.T) {
 			must(t, l.waitApplied(t.Context()))
 		}
 	}
-	settle(t, l)
+	wake(t, l)
 	readers.Wait()
 }
 

@@ -26,7 +26,7 @@ func (h *history) ViewAt(ctx context.Context, seq uint64) (*View, error) {
 	h.servePins()
 	h.mu.Unlock()
 
-	err := h.life.Await(ctx, p.ready)
+	err := h.lifetime.Await(ctx, p.ready)
 	h.mu.Lock()
 	h.pins = slices.DeleteFunc(h.pins, func(q *pin) bool { return q == p })
 	h.mu.Unlock()

@@ -17,10 +17,10 @@ const chunkBytes = 128 << 10
 // since: only the keys that changed afterwards if those are known, and otherwise,
 // or if since is zero, all of them. Send may keep the chunks.
 func (d *DB) Export(ctx context.Context, since uint64, send func(*wire.StateChunk) error) error {
-	if err := d.life.Enter(); err != nil {
+	if err := d.lifetime.Enter(); err != nil {
 		return err
 	}
-	defer d.life.Leave()
+	defer d.lifetime.Leave()
 	if err := d.waitApplied(ctx); err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func (d *DB) Export(ctx context.Context, since uint64, send func(*wire.StateChun
 	defer view.Close()
 
 	head := &wire.StateHead{Seq: view.seq, Epochs: view.epochs.through(view.seq)}
-	out := &exporter{life: d.life, sent: d.noteExport, ctx: ctx, send: send, limit: int(min(chunkBytes, d.options.segmentBytes()))}
+	out := &exporter{lifetime: d.lifetime, sent: d.noteExport, ctx: ctx, send: send, limit: int(min(chunkBytes, d.options.segmentBytes()))}
 	state, err := view.base.snapshot.NewIter(&pebble.IterOptions{LowerBound: stateStart, UpperBound: stateEnd})
 	if changed != nil {
 		defer changed.Close()
@@ -91,7 +91,7 @@ func (d *DB) noteExport(keysRead uint64, bytes int) {
 
 // An exporter cuts keys into chunks.
 type exporter struct {
-	life     *engine.Lifetime
+	lifetime *engine.Lifetime
 	sent     func(keysRead uint64, bytes int)
 	ctx      context.Context
 	send     func(*wire.StateChunk) error
@@ -154,7 +154,7 @@ func (e *exporter) add(key, value []byte) error {
 }
 
 func (e *exporter) emit(chunk *wire.StateChunk) error {
-	if err := errors.Join(e.ctx.Err(), e.life.Err()); err != nil {
+	if err := errors.Join(e.ctx.Err(), e.lifetime.Err()); err != nil {
 		return err
 	}
 	e.checksum = extendChecksum(e.checksum, chunk)

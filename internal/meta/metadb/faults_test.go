@@ -25,7 +25,7 @@ func valueOf(seq uint64) string { return strings.Repeat(fmt.Sprint(seq, " "), 60
 // extend commits records that each add a key, until it has added enough or the database has
 // stopped. It returns how far the history was said to be synced.
 func extend(l *DB, records int) (synced uint64) {
-	for i := 0; i < records && l.life.Err() == nil; i++ {
+	for i := 0; i < records && l.lifetime.Err() == nil; i++ {
 		_, last := l.Last()
 		l.Commit(propose(l, fmt.Sprint("k", last+1), valueOf(last+1)))
 		if i%10 != 9 {
@@ -33,7 +33,7 @@ func extend(l *DB, records int) (synced uint64) {
 		}
 		for _, step := range []func() (bool, error){l.writer.step, l.applier.step, l.trimmer.step} {
 			if _, err := step(); err != nil {
-				l.life.Stop(err) // as work does
+				l.lifetime.Stop(err) // as work does
 				break
 			}
 		}
@@ -165,7 +165,7 @@ func TestHarmToAnyFileIsFoundOrLeavesATrueHistory(t *testing.T) {
 				got := dump(v)
 				if v.Close() == nil {
 					wantPrefix(t, l, got, 0)
-				} else if l.life.Err() == nil {
+				} else if l.lifetime.Err() == nil {
 					t.Errorf("%s %s: a read failed, and the database went on: %v", path, how, v.Err())
 				}
 				var kept map[string]string
@@ -227,7 +227,7 @@ func TestTheScrubFindsRotThatNobodyReadsAndNothingElse(t *testing.T) {
 	fill(t, l, "a", 2000)
 	tidy(t, l)
 	passes := l.Stats().Scrubs
-	eventually(t, "two more passes", func() bool { must(t, l.life.Err()); return l.Stats().Scrubs > passes+1 })
+	eventually(t, "two more passes", func() bool { must(t, l.lifetime.Err()); return l.Stats().Scrubs > passes+1 })
 
 	eventually(t, "the rot is found", func() bool {
 		// A compaction may be replacing the table, so it may take another.
@@ -235,9 +235,9 @@ func TestTheScrubFindsRotThatNobodyReadsAndNothingElse(t *testing.T) {
 			f.WriteAt([]byte("rot"), 10)
 			f.Close()
 		}
-		return l.life.Err() != nil
+		return l.lifetime.Err() != nil
 	})
-	if !errors.Is(l.life.Err(), ErrDamaged) {
-		t.Fatal(l.life.Err())
+	if !errors.Is(l.lifetime.Err(), ErrDamaged) {
+		t.Fatal(l.lifetime.Err())
 	}
 }

@@ -73,8 +73,8 @@ func propose(l *DB, pairs ...string) uint64 {
 	return seq + 1
 }
 
-// settle commits every record, and waits until it is synced and applied.
-func settle(t tester, l *DB) {
+// wake commits every record, and waits until it is synced and applied.
+func wake(t tester, l *DB) {
 	t.Helper()
 	_, last := l.Last()
 	l.Commit(last)
@@ -88,7 +88,7 @@ func fill(t tester, l *DB, prefix string, n int) {
 	for i := range n {
 		propose(l, fmt.Sprintf("%s%06d", prefix, i), fmt.Sprintf("%0200d", i))
 	}
-	settle(t, l)
+	wake(t, l)
 }
 
 // tidy does all the keeper's work now.

@@ -20,8 +20,8 @@ import (
 //	──────────────────────── base ──────── committed ────────── last
 //	                          └──────── synced ──── durable ─────┘
 type history struct {
-	life *engine.Lifetime
-	rows rows
+	lifetime *engine.Lifetime
+	rows     rows
 	// gatherBytes of records are worth a batch in Pebble.
 	gatherBytes             int
 	wakeWriter, wakeApplier wait.Notifier
@@ -78,7 +78,7 @@ func (h *history) Epochs() []*wire.Position {
 func (h *history) Append(records []*wire.Record) {
 	for _, r := range records {
 		if err := h.add(r); err != nil {
-			h.life.Stop(err)
+			h.lifetime.Stop(err)
 			return
 		}
 	}
@@ -88,7 +88,7 @@ func (h *history) Append(records []*wire.Record) {
 func (h *history) add(r *wire.Record) error {
 	h.mu.Lock()
 	last := h.tail.last()
-	epoch, err := h.epochs.of(last), h.life.Err()
+	epoch, err := h.epochs.of(last), h.lifetime.Err()
 	h.overlay = h.overlay.withRoom(last)
 	top := h.overlay[0].layer
 	h.mu.Unlock()
@@ -117,7 +117,7 @@ func (h *history) Commit(seq uint64) {
 	if seq <= h.committed {
 		return
 	}
-	h.tail.settle(h.committed, seq)
+	h.tail.wake(h.committed, seq)
 	h.committed = seq
 	h.servePins()
 	h.wakeWriter.Notify()
@@ -221,7 +221,7 @@ func (h *history) waitApplied(ctx context.Context) error {
 		applied := h.applied
 		h.mu.Unlock()
 		h.wakeApplier.Notify()
-		if err := h.life.Await(ctx, applied); err != nil {
+		if err := h.lifetime.Await(ctx, applied); err != nil {
 			return err
 		}
 	}

@@ -26,17 +26,17 @@ const importWriters = 6
 // A whole state replaces any history, even a longer one. A list of changes is
 // refused unless it continues this one. Import keeps the chunks for a while.
 func (d *DB) Import(ctx context.Context, recv func() (*wire.StateChunk, error)) error {
-	if err := d.life.Enter(); err != nil {
+	if err := d.lifetime.Enter(); err != nil {
 		return err
 	}
-	defer d.life.Leave()
+	defer d.lifetime.Leave()
 	if err := d.Cut(d.Committed()); err != nil {
 		return err
 	}
 	if err := d.waitApplied(ctx); err != nil {
 		return err
 	}
-	in := &importer{db: d.engine, life: d.life, received: &d.transfers.importBytes, ctx: ctx, recv: recv, staging: d.engine.NewStaging()}
+	in := &importer{db: d.engine, lifetime: d.lifetime, received: &d.transfers.importBytes, ctx: ctx, recv: recv, staging: d.engine.NewStaging()}
 	defer in.staging.Discard()
 
 	chunk, err := in.next()
@@ -72,18 +72,18 @@ func (d *DB) install(s *engine.Staging, p position, history epochs) error {
 	d.writer.mu.Lock()
 	defer d.writer.mu.Unlock()
 	// Ingest would flush too, but could not give up if the disk were full.
-	if err := cmp.Or(d.life.Err(), d.engine.Flush()); err != nil {
+	if err := cmp.Or(d.lifetime.Err(), d.engine.Flush()); err != nil {
 		return err
 	}
 	if err := s.Ingest(); err != nil {
 		return err
 	}
 	if err := d.journal.Reset(p.era, p.seq); err != nil {
-		return d.life.Stop(err)
+		return d.lifetime.Stop(err)
 	}
 	d.trimmer.index.span, d.writer.marked = indexSpan{}, p.seq
 
-	d.restart(newBase(d.engine, d.life, p), history)
+	d.restart(newBase(d.engine, d.lifetime, p), history)
 	d.trimmer.wake.Notify()
 	return nil
 }
@@ -91,7 +91,7 @@ func (d *DB) install(s *engine.Staging, p position, history epochs) error {
 // An importer checks a stream of chunks and stages their keys.
 type importer struct {
 	db       *engine.Engine
-	life     *engine.Lifetime
+	lifetime *engine.Lifetime
 	received *atomic.Uint64 // bytes
 	ctx      context.Context
 	recv     func() (*wire.StateChunk, error)
@@ -101,7 +101,7 @@ type importer struct {
 }
 
 func (in *importer) next() (*wire.StateChunk, error) {
-	if err := errors.Join(in.ctx.Err(), in.life.Err()); err != nil {
+	if err := errors.Join(in.ctx.Err(), in.lifetime.Err()); err != nil {
 		return nil, err
 	}
 	chunk, err := in.recv()

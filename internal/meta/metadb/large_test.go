@@ -43,7 +43,7 @@ func TestCatchUpReadsTheStateOnlyForLargeValues(t *testing.T) {
 	fill(t, primary, "a", 3)
 	catchUp(t, primary, away)
 	propose(primary, "a000000", "-", "a000001", "", "b", "small", "c", strings.Repeat("x", maxIndexedValue+1))
-	settle(t, primary)
+	wake(t, primary)
 	before := primary.Stats().ExportKeysRead
 	catchUp(t, primary, away)
 	if read := primary.Stats().ExportKeysRead - before; read != 5 {
@@ -58,7 +58,7 @@ func TestJournalOutlastsAnExportButNotAFollowerThatHasGone(t *testing.T) {
 		random.Read(value)
 		propose(l, string(fileKey(0, uint64(i))), string(value))
 	}
-	settle(t, l)
+	wake(t, l)
 	must(t, l.engine.Flush())
 	tidy(t, l)
 	exported := export(t, l, 0)[0].Head.Seq
@@ -79,7 +79,7 @@ func TestSpareFilesGoWhenTheJournalsLimitFalls(t *testing.T) {
 		random.Read(value)
 		propose(l, string(fileKey(0, uint64(i))), string(value))
 	}
-	settle(t, l)
+	wake(t, l)
 	must(t, l.engine.Flush())
 	export(t, l, 0)
 	fill(t, l, "b", 600)
@@ -154,14 +154,14 @@ func BenchmarkLongOutage(b *testing.B) {
 		source.Append([]*wire.Record{{Epoch: 1, Seq: seq, Changes: c}})
 		source.Retain(1)
 		if seq%64 == 0 {
-			settle(b, source)
+			wake(b, source)
 			eventually(b, "the keeper keeps up", func() bool { return source.Stats().JournalBytes < 512<<20 })
 			var memory runtime.MemStats
 			runtime.ReadMemStats(&memory)
 			mostHeap = max(mostHeap, memory.HeapAlloc)
 		}
 	}
-	settle(b, source)
+	wake(b, source)
 	writing := time.Since(began)
 
 	b.ResetTimer()

@@ -88,12 +88,12 @@ func OpenReadOnly(fs vfs.FS, dir string) (*DB, error) {
 
 func open(fs vfs.FS, dir string, o Options) (*DB, error) {
 	d := &DB{fs: fs, dir: dir, options: o, history: &history{
-		life: engine.NewLifetime(), rows: newRows(o.rowBytes()), gatherBytes: o.gatherBytes(),
+		lifetime: engine.NewLifetime(), rows: newRows(o.rowBytes()), gatherBytes: o.gatherBytes(),
 		wakeWriter: wait.NewNotifier(), wakeApplier: wait.NewNotifier(),
 	}}
 	err := d.load()
-	if err := cmp.Or(d.life.Err(), err); err != nil {
-		d.life.Stop(err)
+	if err := cmp.Or(d.lifetime.Err(), err); err != nil {
+		d.lifetime.Stop(err)
 		return nil, errors.Join(fmt.Errorf("opening the database in %s: %w", dir, err), d.closeFiles())
 	}
 	return d, nil
@@ -113,15 +113,15 @@ func (d *DB) load() error {
 		return err
 	}
 	d.trimmer = &trimmer{
-		history: d.history, journal: d.journal, db: d.engine, life: d.life, options: o, wake: wakeTrimmer,
+		history: d.history, journal: d.journal, db: d.engine, lifetime: d.lifetime, options: o, wake: wakeTrimmer,
 		index: changeIndex{db: d.engine, journal: d.journal, log: o.Log, allowance: uint64(o.JournalBytes), span: span},
 	}
 	d.writer = &writer{
-		history: d.history, journal: d.journal, life: d.life, batchBytes: min(writeBytes, int(o.segmentBytes()/2)),
+		history: d.history, journal: d.journal, lifetime: d.lifetime, batchBytes: min(writeBytes, int(o.segmentBytes()/2)),
 		onSynced: o.OnSynced, onWritten: d.trimmer.written,
 	}
-	d.applier = &applier{history: d.history, db: d.engine, life: d.life, recentBytes: int(min(16<<20, o.CacheBytes/16))}
-	d.restart(newBase(d.engine, d.life, flushed), begun)
+	d.applier = &applier{history: d.history, db: d.engine, lifetime: d.lifetime, recentBytes: int(min(16<<20, o.CacheBytes/16))}
+	d.restart(newBase(d.engine, d.lifetime, flushed), begun)
 	return d.replay(flushed)
 }
 
@@ -140,7 +140,7 @@ func (d *DB) openFiles(flushed wait.Notifier) (err error) {
 		FS: d.fs, Dir: d.path(stateDir), StagingDir: d.path(stagingDir), ReadOnly: o.readOnly, MustExist: d.Whole(),
 		CacheBytes: o.CacheBytes - o.rowBytes(), MemtableBytes: o.memtableBytes(), StagedBytes: o.JournalBytes / 16,
 		OnFlush: flushed.Notify, Log: o.Log,
-	}, d.life)
+	}, d.lifetime)
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func (d *DB) openFiles(flushed wait.Notifier) (err error) {
 			return err
 		}
 		d.Checkpoints = &Checkpoints{
-			fs: d.fs, dir: d.path(checkpointDir), stagingDir: d.path(stagingDir), history: d.history, source: d.engine, life: d.life, log: o.Log,
+			fs: d.fs, dir: d.path(checkpointDir), stagingDir: d.path(stagingDir), history: d.history, source: d.engine, lifetime: d.lifetime, log: o.Log,
 		}
 		if err := d.Checkpoints.load(); err != nil {
 			return err
@@ -234,7 +234,7 @@ func (d *DB) SetWhole() error {
 		err = errors.Join(file.Sync(), file.Close(), durable.SyncDirVia(d.fs.OpenDir, d.dir))
 	}
 	if err != nil {
-		return d.life.Stop(err)
+		return d.lifetime.Stop(err)
 	}
 	d.whole.Store(true)
 	return nil
@@ -248,15 +248,15 @@ func (d *DB) Close() error {
 	}
 	done := make(chan error, 1)
 	go func() {
-		if !d.options.readOnly && d.life.Err() == nil {
-			d.life.Stop(cmp.Or(d.finish(), ErrClosed))
+		if !d.options.readOnly && d.lifetime.Err() == nil {
+			d.lifetime.Stop(cmp.Or(d.finish(), ErrClosed))
 		}
-		d.life.Stop(ErrClosed)
+		d.lifetime.Stop(ErrClosed)
 		d.workers.Wait()
 		done <- d.closeFiles()
 	}()
-	<-d.life.Stopped()
-	failure := d.life.Err()
+	<-d.lifetime.Stopped()
+	failure := d.lifetime.Err()
 	if failure == ErrClosed {
 		return <-done
 	}
@@ -283,7 +283,7 @@ func (d *DB) closeFiles() (err error) {
 		d.history.close()
 		d.trimmer.mu.Unlock()
 	}
-	d.life.AwaitUsers()
+	d.lifetime.AwaitUsers()
 	if d.Checkpoints != nil {
 		d.Checkpoints.close()
 	}

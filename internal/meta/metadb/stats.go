@@ -50,8 +50,8 @@ func (d *DB) Stats() Stats {
 		Scrubs:          d.engine.Scrubs(),
 	}
 	d.mu.Unlock()
-	if err := d.life.Enter(); err == nil {
-		defer d.life.Leave()
+	if err := d.lifetime.Enter(); err == nil {
+		defer d.lifetime.Leave()
 		m := d.engine.Metrics()
 		s.StateBytes, s.CompactionDebt = m.DiskSpaceUsage(), m.Compact.EstimatedDebt
 		s.CompactedBytes = m.Total().TableBytesCompacted

@@ -18,7 +18,7 @@ type tail struct {
 type entry struct {
 	record  *wire.Record
 	total   int           // bytes up to and including this record
-	settled chan struct{} // closed when it is committed or cut; nil unless someone waits
+	decided chan struct{} // closed when it is committed or cut; nil unless someone waits
 }
 
 func (t *tail) last() uint64 { return t.before + uint64(len(t.entries)) }
@@ -52,18 +52,18 @@ func (t *tail) records(from, through uint64, maxBytes int) []*wire.Record {
 	return records
 }
 
-// settle wakes those who wait for the records in (after, through].
-func (t *tail) settle(after, through uint64) {
+// wake wakes those who wait for the records in (after, through].
+func (t *tail) wake(after, through uint64) {
 	for seq := after + 1; seq <= through; seq++ {
-		if e := t.at(seq); e.settled != nil {
-			close(e.settled)
-			e.settled = nil
+		if e := t.at(seq); e.decided != nil {
+			close(e.decided)
+			e.decided = nil
 		}
 	}
 }
 
 func (t *tail) cut(after uint64) {
-	t.settle(after, t.last())
+	t.wake(after, t.last())
 	t.entries = slices.Delete(t.entries, int(after-t.before), len(t.entries))
 }
 

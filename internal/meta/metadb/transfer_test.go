@@ -58,7 +58,7 @@ func TestImportedDeleteHidesAFlushedValue(t *testing.T) {
 	fill(t, primary, "a", 2)
 	catchUp(t, primary, away)
 	propose(primary, "a000000", "-", "a000001", "")
-	settle(t, primary)
+	wake(t, primary)
 	catchUp(t, primary, away)
 }
 
@@ -67,7 +67,7 @@ func TestImporterDoesNotClaimToKnowEarlierChanges(t *testing.T) {
 	fill(t, first, "a", 10)
 	catchUp(t, first, third)
 	propose(first, "a000003", "-")
-	settle(t, first)
+	wake(t, first)
 	catchUp(t, first, second)
 	if head := catchUp(t, second, third); head.Since != 0 {
 		t.Fatalf("it sent the changes since %d", head.Since)
@@ -88,7 +88,7 @@ func TestOversizedIndexGivesWayToWholeExports(t *testing.T) {
 		random.Read(key)
 		propose(primary, "k"+string(key), "-")
 	}
-	settle(t, primary)
+	wake(t, primary)
 	must(t, primary.engine.Flush())
 	must(t, primary.engine.Compact(t.Context(), stateStart, stateEnd, false))
 	tidy(t, primary)
@@ -193,7 +193,7 @@ func TestSequenceNumbersPassThirtyTwoBits(t *testing.T) {
 	tidy(t, l)
 
 	l = openDatabase(t, fs.crash(vfs.CrashCloneCfg{}), small)
-	settle(t, l)
+	wake(t, l)
 	if got := catchUp(t, l, away); got.Since != head.Seq || got.Seq != head.Seq+600 || len(contents(t, away, Latest)) != 600 {
 		t.Fatalf("caught up by %v", got)
 	}
@@ -228,7 +228,7 @@ func TestChangedKeysComeOnceEachFromTheIndexAndTheJournal(t *testing.T) {
 	propose(l, "a000007", "-", "a000008", "early")
 	fill(t, l, "b", 600)
 	propose(l, "a000008", "late", "a000009", "late")
-	settle(t, l)
+	wake(t, l)
 	tidy(t, l)
 	if l.First() <= since+1 {
 		t.Fatal("the journal still has every record")

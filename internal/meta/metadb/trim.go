@@ -27,12 +27,12 @@ const followerPatience = 30 * time.Second
 // The trimmer owns the journal's old end. It drops the segments that are not needed or do not fit,
 // having put in the index whatever an absent server may still want to know of them.
 type trimmer struct {
-	history *history
-	journal *journal.Journal
-	db      *engine.Engine
-	life    *engine.Lifetime
-	options Options
-	wake    wait.Notifier
+	history  *history
+	journal  *journal.Journal
+	db       *engine.Engine
+	lifetime *engine.Lifetime
+	options  Options
+	wake     wait.Notifier
 
 	followerSeen atomic.Pointer[time.Time] // when a snapshot, or the reads after one, last got on
 	filling      fillRate
@@ -147,7 +147,7 @@ func (t *trimmer) dropSegment() (dropped bool, err error) {
 			return false, err
 		}
 	}
-	if err := t.life.Err(); err != nil {
+	if err := t.lifetime.Err(); err != nil {
 		return false, err // what Pebble says that it has flushed may not be on the disk
 	}
 	return true, t.journal.DropOldest(limit)

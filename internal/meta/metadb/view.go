@@ -17,14 +17,14 @@ import (
 type base struct {
 	snapshot *pebble.Snapshot
 	position
-	holders atomic.Int64
-	life    *engine.Lifetime
+	holders  atomic.Int64
+	lifetime *engine.Lifetime
 }
 
 // newBase must be called while nothing else writes the state's keys.
-func newBase(db *engine.Engine, life *engine.Lifetime, p position) *base {
-	life.Extend()
-	b := &base{snapshot: db.NewSnapshot(), position: p, life: life}
+func newBase(db *engine.Engine, lifetime *engine.Lifetime, p position) *base {
+	lifetime.Extend()
+	b := &base{snapshot: db.NewSnapshot(), position: p, lifetime: lifetime}
 	b.holders.Store(1)
 	return b
 }
@@ -33,7 +33,7 @@ func newBase(db *engine.Engine, life *engine.Lifetime, p position) *base {
 func (b *base) release() {
 	if b != nil && b.holders.Add(-1) == 0 {
 		_ = b.snapshot.Close() // it cannot fail
-		b.life.Leave()
+		b.lifetime.Leave()
 	}
 }
 
@@ -81,7 +81,7 @@ func (h *history) viewApplied() *View {
 
 // viewAt needs mu, and a seq that is not before the base.
 func (h *history) viewAt(seq uint64) *View {
-	v := &View{history: h, epochs: h.epochs, seq: seq, committed: min(seq, h.committed), err: h.life.Err()}
+	v := &View{history: h, epochs: h.epochs, seq: seq, committed: min(seq, h.committed), err: h.lifetime.Err()}
 	if v.err == nil {
 		v.base, v.overlay = h.base, h.overlay
 		v.base.holders.Add(1)
@@ -217,11 +217,11 @@ func (v *View) Wait(ctx context.Context) error {
 // with ErrCut if it is no longer in the history.
 func (h *history) WaitCommitted(ctx context.Context, epoch, seq uint64) error {
 	for {
-		settled, err := h.watch(epoch, seq)
-		if settled == nil {
+		decided, err := h.watch(epoch, seq)
+		if decided == nil {
 			return err
 		}
-		if err := h.life.Await(ctx, settled); err != nil {
+		if err := h.lifetime.Await(ctx, decided); err != nil {
 			return err
 		}
 	}
@@ -240,8 +240,8 @@ func (h *history) watch(epoch, seq uint64) (<-chan struct{}, error) {
 		return nil, nil
 	}
 	e := h.tail.at(seq)
-	if e.settled == nil {
-		e.settled = make(chan struct{})
+	if e.decided == nil {
+		e.decided = make(chan struct{})
 	}
-	return e.settled, nil
+	return e.decided, nil
 }

@@ -23,7 +23,7 @@ const maxBacklogBytes = 64 << 20
 type writer struct {
 	history    *history
 	journal    *journal.Journal
-	life       *engine.Lifetime
+	lifetime   *engine.Lifetime
 	batchBytes int
 	onSynced   func()
 	onWritten  func(bytes int)
@@ -42,7 +42,7 @@ func (w *writer) step() (more bool, err error) {
 	}
 	h.mu.Lock()
 	backlog := h.tail.bytes(h.base.seq, min(h.committed, h.durable))
-	rises := h.synced < h.durable && backlog <= maxBacklogBytes && w.life.Err() == nil
+	rises := h.synced < h.durable && backlog <= maxBacklogBytes && w.lifetime.Err() == nil
 	if rises {
 		h.synced = h.durable
 	}
@@ -72,7 +72,7 @@ func (w *writer) write() (more bool, err error) {
 	h.mu.Lock()
 	records := h.tail.records(h.durable+1, h.tail.last(), w.batchBytes)
 	end := h.durable + uint64(len(records))
-	commit, more, err := min(h.committed, end), end < h.tail.last(), w.life.Err()
+	commit, more, err := min(h.committed, end), end < h.tail.last(), w.lifetime.Err()
 	h.mu.Unlock()
 	if err != nil || len(records) == 0 && commit == w.marked {
 		return false, err
@@ -80,14 +80,14 @@ func (w *writer) write() (more bool, err error) {
 
 	start := time.Now()
 	if err := w.journal.Write(records, commit); err != nil {
-		return false, w.life.Stop(err)
+		return false, w.lifetime.Stop(err)
 	}
 	w.marked = commit
 	if len(records) == 0 {
 		return false, nil
 	}
 	if err := w.journal.Sync(); err != nil {
-		return false, w.life.Stop(err)
+		return false, w.lifetime.Stop(err)
 	}
 	w.syncs.Add(1)
 	took := uint64(time.Since(start))
@@ -109,14 +109,14 @@ func (w *writer) cut(after uint64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	_, last := w.history.Last()
-	switch committed, err := w.history.Committed(), w.life.Err(); {
+	switch committed, err := w.history.Committed(), w.lifetime.Err(); {
 	case err != nil || after >= last:
 		return err
 	case after < committed:
 		return invariant.Errorf("cannot cut after record %d: %d is committed", after, committed)
 	}
 	if err := w.journal.Cut(after); err != nil {
-		return w.life.Stop(err)
+		return w.lifetime.Stop(err)
 	}
 	w.history.cut(after)
 	return nil
@@ -134,7 +134,7 @@ func (w *writer) finish() error {
 		err = w.journal.Sync()
 	}
 	if err != nil {
-		w.life.Stop(err)
+		w.lifetime.Stop(err)
 	}
 	return err
 }

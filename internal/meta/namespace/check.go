@@ -171,5 +171,5 @@ func (c checker) checkEntry(dir uint64, adopted *inode, name, value []byte) {
 	}
 	known := n.links > 0 && n.parent == dir && bytes.Equal(n.name, name) || n.links > 1 && c.has(aliasKey(ino, dir, name))
 	c.require(dir, known && kind == n.kind(), "its entry %q disagrees with inode %d", name, ino)
-	c.require(ino, adopted == nil || n.links > 1 || !n.strays(adopted), "it is not in its directory's project")
+	c.require(ino, adopted == nil || n.links > 1 || !n.misplacedIn(adopted), "it is not in its directory's project")
 }

@@ -142,7 +142,7 @@ func (c *call) attach(n, dir *inode, name []byte) error {
 	} else {
 		c.tx.Put(aliasKey(n.ino, dir.ino, name), nil)
 	}
-	if n.strays(dir) {
+	if n.misplacedIn(dir) {
 		n.join(c.tx, dir.project)
 	}
 	return c.count(place{dir, name, n}, +1)

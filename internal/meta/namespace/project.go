@@ -40,8 +40,8 @@ func (n *inode) join(tx kv.Txn, project uint64) {
 	}
 }
 
-// strays reports whether n should be in dir's project, and is not.
-func (n *inode) strays(dir *inode) bool { return n.project != dir.project && !n.isTop() }
+// misplacedIn reports whether n should be in dir's project, and is not.
+func (n *inode) misplacedIn(dir *inode) bool { return n.project != dir.project && !n.isTop() }
 
 // Adoptions visits the work that is waiting for Adopt.
 func Adoptions(r kv.Reader, visit func(Adoption) bool) {
@@ -96,7 +96,7 @@ func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte) error {
 		if err != nil {
 			return err
 		}
-		if n.strays(dir) {
+		if n.misplacedIn(dir) {
 			n.join(tx, dir.project)
 			n.store(tx)
 		}
@@ -140,7 +140,7 @@ func (c *call) setProject(ref *wire.Ref, top bool) error {
 // to. Another project can take only what can be counted and judged on the spot: a
 // file that is left with no other name.
 func (c *call) mayCross(n *inode, from uint64, to *inode, moves bool) error {
-	if !n.strays(to) {
+	if !n.misplacedIn(to) {
 		return nil
 	}
 	was, wasErr := c.topAbove(from)

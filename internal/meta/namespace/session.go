@@ -216,10 +216,10 @@ func (c *call) leastGeneration(n *inode) (uint64, error) {
 	return skipped * generationsPerSession, err
 }
 
-// Forsake prepares a history to go on after forced promotions that it knows nothing of,
+// RecoverFromForce prepares a history to go on after forced promotions that it knows nothing of,
 // the last of which gave up the given site. Those that were given up have numbered
 // sessions, and so inodes, and have stored copies that may yet be salvaged.
-func Forsake(tx kv.Txn, promotions uint64, lostSite int) {
+func RecoverFromForce(tx kv.Txn, promotions uint64, lostSite int) {
 	if promotions == 0 {
 		return
 	}

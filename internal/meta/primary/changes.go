@@ -164,7 +164,7 @@ func takesSpace(req *wire.Request) bool {
 func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
-	if p.repairer.Urge(ctx, ino) != nil {
+	if p.repairer.Expedite(ctx, ino) != nil {
 		// Another attempt at the same change may have worked meanwhile. The rules
 		// know, so they have the last word.
 		repairs = 0
@@ -178,7 +178,7 @@ func (p *Primary) copyFirst(c Call, reply *wire.Reply) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
 	sites := p.lease.sites()
-	switch err := p.repairer.Urge(ctx, reply.Attr.GetIno()); {
+	switch err := p.repairer.Expedite(ctx, reply.Attr.GetIno()); {
 	case err == nil:
 		reply.Layout.Sites |= uint32(sites & p.lease.sites())
 		c.answer(reply)

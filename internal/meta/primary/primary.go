@@ -169,7 +169,7 @@ func (p *Primary) during(ctx context.Context) (context.Context, context.CancelFu
 	return ctx, func() { stop(); cancel() }
 }
 
-// regulate works admission control until the primary ends.
+// regulate adjusts admission control until the primary ends.
 func (p *Primary) regulate() {
 	ticker := time.NewTicker(admission.Tick)
 	defer ticker.Stop()

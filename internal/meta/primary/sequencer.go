@@ -207,7 +207,7 @@ func (s *sequencer) runJob(j *job, tx *kv.Draft, env namespace.Env) {
 		return // its first run was charged
 	}
 	took := s.now() - began + byteCost*time.Duration(max(tx.Size()-size, 0))
-	// Admission control limits the contents that go inline in the journal, for a client that heeds it.
+	// Admission control limits the inline contents, for a client that heeds it.
 	bytes := metered.written - min(inlineBytes(j.save), int(s.admission.Limit()))
 	s.jobs.Charge(fairqueue.Cost{Took: took, Own: min(took, metered.explained), Bytes: max(bytes, 0)})
 }

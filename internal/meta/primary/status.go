@@ -30,7 +30,7 @@ func (p *Primary) AwaitStores() { time.Sleep(rollCall - time.Since(p.began)) }
 // AddStatus adds what only a primary knows.
 func (p *Primary) AddStatus(ctx context.Context, status *wire.Status) {
 	status.LinkUse = p.link.uses()
-	// Before the missing copies, which a store's return can add to.
+	// Before the backlog, which a store's return can add to.
 	for name, stream := range p.storeStreams.Range {
 		if stream.(context.Context).Err() != nil {
 			status.HungUpStores = append(status.HungUpStores, name.(string))

@@ -65,18 +65,18 @@ func (p *Primary) Upkeep(c Call) (*wire.Reply, error) {
 	if answer != nil {
 		steady := p.clocks.Steady()
 		answer.Clock, answer.Now = steady.Clock, steady.Now
-		answer.Revoked = p.revokedAmong(c.GetUpkeep().GetHeartbeat().GetVisitors())
+		answer.Revoked = p.revokedAmong(c.GetUpkeep().GetHeartbeat().GetCredentials())
 	}
 	return &wire.Reply{Upkeep: answer}, err
 }
 
 // revokedAmong tells a store whose grants it is to stop honouring.
-func (p *Primary) revokedAmong(visitors []*wire.Visitor) []*wire.Visitor {
-	if len(visitors) == 0 {
+func (p *Primary) revokedAmong(credentials []*wire.ClientCredential) []*wire.ClientCredential {
+	if len(credentials) == 0 {
 		return nil
 	}
 	view := p.database.View(metadb.Committed)
-	revoked := slices.DeleteFunc(visitors, func(v *wire.Visitor) bool {
+	revoked := slices.DeleteFunc(credentials, func(v *wire.ClientCredential) bool {
 		id := auth.Identity{Role: auth.Role(v.Role), Name: v.Name, Serial: v.Serial, TokenIssued: v.TokenIssued}
 		return !errors.Is(namespace.Admit(view, id), wire.Unauthorized)
 	})

@@ -36,13 +36,13 @@ func TestABugInCopyingOneFileFailsThatFileAlone(t *testing.T) {
 
 		// The second must not wait for the first to finish.
 		for range 2 {
-			if err := g.repairer.Urge(g.Context(), file); !errors.Is(err, wire.Internal) {
+			if err := g.repairer.Expedite(g.Context(), file); !errors.Is(err, wire.Internal) {
 				g.Fatalf("a save that waits was told %v", err)
 			}
 		}
-		g.must(g.repairer.Urge(g.Context(), file+1))
+		g.must(g.repairer.Expedite(g.Context(), file+1))
 		g.plant(func(*wire.StoreCommand) {})
-		g.must(g.repairer.Urge(g.Context(), file))
+		g.must(g.repairer.Expedite(g.Context(), file))
 	})
 }
 
@@ -95,9 +95,9 @@ func TestRepairFinishesItsWorkAfterBugsAnywhere(t *testing.T) {
 				}
 				g.power(false, south2)
 				time.Sleep(goneAfter + aWhile)
-				urge, cancel := context.WithTimeout(g.Context(), time.Minute)
+				expedite, cancel := context.WithTimeout(g.Context(), time.Minute)
 				defer cancel()
-				_ = g.repairer.Urge(urge, file+1) // it may fail, and must return
+				_ = g.repairer.Expedite(expedite, file+1) // it may fail, and must return
 
 				g.plant(func(*wire.StoreCommand) {})
 				time.Sleep(goneAfter + 2*aWhile)

@@ -91,7 +91,7 @@ func (r *Repairer) inUse(ctx context.Context, s *catalog.Store, d catalog.Dead) 
 	if !sc.sites.Has(s.Site) || r.clock.now()-sc.since[s.Site] <= r.tuning.Grace || d.Place > sc.reported {
 		return true
 	}
-	return d.Orphan && (r.busy.has(d.BlobName) || r.urged.has(d.BlobName)) || r.primary.Retains(ctx, s.ID, d)
+	return d.Orphan && (r.busy.has(d.BlobName) || r.expedited.has(d.BlobName)) || r.primary.Retains(ctx, s.ID, d)
 }
 
 // delete has the candidates judged, and deletes those that are condemned. It returns

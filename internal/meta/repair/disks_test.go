@@ -261,7 +261,7 @@ func TestSavesThatWaitForACopySleepAndWakeWhenTheStoreReturns(t *testing.T) {
 		var saves sync.WaitGroup
 		for range 1000 {
 			saves.Go(func() {
-				if err := g.repairer.Urge(g.Context(), file); err != nil {
+				if err := g.repairer.Expedite(g.Context(), file); err != nil {
 					g.Error(err)
 				}
 			})
@@ -278,17 +278,17 @@ func TestSavesThatWaitForACopySleepAndWakeWhenTheStoreReturns(t *testing.T) {
 	})
 }
 
-func TestUrgeOutlastsAViewOfTheStoresThatIsBehindTheCatalog(t *testing.T) {
+func TestExpediteOutlastsAViewOfTheStoresThatIsBehindTheCatalog(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.write(file, "data", north1, south1)
 		time.Sleep(aWhile)
 		g.power(false, south1)
 		g.must(g.Update(g.Context(), func(tx kv.Txn, _ catalog.Env) error { _, err := catalog.MarkDown(tx, south1); return err }))
-		g.must(g.repairer.Urge(g.Context(), file))
+		g.must(g.repairer.Expedite(g.Context(), file))
 	})
 }
 
-func TestUrgeLetsALargeFileBeChangedAtOneSite(t *testing.T) {
+func TestExpediteLetsALargeFileBeChangedAtOneSite(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.stop() // no compaction
 		for range 200 {
@@ -300,7 +300,7 @@ func TestUrgeLetsALargeFileBeChangedAtOneSite(t *testing.T) {
 		if err := g.save(file, more); !errors.Is(err, wire.NeedsRepair) {
 			g.Fatal(err)
 		}
-		g.must(g.repairer.Urge(g.Context(), file))
+		g.must(g.repairer.Expedite(g.Context(), file))
 		g.must(g.save(file, more))
 	})
 }

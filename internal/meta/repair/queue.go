@@ -135,7 +135,7 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 	}
 	q.visited(through, time.Since(start))
 	return slices.DeleteFunc(batch, func(d catalog.QueueEntry) bool {
-		if !r.urged.has(d.BlobName) && r.busy.take(d.BlobName) {
+		if !r.expedited.has(d.BlobName) && r.busy.take(d.BlobName) {
 			return false
 		}
 		q.skip(d.Place)
@@ -143,7 +143,7 @@ func (r *Repairer) takeEntries(ctx context.Context, sc *clusterState, q *queueCu
 	}), nil
 }
 
-// canReplicate reports whether anything can be done about a debt just now.
+// canReplicate reports whether anything can be done about an entry just now.
 func (sc *clusterState) canReplicate(d catalog.QueueEntry) bool {
 	if d.Inline != 0 {
 		return d.Inline&^sc.sites == 0

@@ -2,7 +2,7 @@
 // which stores are running, makes the copies that the catalog lists as missing,
 // destages inline blobs, compacts fragmented files, and deletes what is dead.
 //
-// A Repairer lasts for one term of office. All that matters is in the catalog;
+// A Repairer lasts for one epoch. All that matters is in the catalog;
 // what it keeps in memory is timers and cursors, which start again with the next
 // primary. It decides nothing that is unsafe when stale: every result is checked
 // again by the transaction that records it.
@@ -62,7 +62,7 @@ type storeClient interface {
 	Close() error
 }
 
-// A Repairer does the upkeep for one term of office.
+// A Repairer does the upkeep for one epoch.
 type Repairer struct {
 	primary Primary
 	client  storeClient
@@ -77,16 +77,16 @@ type Repairer struct {
 	clusterState atomic.Pointer[clusterState]
 	look         wait.Notifier // asks the watcher for a new cluster state now
 
-	busy     claims[catalog.BlobName] // being copied or composed in the background
-	urged    claims[catalog.BlobName] // being copied for a save that waits
-	urgings  urgings
-	hurries  timeBudget // for audits that find nothing
-	retries  timeBudget
-	verified recent[suspect]
-	suspects chan suspect
-	progress progress
-	patience atomic.Int64  // with an order to destage, in nanoseconds
-	composed atomic.Uint64 // the number of the last blob that compaction named
+	busy           claims[catalog.BlobName] // being copied or composed in the background
+	expedited      claims[catalog.BlobName] // being copied for a save that waits
+	expeditedFiles expeditedFiles
+	hurries        timeBudget // for audits that find nothing
+	retries        timeBudget
+	verified       recent[suspect]
+	suspects       chan suspect
+	progress       progress
+	patience       atomic.Int64  // with an order to destage, in nanoseconds
+	composed       atomic.Uint64 // the number of the last blob that compaction named
 
 	complaints complaints
 }

@@ -103,7 +103,7 @@ func TestACopyIsNotMadeAgainWhileItsRestartedStoreIsCompared(t *testing.T) {
 		g.power(false, south1, south2, south3)
 		g.setSites(northOnly)
 		time.Sleep(aMoment)
-		g.must(g.repairer.Urge(g.Context(), file))
+		g.must(g.repairer.Expedite(g.Context(), file))
 		g.locked(func() { g.copied, g.listing, g.disks[south1].life = nil, 3*aMoment, 0 })
 		g.power(true, south1, south2, south3)
 		time.Sleep(aMoment)
@@ -148,7 +148,7 @@ func TestTheMostEndangeredGoFirstAndABadFileHoldsUpNothing(t *testing.T) {
 	})
 }
 
-func TestUrgeMakesABaseWholeForTheMode(t *testing.T) {
+func TestExpediteMakesABaseWholeForTheMode(t *testing.T) {
 	for name, c := range map[string]struct {
 		fault  func(*rig)
 		stores []uint32
@@ -165,7 +165,7 @@ func TestUrgeMakesABaseWholeForTheMode(t *testing.T) {
 				if err := g.save(file, more); !errors.Is(err, wire.NeedsRepair) {
 					g.Fatal(err)
 				}
-				g.must(g.repairer.Urge(g.Context(), file))
+				g.must(g.repairer.Expedite(g.Context(), file))
 				time.Sleep(aMoment)
 				g.must(g.save(file, more))
 
@@ -178,12 +178,12 @@ func TestUrgeMakesABaseWholeForTheMode(t *testing.T) {
 	}
 }
 
-func TestUrgeSaysWhyItCannotHelp(t *testing.T) {
+func TestExpediteSaysWhyItCannotHelp(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.write(file, "base", north1, south1)
 		g.setSites(northOnly)
 		g.locked(func() { g.disks[north2].full, g.disks[north3].full = true, true })
-		if err := g.repairer.Urge(g.Context(), file); !errors.Is(err, wire.NoSpace) {
+		if err := g.repairer.Expedite(g.Context(), file); !errors.Is(err, wire.NoSpace) {
 			g.Error(err)
 		}
 	})

@@ -27,7 +27,7 @@ type order struct {
 func (r *Repairer) replicate(ctx context.Context, backlog []catalog.QueueEntry, urgent bool) error {
 	claimed := &r.busy
 	if urgent {
-		claimed = &r.urged
+		claimed = &r.expedited
 	}
 	defer func() {
 		for _, d := range backlog {

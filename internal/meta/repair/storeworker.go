@@ -94,7 +94,7 @@ func (k *storeWorker) round(ctx context.Context) {
 	if s == nil {
 		return
 	}
-	k.note(ctx, "comparing a store's inventory", k.settleDoubt(ctx, s))
+	k.note(ctx, "comparing a store's inventory", k.resolveDoubt(ctx, s))
 	k.note(ctx, "draining a store", k.markLeaving(ctx, s))
 	if s.State != catalog.Up || s.InDoubt() {
 		return
@@ -124,9 +124,9 @@ func (k *storeWorker) row(ctx context.Context) (*catalog.Store, error) {
 	return view(ctx, k.Repairer, func(rd kv.Reader) (*catalog.Store, error) { return catalog.StoreByID(rd, k.id) })
 }
 
-// settleDoubt compares the copies of earlier incarnations, as fast as it can: until
+// resolveDoubt compares the copies of earlier incarnations, as fast as it can: until
 // then they do not count.
-func (k *storeWorker) settleDoubt(ctx context.Context, s *catalog.Store) (err error) {
+func (k *storeWorker) resolveDoubt(ctx context.Context, s *catalog.Store) (err error) {
 	if s.InDoubt() {
 		s, err = k.row(ctx)
 	}

@@ -113,7 +113,7 @@ func (r *recent[K]) has(key K) bool {
 	return r.until[key].After(time.Now())
 }
 
-// progress measures how fast missing copies are paid, over the last few seconds.
+// progress measures how fast missing copies are made, over the last few seconds.
 type progress struct {
 	mu                 sync.Mutex
 	bytes, files       float64 // since the last tick

@@ -57,17 +57,17 @@ type Primary interface {
 	AgreedToday(ctx context.Context) int64
 }
 
-// A Manager keeps the sessions for one term of office.
+// A Manager keeps the sessions for one epoch.
 type Manager struct {
 	primary Primary
 	tuning  config.Tuning
 	log     *slog.Logger
 
 	mu       sync.Mutex
-	surveyed bool // sessions has every session that was open when the term began
+	surveyed bool // sessions has every session that was open when the epoch began
 	sessions map[uint64]*session
 	holds    map[uint64]map[uint64]hold // by inode, then session
-	silent   int                        // sessions that have not reported in this term
+	silent   int                        // sessions that have not reported in this epoch
 	covered  time.Time                  // the earliest of the sessions', at the last survey
 
 	retaining  sync.Mutex // never held with mu
@@ -88,7 +88,7 @@ func (h hold) covers(d catalog.Dead) bool { return h.version < d.Version && d.Bo
 type session struct {
 	met      time.Time // when this primary first knew of it
 	heard    time.Time
-	reported bool // it has said what it holds, or began in this term
+	reported bool // it has said what it holds, or began in this epoch
 	holding  bool // its last report named a file
 	excused  int  // reasons not to expect to hear from it
 	// Whatever it opened before covered, and still has open, is among its holds. That
@@ -100,7 +100,7 @@ type session struct {
 	gone      bool
 }
 
-// New returns a manager whose term begins now.
+// New returns a manager whose epoch begins now.
 func New(primary Primary, tuning config.Tuning, log *slog.Logger) *Manager {
 	return &Manager{
 		primary: primary, tuning: tuning, log: log,
@@ -121,7 +121,7 @@ func (m *Manager) heard(id uint64) *session {
 }
 
 func (m *Manager) addSession(id uint64) *session {
-	// Only a session from before this term can hold files unreported.
+	// Only a session from before this epoch can hold files unreported.
 	s := &session{met: time.Now(), reported: m.surveyed}
 	if s.reported {
 		s.covered, s.nextCovered = s.met, s.met
@@ -133,7 +133,7 @@ func (m *Manager) addSession(id uint64) *session {
 }
 
 // Excuse keeps a session alive until the function that it returns is called. One that has not
-// said what it holds in this term has no excuse, since nothing is deleted until it does.
+// said what it holds in this epoch has no excuse, since nothing is deleted until it does.
 func (m *Manager) Excuse(id uint64) (end func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -12,7 +12,7 @@ import (
 // maxUnpacked is more than a chunk holds, even one that ends with the largest value.
 const maxUnpacked = 32 << 20
 
-// Pack runs a snapshot, and compresses and sends its chunks while it reads the next.
+// Pack takes a snapshot, and compresses and sends its chunks while it reads the next.
 func Pack(ctx context.Context, export func(context.Context, func(*wire.StateChunk) error) error, send func(*wire.StateChunk) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan *wire.StateChunk, 16)

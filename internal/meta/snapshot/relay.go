@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// boarding is how long each of a site's servers waits for the other.
-	boarding = 2 * time.Second
+	// rendezvous is how long each of a site's servers waits for the other.
+	rendezvous = 2 * time.Second
 	// lagAllowed is how long a subscriber may refuse chunks before it is left behind.
 	lagAllowed = 10 * time.Second
 	// stallAllowed is how long a subscriber waits for a chunk. The first server's disk may hang.
@@ -55,7 +55,7 @@ func (f *Relay) Subscribe(ctx context.Context, from membership.ID, since uint64,
 	defer close(r.gone)
 	select {
 	case f.waiting <- r:
-	case <-time.After(boarding):
+	case <-time.After(rendezvous):
 		return errLeftBehind
 	case <-ctx.Done():
 		return ctx.Err()
@@ -98,7 +98,7 @@ func (f *Relay) Begin(ctx context.Context, from membership.ID, since uint64, exp
 		} else {
 			c.Close()
 		}
-	case <-time.After(boarding):
+	case <-time.After(rendezvous):
 	case <-ctx.Done():
 	}
 	return c

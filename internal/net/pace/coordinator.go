@@ -70,7 +70,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { c.probe(ctx) })
-	prober.Go(func() { c.sound(ctx) })
+	prober.Go(func() { c.probeRate(ctx) })
 	timer, periods := time.NewTimer(0), time.NewTicker(tallyPeriod)
 	defer timer.Stop()
 	defer periods.Stop()

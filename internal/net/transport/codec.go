@@ -48,7 +48,7 @@ func newBuffer(size int) mem.Buffer {
 func (codec) Unmarshal(data mem.BufferSlice, v any) error {
 	buffer := data.MaterializeToBuffer(&buffers)
 	defer buffer.Free()
-	if stream, ok := v.(*tabbedStream); ok {
+	if stream, ok := v.(*chargedStream); ok {
 		if err := stream.admit(buffer.ReadOnlyData()); err != nil {
 			return err
 		}

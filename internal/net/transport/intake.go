@@ -44,14 +44,14 @@ type intake struct {
 	unsent []byte // of header
 	rest   int    // of the present frame
 
-	mu   sync.Mutex
-	tabs map[uint32]*tab // by stream
+	mu    sync.Mutex
+	calls map[uint32]*callUsage // by stream
 }
 
 func newIntake(c *conn, l *peerLimits, who limits.Person) *intake {
 	return &intake{
 		conn: c, limits: l, who: who, leave: sync.OnceFunc(func() { l.connections.Release(who, 1) }),
-		rest: len(http2.ClientPreface), tabs: map[uint32]*tab{},
+		rest: len(http2.ClientPreface), calls: map[uint32]*callUsage{},
 	}
 }
 
@@ -89,7 +89,7 @@ func (in *intake) beginFrame() error {
 		return nil
 	}
 	in.mu.Lock()
-	t := in.tabs[in.stream()]
+	t := in.calls[in.stream()]
 	in.mu.Unlock()
 	if t == nil {
 		return nil // gRPC drops it
@@ -104,8 +104,8 @@ func (in *intake) beginFrame() error {
 	return nil // only that call is over
 }
 
-// A tab is what one call has been charged.
-type tab struct {
+// A callUsage is what one call has been charged.
+type callUsage struct {
 	ctx     context.Context
 	limits  *peerLimits
 	who     limits.Person
@@ -117,9 +117,9 @@ type tab struct {
 	closed  bool
 }
 
-type tabKey struct{}
+type callUsageKey struct{}
 
-// admitCall opens a tab for a call.
+// admitCall starts to count what a call uses.
 func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	p, _ := peer.FromContext(ctx)
 	in := p.AuthInfo.(peerInfo).intake
@@ -129,20 +129,20 @@ func admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	if !in.limits.calls.TryAcquire(in.who, 1) {
 		return ctx, status.Error(codes.ResourceExhausted, wire.FailureOf(overLimit(in.who, "has too many calls open")).Detail)
 	}
-	stream, t := in.stream(), &tab{ctx: ctx, limits: in.limits, who: in.who, bulk: bulkCalls[call.FullMethodName]}
+	stream, t := in.stream(), &callUsage{ctx: ctx, limits: in.limits, who: in.who, bulk: bulkCalls[call.FullMethodName]}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.tabs[stream] = t
+	in.calls[stream] = t
 	context.AfterFunc(ctx, func() {
 		in.mu.Lock()
-		delete(in.tabs, stream)
+		delete(in.calls, stream)
 		in.mu.Unlock()
 		t.close()
 	})
-	return context.WithValue(ctx, tabKey{}, t), nil
+	return context.WithValue(ctx, callUsageKey{}, t), nil
 }
 
-func (t *tab) charge(bytes int64) error {
+func (t *callUsage) charge(bytes int64) error {
 	if err := t.limits.takeBytes(t.ctx, t.who, bytes); err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (t *tab) charge(bytes int64) error {
 	return nil
 }
 
-func (t *tab) refund(bytes int64) {
+func (t *callUsage) refund(bytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	bytes = min(bytes, t.charged)
@@ -164,7 +164,7 @@ func (t *tab) refund(bytes int64) {
 	t.limits.bytes.Release(t.who, bytes)
 }
 
-func (t *tab) close() {
+func (t *callUsage) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.limits.bytes.Release(t.who, t.charged)
@@ -174,23 +174,23 @@ func (t *tab) close() {
 
 // keepTab is a grpc.StreamServerInterceptor.
 func keepTab(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if t, ok := stream.Context().Value(tabKey{}).(*tab); ok {
-		stream = &tabbedStream{ServerStream: stream, tab: t}
+	if t, ok := stream.Context().Value(callUsageKey{}).(*callUsage); ok {
+		stream = &chargedStream{ServerStream: stream, usage: t}
 	}
 	return handler(server, stream)
 }
 
-// A tabbedStream counts a message as dealt with when the next is asked for.
-type tabbedStream struct {
+// A chargedStream counts a message as dealt with when the next is asked for.
+type chargedStream struct {
 	grpc.ServerStream
-	tab *tab
+	usage *callUsage
 
 	into any   // for the codec
 	cost int64 // of the last message
 }
 
-func (s *tabbedStream) RecvMsg(m any) error {
-	s.tab.refund(s.cost)
+func (s *chargedStream) RecvMsg(m any) error {
+	s.usage.refund(s.cost)
 	s.into, s.cost = m, 0
 	err := s.ServerStream.RecvMsg(s)
 	s.into = nil
@@ -198,10 +198,10 @@ func (s *tabbedStream) RecvMsg(m any) error {
 }
 
 // admit charges for what a message will grow to as it is decoded.
-func (s *tabbedStream) admit(data []byte) error {
+func (s *chargedStream) admit(data []byte) error {
 	growth, err := growthOf(s.into, data)
 	if err == nil {
-		err = s.tab.charge(growth)
+		err = s.usage.charge(growth)
 	}
 	s.cost = messageHeader + int64(len(data)) + growth
 	return err

@@ -35,11 +35,11 @@ type peers struct {
 	speaks versions
 
 	mu      sync.Mutex
-	nodes   map[string]sighting // by holder
-	clients map[string]sighting
+	nodes   map[string]peerVersion // by holder
+	clients map[string]peerVersion
 }
 
-type sighting struct {
+type peerVersion struct {
 	identity auth.Identity
 	build    string
 	choice   string // of its handshake
@@ -47,23 +47,23 @@ type sighting struct {
 }
 
 func newPeers(speaks versions) *peers {
-	return &peers{speaks: speaks, nodes: map[string]sighting{}, clients: map[string]sighting{}}
+	return &peers{speaks: speaks, nodes: map[string]peerVersion{}, clients: map[string]peerVersion{}}
 }
 
 func isNode(id auth.Identity) bool { return id.Role.Server() || id.Role == auth.RoleGateway }
 
-func (s sighting) refused() bool { return versionIn(s.choice) == 0 }
+func (s peerVersion) refused() bool { return versionIn(s.choice) == 0 }
 
-func (s sighting) forgotten() bool { return s.refused() && time.Since(s.at) > refusalLasts }
+func (s peerVersion) forgotten() bool { return s.refused() && time.Since(s.at) > refusalLasts }
 
-func (p *peers) note(s sighting) {
+func (p *peers) note(s peerVersion) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if isNode(s.identity) {
 		p.nodes[s.identity.Holder()] = s
 		return
 	}
-	maps.DeleteFunc(p.clients, func(_ string, old sighting) bool { return old.forgotten() })
+	maps.DeleteFunc(p.clients, func(_ string, old peerVersion) bool { return old.forgotten() })
 	if _, known := p.clients[s.identity.Holder()]; known || len(p.clients) < maxRefusedClients {
 		p.clients[s.identity.Holder()] = s
 	}
@@ -72,7 +72,7 @@ func (p *peers) note(s sighting) {
 // noteHandshake records a peer with which no version could be agreed.
 func (p *peers) noteHandshake(info peerInfo) {
 	if versionIn(info.choice) == 0 {
-		p.note(sighting{identity: info.identity, choice: info.choice, at: time.Now()})
+		p.note(peerVersion{identity: info.identity, choice: info.choice, at: time.Now()})
 		audit.Refusal(info.identity.Holder(), func() string { return "connect" }, ErrIncompatible)
 	}
 }
@@ -82,7 +82,7 @@ func (p *peers) noteHandshake(info peerInfo) {
 func (p *peers) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
 	from, _ := peer.FromContext(ctx)
 	info := from.AuthInfo.(peerInfo)
-	seen := sighting{identity: info.identity, choice: info.choice, at: time.Now()}
+	seen := peerVersion{identity: info.identity, choice: info.choice, at: time.Now()}
 	if seen.refused() {
 		p.note(seen)
 		return ctx, status.Errorf(codes.PermissionDenied, "%v: the grid runs a newer twinfs, %s with %v; upgrade this machine",

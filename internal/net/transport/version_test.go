@@ -56,8 +56,8 @@ func (b twoBuilds) ping(speaks versions) error {
 	return Ping(b.t.Context(), channel)
 }
 
-// sighting waits, since a server finishes its handshake after the dialer.
-func (b twoBuilds) sighting(server *Server) *wire.PeerBuild {
+// peerVersion waits, since a server finishes its handshake after the dialer.
+func (b twoBuilds) peerVersion(server *Server) *wire.PeerBuild {
 	for began := time.Now(); len(server.Peers()) == 0; time.Sleep(time.Millisecond) {
 		if time.Since(began) > time.Minute {
 			b.t.Fatal("the server never saw the store")
@@ -85,7 +85,7 @@ func TestBuildsWorkTogetherOnlyIfTheirRangesMeet(t *testing.T) {
 	} {
 		b := newTwoBuilds(t)
 		server := b.serve(versions{3, 4})
-		err, seen := b.ping(c.dialer), b.sighting(server)
+		err, seen := b.ping(c.dialer), b.peerVersion(server)
 		if seen.Name != "store" || seen.Fit != c.fit {
 			t.Errorf("%v: the server saw %v", c.dialer, seen)
 		}
@@ -112,11 +112,11 @@ func TestADialerFromBeforeVersionsIsToldWhyItIsRefused(t *testing.T) {
 	if err := Ping(t.Context(), channel); err == nil || !strings.Contains(err.Error(), "the grid runs a newer twinfs") {
 		t.Errorf("got %v", err)
 	}
-	if seen := b.sighting(server); seen.Fit != wire.PeerBuild_TOO_OLD {
+	if seen := b.peerVersion(server); seen.Fit != wire.PeerBuild_TOO_OLD {
 		t.Errorf("the server saw %v", seen)
 	}
-	if err := b.ping(spoken()); err != nil || b.sighting(server).Fit != wire.PeerBuild_COMPATIBLE {
-		t.Errorf("once upgraded it got %v, and the server saw %v", err, b.sighting(server))
+	if err := b.ping(spoken()); err != nil || b.peerVersion(server).Fit != wire.PeerBuild_COMPATIBLE {
+		t.Errorf("once upgraded it got %v, and the server saw %v", err, b.peerVersion(server))
 	}
 }
 

@@ -9,8 +9,8 @@ const (
 	// ChecksumBlock is how many bytes of a copy a store verifies as one, and so how much
 	// of it one damaged byte makes unreadable.
 	ChecksumBlock = 64 << 10
-	// IncarnationShift divides a copy's serial. The bits above it are the life of the store that
-	// made the copy, and those below count the copies made in that life.
+	// IncarnationShift divides a copy's serial. The bits above it are the incarnation of the store that
+	// made the copy, and those below count the copies made in that incarnation.
 	IncarnationShift = 40
 	// MaxOutcomes is how far the ids of a session's changes may run ahead of its low-water mark,
 	// and so how many outcomes a primary remembers for it.

@@ -60,7 +60,7 @@ func (*PeerClosed) Descriptor() ([]byte, []int) {
 // PeerMessage carries one of the three. Its sender is the connection's peer.
 type PeerMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                    // member
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`                    // a voter's ID
 	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"`                   // random, new each time that the sender starts
 	ToBoot        uint64                 `protobuf:"fixed64,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"` // the receiver's, as the sender last heard it
 	Gossip        *Gossip                `protobuf:"bytes,4,opt,name=gossip,proto3" json:"gossip,omitempty"`
@@ -225,7 +225,7 @@ type Membership struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // rises by one with each change
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`     // rises with each promotion
 	Primary       uint32                 `protobuf:"varint,3,opt,name=primary,proto3" json:"primary,omitempty"`
-	InSync        uint32                 `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`                // a set of members
+	InSync        uint32                 `protobuf:"varint,4,opt,name=in_sync,json=inSync,proto3" json:"in_sync,omitempty"`                // a set of voter IDs
 	ForcedEpoch   uint64                 `protobuf:"varint,5,opt,name=forced_epoch,json=forcedEpoch,proto3" json:"forced_epoch,omitempty"` // the last epoch that an operator forced
 	ForcedSite    uint32                 `protobuf:"varint,6,opt,name=forced_site,json=forcedSite,proto3" json:"forced_site,omitempty"`    // and the site that was promoted then
 	Events        []*Event               `protobuf:"bytes,7,rep,name=events,proto3" json:"events,omitempty"`
@@ -741,7 +741,7 @@ type Gossip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sent          int64                  `protobuf:"varint,1,opt,name=sent,proto3" json:"sent,omitempty"`
 	Echo          int64                  `protobuf:"varint,2,opt,name=echo,proto3" json:"echo,omitempty"`           // the last sent that came from the receiver
-	Boots         []uint64               `protobuf:"fixed64,3,rep,packed,name=boots,proto3" json:"boots,omitempty"` // by member, of the voters that the sender hears; else zero
+	Boots         []uint64               `protobuf:"fixed64,3,rep,packed,name=boots,proto3" json:"boots,omitempty"` // by ID, of the voters that the sender hears; else zero
 	Recovering    bool                   `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`     // recovering from an empty disk
 	Forcing       bool                   `protobuf:"varint,6,opt,name=forcing,proto3" json:"forcing,omitempty"` // an operator has told the sender to promote itself
@@ -1338,7 +1338,7 @@ type SnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`   // the asker has every commit through here
 	Packed        bool                   `protobuf:"varint,2,opt,name=packed,proto3" json:"packed,omitempty"` // it can take packed chunks
-	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`     // for Relay: the member whose state it wants
+	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`     // for Relay: the ID of the server whose state it wants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -344,11 +344,11 @@ type StoreHeartbeat struct {
 	Full        bool                   `protobuf:"varint,4,opt,name=full,proto3" json:"full,omitempty"`
 	Findings    uint64                 `protobuf:"varint,41,opt,name=findings,proto3" json:"findings,omitempty"` // rises whenever the inventory changes without an order
 	// Bytes to and from the other site since the last heartbeat, for the console.
-	LinkSent      uint64     `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
-	LinkReceived  uint64     `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
-	Visitors      []*Visitor `protobuf:"bytes,20,rep,name=visitors,proto3" json:"visitors,omitempty"` // the reply's revoked lists those to refuse
-	Disk          *DiskFault `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`         // absent while the disk is sound
-	Care          *DiskCare  `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
+	LinkSent      uint64              `protobuf:"varint,10,opt,name=link_sent,json=linkSent,proto3" json:"link_sent,omitempty"`
+	LinkReceived  uint64              `protobuf:"varint,11,opt,name=link_received,json=linkReceived,proto3" json:"link_received,omitempty"`
+	Credentials   []*ClientCredential `protobuf:"bytes,20,rep,name=credentials,proto3" json:"credentials,omitempty"` // the reply's revoked lists those to refuse
+	Disk          *DiskFault          `protobuf:"bytes,60,opt,name=disk,proto3" json:"disk,omitempty"`               // absent while the disk is sound
+	Care          *DiskCare           `protobuf:"bytes,65,opt,name=care,proto3" json:"care,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,9 +432,9 @@ func (x *StoreHeartbeat) GetLinkReceived() uint64 {
 	return 0
 }
 
-func (x *StoreHeartbeat) GetVisitors() []*Visitor {
+func (x *StoreHeartbeat) GetCredentials() []*ClientCredential {
 	if x != nil {
-		return x.Visitors
+		return x.Credentials
 	}
 	return nil
 }
@@ -514,8 +514,8 @@ func (x *DiskCare) GetScrubAgeSeconds() uint64 {
 	return 0
 }
 
-// Visitor is a credential that has used a store.
-type Visitor struct {
+// ClientCredential is one that has used a store.
+type ClientCredential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
@@ -525,20 +525,20 @@ type Visitor struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Visitor) Reset() {
-	*x = Visitor{}
+func (x *ClientCredential) Reset() {
+	*x = ClientCredential{}
 	mi := &file_upkeep_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Visitor) String() string {
+func (x *ClientCredential) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Visitor) ProtoMessage() {}
+func (*ClientCredential) ProtoMessage() {}
 
-func (x *Visitor) ProtoReflect() protoreflect.Message {
+func (x *ClientCredential) ProtoReflect() protoreflect.Message {
 	mi := &file_upkeep_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -550,33 +550,33 @@ func (x *Visitor) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Visitor.ProtoReflect.Descriptor instead.
-func (*Visitor) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClientCredential.ProtoReflect.Descriptor instead.
+func (*ClientCredential) Descriptor() ([]byte, []int) {
 	return file_upkeep_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Visitor) GetRole() string {
+func (x *ClientCredential) GetRole() string {
 	if x != nil {
 		return x.Role
 	}
 	return ""
 }
 
-func (x *Visitor) GetName() string {
+func (x *ClientCredential) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *Visitor) GetSerial() string {
+func (x *ClientCredential) GetSerial() string {
 	if x != nil {
 		return x.Serial
 	}
 	return ""
 }
 
-func (x *Visitor) GetTokenIssued() int64 {
+func (x *ClientCredential) GetTokenIssued() int64 {
 	if x != nil {
 		return x.TokenIssued
 	}
@@ -892,7 +892,7 @@ type UpkeepReply struct {
 	Register      bool                   `protobuf:"varint,5,opt,name=register,proto3" json:"register,omitempty"`
 	Stores        []*StoreReport         `protobuf:"bytes,10,rep,name=stores,proto3" json:"stores,omitempty"`
 	Backlog       *Backlog               `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	Revoked       []*Visitor             `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked       []*ClientCredential    `protobuf:"bytes,20,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,7 +983,7 @@ func (x *UpkeepReply) GetBacklog() *Backlog {
 	return nil
 }
 
-func (x *UpkeepReply) GetRevoked() []*Visitor {
+func (x *UpkeepReply) GetRevoked() []*ClientCredential {
 	if x != nil {
 		return x.Revoked
 	}
@@ -1147,7 +1147,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bcapacity\x18\x04 \x01(\x04R\bcapacity\x12\x12\n" +
 	"\x04free\x18\x05 \x01(\x04R\x04free\x12\x12\n" +
 	"\x04full\x18\x06 \x01(\bR\x04full\x12\x14\n" +
-	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\xd7\x02\n" +
+	"\x05stamp\x18) \x01(\x04R\x05stampJ\x04\b\a\x10\b\"\xe6\x02\n" +
 	"\x0eStoreHeartbeat\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x04R\bcapacity\x12\x12\n" +
@@ -1156,16 +1156,16 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bfindings\x18) \x01(\x04R\bfindings\x12\x1b\n" +
 	"\tlink_sent\x18\n" +
 	" \x01(\x04R\blinkSent\x12#\n" +
-	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12.\n" +
-	"\bvisitors\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\bvisitors\x12(\n" +
+	"\rlink_received\x18\v \x01(\x04R\flinkReceived\x12=\n" +
+	"\vcredentials\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\vcredentials\x12(\n" +
 	"\x04disk\x18< \x01(\v2\x14.twinfs.v1.DiskFaultR\x04disk\x12'\n" +
 	"\x04care\x18A \x01(\v2\x13.twinfs.v1.DiskCareR\x04care\"\xab\x01\n" +
 	"\bDiskCare\x12+\n" +
 	"\x11quarantined_files\x18\x01 \x01(\x04R\x10quarantinedFiles\x12+\n" +
 	"\x11quarantined_bytes\x18\x02 \x01(\x04R\x10quarantinedBytes\x12/\n" +
 	"\x11scrub_age_seconds\x18\x03 \x01(\x04H\x00R\x0fscrubAgeSeconds\x88\x01\x01B\x14\n" +
-	"\x12_scrub_age_seconds\"l\n" +
-	"\aVisitor\x12\x12\n" +
+	"\x12_scrub_age_seconds\"u\n" +
+	"\x10ClientCredential\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\tR\x06serial\x12!\n" +
@@ -1196,7 +1196,7 @@ const file_upkeep_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\x04R\x06copies\x12\x1f\n" +
 	"\vmore_copies\x18\x05 \x01(\bR\n" +
-	"moreCopies\"\xab\x02\n" +
+	"moreCopies\"\xb4\x02\n" +
 	"\vUpkeepReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -1206,8 +1206,8 @@ const file_upkeep_proto_rawDesc = "" +
 	"\bregister\x18\x05 \x01(\bR\bregister\x12.\n" +
 	"\x06stores\x18\n" +
 	" \x03(\v2\x16.twinfs.v1.StoreReportR\x06stores\x12,\n" +
-	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x12,\n" +
-	"\arevoked\x18\x14 \x03(\v2\x12.twinfs.v1.VisitorR\arevoked\"\xb5\x03\n" +
+	"\abacklog\x18\v \x01(\v2\x12.twinfs.v1.BacklogR\abacklog\x125\n" +
+	"\arevoked\x18\x14 \x03(\v2\x1b.twinfs.v1.ClientCredentialR\arevoked\"\xb5\x03\n" +
 	"\aBacklog\x12*\n" +
 	"\x11single_site_files\x18\x01 \x01(\x04R\x0fsingleSiteFiles\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x14\n" +
@@ -1240,24 +1240,24 @@ func file_upkeep_proto_rawDescGZIP() []byte {
 var file_upkeep_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_upkeep_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_upkeep_proto_goTypes = []any{
-	(ChangeStore_Action)(0), // 0: twinfs.v1.ChangeStore.Action
-	(*Upkeep)(nil),          // 1: twinfs.v1.Upkeep
-	(*RegisterStore)(nil),   // 2: twinfs.v1.RegisterStore
-	(*StoreHeartbeat)(nil),  // 3: twinfs.v1.StoreHeartbeat
-	(*DiskCare)(nil),        // 4: twinfs.v1.DiskCare
-	(*Visitor)(nil),         // 5: twinfs.v1.Visitor
-	(*ReportCopy)(nil),      // 6: twinfs.v1.ReportCopy
-	(*ChangeStore)(nil),     // 7: twinfs.v1.ChangeStore
-	(*SurveyStores)(nil),    // 8: twinfs.v1.SurveyStores
-	(*ReleaseOrphans)(nil),  // 9: twinfs.v1.ReleaseOrphans
-	(*StoreReport)(nil),     // 10: twinfs.v1.StoreReport
-	(*UpkeepReply)(nil),     // 11: twinfs.v1.UpkeepReply
-	(*Backlog)(nil),         // 12: twinfs.v1.Backlog
-	(*LinkPolicy)(nil),      // 13: twinfs.v1.LinkPolicy
-	(*DiskFault)(nil),       // 14: twinfs.v1.DiskFault
-	(*BlobID)(nil),          // 15: twinfs.v1.BlobID
-	(*Copy)(nil),            // 16: twinfs.v1.Copy
-	(*StoreInfo)(nil),       // 17: twinfs.v1.StoreInfo
+	(ChangeStore_Action)(0),  // 0: twinfs.v1.ChangeStore.Action
+	(*Upkeep)(nil),           // 1: twinfs.v1.Upkeep
+	(*RegisterStore)(nil),    // 2: twinfs.v1.RegisterStore
+	(*StoreHeartbeat)(nil),   // 3: twinfs.v1.StoreHeartbeat
+	(*DiskCare)(nil),         // 4: twinfs.v1.DiskCare
+	(*ClientCredential)(nil), // 5: twinfs.v1.ClientCredential
+	(*ReportCopy)(nil),       // 6: twinfs.v1.ReportCopy
+	(*ChangeStore)(nil),      // 7: twinfs.v1.ChangeStore
+	(*SurveyStores)(nil),     // 8: twinfs.v1.SurveyStores
+	(*ReleaseOrphans)(nil),   // 9: twinfs.v1.ReleaseOrphans
+	(*StoreReport)(nil),      // 10: twinfs.v1.StoreReport
+	(*UpkeepReply)(nil),      // 11: twinfs.v1.UpkeepReply
+	(*Backlog)(nil),          // 12: twinfs.v1.Backlog
+	(*LinkPolicy)(nil),       // 13: twinfs.v1.LinkPolicy
+	(*DiskFault)(nil),        // 14: twinfs.v1.DiskFault
+	(*BlobID)(nil),           // 15: twinfs.v1.BlobID
+	(*Copy)(nil),             // 16: twinfs.v1.Copy
+	(*StoreInfo)(nil),        // 17: twinfs.v1.StoreInfo
 }
 var file_upkeep_proto_depIdxs = []int32{
 	2,  // 0: twinfs.v1.Upkeep.register:type_name -> twinfs.v1.RegisterStore
@@ -1267,7 +1267,7 @@ var file_upkeep_proto_depIdxs = []int32{
 	8,  // 4: twinfs.v1.Upkeep.survey_stores:type_name -> twinfs.v1.SurveyStores
 	9,  // 5: twinfs.v1.Upkeep.release_orphans:type_name -> twinfs.v1.ReleaseOrphans
 	13, // 6: twinfs.v1.Upkeep.set_link_policy:type_name -> twinfs.v1.LinkPolicy
-	5,  // 7: twinfs.v1.StoreHeartbeat.visitors:type_name -> twinfs.v1.Visitor
+	5,  // 7: twinfs.v1.StoreHeartbeat.credentials:type_name -> twinfs.v1.ClientCredential
 	14, // 8: twinfs.v1.StoreHeartbeat.disk:type_name -> twinfs.v1.DiskFault
 	4,  // 9: twinfs.v1.StoreHeartbeat.care:type_name -> twinfs.v1.DiskCare
 	15, // 10: twinfs.v1.ReportCopy.blob:type_name -> twinfs.v1.BlobID
@@ -1276,7 +1276,7 @@ var file_upkeep_proto_depIdxs = []int32{
 	17, // 13: twinfs.v1.StoreReport.info:type_name -> twinfs.v1.StoreInfo
 	10, // 14: twinfs.v1.UpkeepReply.stores:type_name -> twinfs.v1.StoreReport
 	12, // 15: twinfs.v1.UpkeepReply.backlog:type_name -> twinfs.v1.Backlog
-	5,  // 16: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.Visitor
+	5,  // 16: twinfs.v1.UpkeepReply.revoked:type_name -> twinfs.v1.ClientCredential
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name

@@ -140,12 +140,12 @@ func (m *StoreHeartbeat) CloneVT() *StoreHeartbeat {
 	r.LinkReceived = m.LinkReceived
 	r.Disk = m.Disk.CloneVT()
 	r.Care = m.Care.CloneVT()
-	if rhs := m.Visitors; rhs != nil {
-		tmpContainer := make([]*Visitor, len(rhs))
+	if rhs := m.Credentials; rhs != nil {
+		tmpContainer := make([]*ClientCredential, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Visitors = tmpContainer
+		r.Credentials = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -180,11 +180,11 @@ func (m *DiskCare) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Visitor) CloneVT() *Visitor {
+func (m *ClientCredential) CloneVT() *ClientCredential {
 	if m == nil {
-		return (*Visitor)(nil)
+		return (*ClientCredential)(nil)
 	}
-	r := new(Visitor)
+	r := new(ClientCredential)
 	r.Role = m.Role
 	r.Name = m.Name
 	r.Serial = m.Serial
@@ -196,7 +196,7 @@ func (m *Visitor) CloneVT() *Visitor {
 	return r
 }
 
-func (m *Visitor) CloneMessageVT() proto.Message {
+func (m *ClientCredential) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -314,7 +314,7 @@ func (m *UpkeepReply) CloneVT() *UpkeepReply {
 		r.Stores = tmpContainer
 	}
 	if rhs := m.Revoked; rhs != nil {
-		tmpContainer := make([]*Visitor, len(rhs))
+		tmpContainer := make([]*ClientCredential, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -621,17 +621,17 @@ func (this *StoreHeartbeat) EqualVT(that *StoreHeartbeat) bool {
 	if this.LinkReceived != that.LinkReceived {
 		return false
 	}
-	if len(this.Visitors) != len(that.Visitors) {
+	if len(this.Credentials) != len(that.Credentials) {
 		return false
 	}
-	for i, vx := range this.Visitors {
-		vy := that.Visitors[i]
+	for i, vx := range this.Credentials {
+		vy := that.Credentials[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Visitor{}
+				p = &ClientCredential{}
 			}
 			if q == nil {
-				q = &Visitor{}
+				q = &ClientCredential{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -682,7 +682,7 @@ func (this *DiskCare) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Visitor) EqualVT(that *Visitor) bool {
+func (this *ClientCredential) EqualVT(that *ClientCredential) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -703,8 +703,8 @@ func (this *Visitor) EqualVT(that *Visitor) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Visitor) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Visitor)
+func (this *ClientCredential) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ClientCredential)
 	if !ok {
 		return false
 	}
@@ -883,10 +883,10 @@ func (this *UpkeepReply) EqualVT(that *UpkeepReply) bool {
 		vy := that.Revoked[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &Visitor{}
+				p = &ClientCredential{}
 			}
 			if q == nil {
-				q = &Visitor{}
+				q = &ClientCredential{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -1301,9 +1301,9 @@ func (m *StoreHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if len(m.Visitors) > 0 {
-		for iNdEx := len(m.Visitors) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Visitors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Credentials) > 0 {
+		for iNdEx := len(m.Credentials) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Credentials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1401,7 +1401,7 @@ func (m *DiskCare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Visitor) MarshalVT() (dAtA []byte, err error) {
+func (m *ClientCredential) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1414,12 +1414,12 @@ func (m *Visitor) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Visitor) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ClientCredential) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Visitor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ClientCredential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2100,8 +2100,8 @@ func (m *StoreHeartbeat) SizeVT() (n int) {
 	if m.LinkReceived != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkReceived))
 	}
-	if len(m.Visitors) > 0 {
-		for _, e := range m.Visitors {
+	if len(m.Credentials) > 0 {
+		for _, e := range m.Credentials {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2140,7 +2140,7 @@ func (m *DiskCare) SizeVT() (n int) {
 	return n
 }
 
-func (m *Visitor) SizeVT() (n int) {
+func (m *ClientCredential) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3024,7 +3024,7 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			}
 		case 20:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Visitors", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Credentials", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3051,8 +3051,8 @@ func (m *StoreHeartbeat) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Visitors = append(m.Visitors, &Visitor{})
-			if err := m.Visitors[len(m.Visitors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Credentials = append(m.Credentials, &ClientCredential{})
+			if err := m.Credentials[len(m.Credentials)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3278,7 +3278,7 @@ func (m *DiskCare) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Visitor) UnmarshalVT(dAtA []byte) error {
+func (m *ClientCredential) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3301,10 +3301,10 @@ func (m *Visitor) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Visitor: wiretype end group for non-group")
+			return fmt.Errorf("proto: ClientCredential: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Visitor: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ClientCredential: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4258,7 +4258,7 @@ func (m *UpkeepReply) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Revoked = append(m.Revoked, &Visitor{})
+			m.Revoked = append(m.Revoked, &ClientCredential{})
 			if err := m.Revoked[len(m.Revoked)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

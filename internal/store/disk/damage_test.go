@@ -19,11 +19,11 @@ import (
 
 // A specimen is a small disk with something of every kind on it.
 type specimen struct {
-	mem     *vfs.MemFS
-	id      uint64
-	life    uint64
-	copies  map[Copy]extent
-	deleted []Copy
+	mem         *vfs.MemFS
+	id          uint64
+	incarnation uint64
+	copies      map[Copy]extent
+	deleted     []Copy
 }
 
 // An extent is the bytes that describe or hold a copy.
@@ -49,7 +49,7 @@ func newSpecimen(t *testing.T) *specimen {
 	f.check(err)
 	copies = append(append(copies, together...), f.add(large), f.add(40))
 
-	s := &specimen{mem: f.mem.CrashClone(vfs.CrashCloneCfg{}), id: f.ID(), life: f.life, copies: map[Copy]extent{}, deleted: []Copy{dead, deadFile}}
+	s := &specimen{mem: f.mem.CrashClone(vfs.CrashCloneCfg{}), id: f.ID(), incarnation: f.incarnation, copies: map[Copy]extent{}, deleted: []Copy{dead, deadFile}}
 	for _, c := range copies {
 		path, start := f.locate(c)
 		s.copies[c] = extent{path, span{max(start-headerSize, 0), start + storedSize(c.Size)}}
@@ -90,7 +90,7 @@ func (f *fixture) rewrite(path string, change func([]byte) []byte) {
 // examine harms a copy of the specimen, starts on it, and checks that only the copies
 // in the span that was hit are lost, and that the disk owns up to those.
 func (s *specimen) examine(t *testing.T, what string, hit extent, harm func(*fixture)) {
-	f := &fixture{t: t, mem: s.mem.CrashClone(vfs.CrashCloneCfg{}), life: s.life}
+	f := &fixture{t: t, mem: s.mem.CrashClone(vfs.CrashCloneCfg{}), incarnation: s.incarnation}
 	f.blobs.Store(100)
 	harm(f)
 	f.open(f.mem)
@@ -328,11 +328,11 @@ func TestAnIndexThatRotsInUseIsRebuilt(t *testing.T) {
 		t.Errorf("a broken index gave the list %v", list)
 	}
 	f.Check(t.Context())
-	if f.Fault() != nil || f.Living() || f.Findings() == 0 || !slices.Equal(f.all(), copies) {
-		t.Errorf("fault %v, living %v, %d findings, copies %v", f.Fault(), f.Living(), f.Findings(), f.all())
+	if f.Fault() != nil || f.Active() || f.Findings() == 0 || !slices.Equal(f.all(), copies) {
+		t.Errorf("fault %v, living %v, %d findings, copies %v", f.Fault(), f.Active(), f.Findings(), f.all())
 	}
-	if f.Begin(f.life+1) == nil {
-		t.Error("a life began that was granted before the rebuild")
+	if f.Begin(f.incarnation+1) == nil {
+		t.Error("an incarnation began that was granted before the rebuild")
 	}
 	f.begin()
 }

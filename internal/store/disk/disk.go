@@ -175,10 +175,10 @@ func peek[T any](d *Disk, get func(*volume) T) (value T) {
 // the disk is closed.
 func (d *Disk) ID() uint64 { return peek(d, func(v *volume) uint64 { return v.id }) }
 
-// Living reports whether the disk is between Begin and Suspend. A life also ends when
+// Active reports whether the disk is between Begin and Suspend. An incarnation also ends when
 // Check opens the disk again, which is to its owner just as if it had restarted.
-func (d *Disk) Living() bool {
-	return peek(d, func(v *volume) bool { return v.log.serials.life() != 0 })
+func (d *Disk) Active() bool {
+	return peek(d, func(v *volume) bool { return v.log.serials.incarnation() != 0 })
 }
 
 // Findings rises whenever the disk finds that it does not hold what it thought. It starts
@@ -208,19 +208,19 @@ func (d *Disk) Suspend() uint64 {
 	})
 }
 
-// Begin starts a new life, whose serials are above all earlier ones. It fails if the disk
-// was opened again after Suspend, since the life was granted on what is no longer so.
-func (d *Disk) Begin(life uint64) error {
+// Begin starts a new incarnation, whose serials are above all earlier ones. It fails if the disk
+// was opened again after Suspend, since the incarnation was granted on what is no longer so.
+func (d *Disk) Begin(incarnation uint64) error {
 	return d.with(func(v *volume) error {
 		if v.reopened.Load() {
 			return errOutOfService(errReopening)
 		}
-		if last := v.index.summarize().lastSerial >> wire.IncarnationShift; life <= last || life >= 1<<(64-wire.IncarnationShift) {
-			return wire.Errorf(wire.Invalid, "life %d cannot follow life %d", life, last)
+		if last := v.index.summarize().lastSerial >> wire.IncarnationShift; incarnation <= last || incarnation >= 1<<(64-wire.IncarnationShift) {
+			return wire.Errorf(wire.Invalid, "incarnation %d cannot follow incarnation %d", incarnation, last)
 		}
-		v.log.serials.begin(life)
+		v.log.serials.begin(incarnation)
 		return v.index.update(func(u *update) error {
-			u.summary.doubted = 0 // whoever granted the life has seen Findings
+			u.summary.doubted = 0 // whoever granted the incarnation has seen Findings
 			return nil
 		})
 	})
@@ -233,7 +233,7 @@ func (d *Disk) Accepting(size int64) error {
 		return err
 	}
 	return d.with(func(v *volume) error {
-		if v.log.serials.life() == 0 {
+		if v.log.serials.incarnation() == 0 {
 			return errSuspended
 		}
 		if size > v.space.report().Free {

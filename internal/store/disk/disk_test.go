@@ -24,14 +24,14 @@ import (
 // A fixture is a Disk in memory, which can fail and lose power.
 type fixture struct {
 	*Disk
-	t        *testing.T
-	mem      *vfs.MemFS
-	faults   faultfs.Switch
-	life     uint64
-	blobs    atomic.Uint64
-	fault    atomic.Pointer[func(errorfs.Op) error]
-	indexToo atomic.Bool // the index is not spared by fault
-	damaged  sync.Map
+	t           *testing.T
+	mem         *vfs.MemFS
+	faults      faultfs.Switch
+	incarnation uint64
+	blobs       atomic.Uint64
+	fault       atomic.Pointer[func(errorfs.Op) error]
+	indexToo    atomic.Bool // the index is not spared by fault
+	damaged     sync.Map
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -65,9 +65,9 @@ func (f *fixture) attach(mem *vfs.MemFS) {
 
 func (f *fixture) begin() {
 	f.t.Helper()
-	f.life++
+	f.incarnation++
 	f.Suspend()
-	f.check(f.Begin(f.life))
+	f.check(f.Begin(f.incarnation))
 }
 
 func (f *fixture) v() *volume { return f.volume.Load() }
@@ -253,10 +253,10 @@ func TestLastSerialOutlivesItsCopyAndItsPack(t *testing.T) {
 		t.Errorf("the last serial is %#x, want %#x", last, c.Serial)
 	}
 	if _, err := f.tryAdd(1); !errors.Is(err, wire.Unreachable) {
-		t.Errorf("between lives, a copy got %v", err)
+		t.Errorf("between incarnations, a copy got %v", err)
 	}
 	if f.Begin(c.Serial>>wire.IncarnationShift) == nil {
-		t.Error("a life began twice")
+		t.Error("an incarnation began twice")
 	}
 	if err := f.Delete(2, nil); !errors.Is(err, wire.OldEpoch) {
 		t.Errorf("an old epoch got %v", err)

@@ -36,7 +36,7 @@ func (f *fixture) expectMended(copies []Copy) {
 	if f.Fault() != nil || !slices.Equal(f.all(), copies) {
 		f.t.Fatalf("the fault is %v, and the disk holds %v", f.Fault(), f.all())
 	}
-	if !f.Living() {
+	if !f.Active() {
 		f.begin()
 	}
 	for _, c := range append(copies, f.add(100), f.add(large)) {
@@ -227,7 +227,7 @@ func TestMountsComeAndGoUnderARunningStore(t *testing.T) {
 
 	// Started without its disk, which is then mounted over what it has begun.
 	f.check(f.Close())
-	f.life = 0 // so that even the serials are the same
+	f.incarnation = 0 // so that even the serials are the same
 	start()
 	doomed := []Name{f.add(100).Name, f.add(large).Name}
 	f.check(errors.Join(os.Rename(data, spare), os.Rename(real, data)))

@@ -95,7 +95,7 @@ func (l *packLog) submit(j *job) error {
 	return <-j.done
 }
 
-// suspend ends the life. When it returns, no new copy is on its way into the index.
+// suspend ends the incarnation. When it returns, no new copy is on its way into the index.
 func (l *packLog) suspend() {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -8,31 +8,31 @@ import (
 
 var errSuspended = wire.Errorf(wire.Unreachable, "the store is not registered")
 
-// serials numbers new copies. The high bits are a life, which the primary grants only
+// serials numbers new copies. The high bits are an incarnation, which the primary grants only
 // once, so no serial is used twice even if the disk forgets what it held.
 type serials struct {
 	mu      sync.Mutex
-	last    uint64          // in this life; zero between lives
+	last    uint64          // in this incarnation; zero between incarnations
 	pending map[uint64]bool // of large copies, from before their files have names until they are logged
 }
 
-func (s *serials) begin(life uint64) {
+func (s *serials) begin(incarnation uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.last = life << wire.IncarnationShift
+	s.last = incarnation << wire.IncarnationShift
 }
 
 func (s *serials) suspend() { s.begin(0) }
 
-// life returns zero between lives.
-func (s *serials) life() uint64 {
+// incarnation returns zero between incarnations.
+func (s *serials) incarnation() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.last >> wire.IncarnationShift
 }
 
 // number gives serials to a job's new packed copies. It fails if the job has a new
-// copy that is not of this life.
+// copy that is not of this incarnation.
 func (s *serials) number(records []record) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

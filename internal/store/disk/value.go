@@ -78,7 +78,7 @@ type summary struct {
 	copies   uint64
 	used     uint64 // the sum of all copies' sizes
 	damaged  uint64 // copies
-	doubted  uint64 // 1 from when copies may have been lost without trace until the next life begins
+	doubted  uint64 // 1 from when copies may have been lost without trace until the next incarnation begins
 }
 
 func (s summary) rebuilding() bool { return s.disk == 0 }

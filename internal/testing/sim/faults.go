@@ -77,7 +77,7 @@ func (w *World) HangInRead(member membership.ID) {
 	w.Until(time.Minute, func() bool { return n.disk.committed == n.disk.end() })
 	w.HangDisks(true, member)
 	n.disk.suspect, n.process.reading = true, true
-	if _, err := n.process.replica.Begin(n.clock(), n.process.replica.Office()); err != nil {
+	if _, err := n.process.replica.Begin(n.clock(), n.process.replica.ServingEpoch()); err != nil {
 		w.referee.fatalf("%s cannot begin a change: %v", names[member], err)
 	}
 }

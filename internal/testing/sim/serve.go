@@ -79,7 +79,7 @@ func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, s
 	if p.reading {
 		return false
 	}
-	epoch := p.replica.Office()
+	epoch := p.replica.ServingEpoch()
 	sites, err := p.replica.Begin(p.clock(), epoch)
 	if err != nil {
 		return false
@@ -94,7 +94,7 @@ func (p *process) update(do func(kv.Txn, namespace.Env), committed func(epoch, s
 		return false
 	}
 	p.await(max(seq, view.needs), func() {
-		if p.replica.Office() == epoch && p.standing().Role == wire.Standing_PRIMARY {
+		if p.replica.ServingEpoch() == epoch && p.standing().Role == wire.Standing_PRIMARY {
 			committed(epoch, seq)
 		}
 	})

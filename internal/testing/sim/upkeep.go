@@ -37,7 +37,7 @@ type upkeep struct {
 
 // followOffice starts and ends the upkeep with the replica's time in office.
 func (p *process) followOffice() {
-	epoch := p.replica.Office()
+	epoch := p.replica.ServingEpoch()
 	if p.upkeep != nil && p.upkeep.epoch != epoch {
 		p.upkeep = nil
 	}

@@ -89,12 +89,12 @@ func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Pro
 	if latest := i.clocks.Wall().Add(MaxLifetime); id.Expires.After(latest) {
 		id.Expires = latest
 	}
-	steady, life := i.clocks.Steady(), min(id.Term.Life, MaxLifetime)
-	id.Term = auth.Term{Life: life, Clock: steady.Clock, Ends: steady.Now + int64(life)}
+	steady, lifetime := i.clocks.Steady(), min(id.Term.Lifetime, MaxLifetime)
+	id.Term = auth.Term{Lifetime: lifetime, Clock: steady.Clock, Ends: steady.Now + int64(lifetime)}
 	return i.cred.SignShortLived(id, proof.PublicKey)
 }
 
-// identify returns whom a proof stands for, with the life that the proof has left.
+// identify returns whom a proof stands for, with the lifetime that the proof has left.
 func (i *Issuer) identify(ctx context.Context, peer auth.Identity, proof *wire.Proof) (auth.Identity, error) {
 	grid := i.settings.Current()
 	if proof.Token != "" {
@@ -113,6 +113,6 @@ func (i *Issuer) identify(ctx context.Context, peer auth.Identity, proof *wire.P
 	if err == nil && (id.ShortLived || id.Role != auth.RoleUser && (id.Role != auth.RoleAdmin || !gateway.Admins)) {
 		err = wire.Errorf(wire.Unauthorized, "%s cannot come through this gateway; use a user's credential", id.Holder())
 	}
-	id.Term.Life = id.Expires.Sub(i.clocks.Wall())
+	id.Term.Lifetime = id.Expires.Sub(i.clocks.Wall())
 	return id, err
 }

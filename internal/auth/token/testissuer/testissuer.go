@@ -36,11 +36,11 @@ type Issuer struct {
 	store *store
 }
 
-// Start runs a provider until the test ends. Its logins give tokens that last for life.
-func Start(t testing.TB, life time.Duration) *Issuer {
+// Start runs a provider until the test ends. Its logins give tokens that last for lifetime.
+func Start(t testing.TB, lifetime time.Duration) *Issuer {
 	i := &Issuer{Server: httptest.NewUnstartedServer(nil), t: t}
 	url := "http://" + i.Listener.Addr().String()
-	i.store = &store{storage.NewStorageWithClients(storage.NewUserStore(url), map[string]*storage.Client{Audience: storage.NativeClient(Audience)}), life}
+	i.store = &store{storage.NewStorageWithClients(storage.NewUserStore(url), map[string]*storage.Client{Audience: storage.NativeClient(Audience)}), lifetime}
 	provider, err := op.NewProvider(&op.Config{
 		GrantTypeRefreshToken: true,
 		DeviceAuthorization: op.DeviceAuthorizationConfig{
@@ -104,7 +104,7 @@ func (i *Issuer) Token(changes Claims) string {
 // store sets the library's sample storage up as a WLCG issuer would be.
 type store struct {
 	*storage.Storage
-	life time.Duration
+	lifetime time.Duration
 }
 
 func (s *store) GetClientByClientID(context.Context, string) (op.Client, error) {
@@ -118,7 +118,7 @@ func (s *store) CreateAccessAndRefreshTokens(ctx context.Context, r op.TokenRequ
 		}}
 	}
 	id, refresh, _, err = s.Storage.CreateAccessAndRefreshTokens(ctx, r, old)
-	return id, refresh, time.Now().Add(s.life), err
+	return id, refresh, time.Now().Add(s.lifetime), err
 }
 
 func (s *store) GetPrivateClaimsFromScopes(_ context.Context, _, _ string, scopes []string) (map[string]any, error) {

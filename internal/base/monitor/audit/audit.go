@@ -4,7 +4,7 @@
 // Invariants:
 //   - Recording never waits for the disk, and never fails its caller.
 //   - Each of its two files, with the one before it, takes at most twice fileBytes.
-//   - Refusals are rationed for each peer and kept apart from acts, so nobody can
+//   - Refusals are rate-limited for each peer and kept apart from acts, so nobody can
 //     push an act out of the record by being refused.
 //   - What is left out is counted, in the record and in a metric.
 //
@@ -41,10 +41,10 @@ const (
 	fieldBytes = 1 << 10
 	actQueue   = 16384
 
-	// Peers share this many rations, by the hash of their names.
-	rations     = 64
-	rationRate  = 1 // a second
-	rationBurst = 20
+	// Peers share this many token buckets, by the hash of their names.
+	buckets     = 64
+	bucketRate  = 1 // a second
+	bucketBurst = 20
 )
 
 var entries = monitor.New.NewCounterVec(prometheus.CounterOpts{
@@ -61,8 +61,8 @@ type Entry struct {
 	Skipped uint64 `json:"skipped,omitempty"`
 }
 
-// A book is one of the files.
-type book struct {
+// A logFile is one of the files.
+type logFile struct {
 	fs          vfs.FS
 	event, path string
 	queue       chan Entry
@@ -70,9 +70,9 @@ type book struct {
 }
 
 type record struct {
-	acts, refusals *book
+	acts, refusals *logFile
 	seed           maphash.Seed
-	rations        [rations]*rate.Limiter
+	buckets        [buckets]*rate.Limiter
 }
 
 var current atomic.Pointer[record]
@@ -81,12 +81,12 @@ var current atomic.Pointer[record]
 // when there is something to write.
 func Start(fs vfs.FS, dir string, log *slog.Logger) (stop func()) {
 	r := &record{
-		acts:     &book{fs: fs, event: "act", path: filepath.Join(dir, ActsFile), queue: make(chan Entry, actQueue)},
-		refusals: &book{fs: fs, event: "refusal", path: filepath.Join(dir, RefusalsFile), queue: make(chan Entry, rations*rationBurst)},
+		acts:     &logFile{fs: fs, event: "act", path: filepath.Join(dir, ActsFile), queue: make(chan Entry, actQueue)},
+		refusals: &logFile{fs: fs, event: "refusal", path: filepath.Join(dir, RefusalsFile), queue: make(chan Entry, buckets*bucketBurst)},
 		seed:     maphash.MakeSeed(),
 	}
-	for i := range r.rations {
-		r.rations[i] = rate.NewLimiter(rationRate, rationBurst)
+	for i := range r.buckets {
+		r.buckets[i] = rate.NewLimiter(bucketRate, bucketBurst)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var writers sync.WaitGroup
@@ -112,7 +112,7 @@ func Act(who, what string, err error) {
 func Refusal(who string, what func() string, why error) {
 	switch r := current.Load(); {
 	case r == nil:
-	case r.rations[maphash.String(r.seed, who)%rations].Allow():
+	case r.buckets[maphash.String(r.seed, who)%buckets].Allow():
 		r.refusals.add(who, what(), why)
 	default:
 		r.refusals.skip(1)
@@ -121,7 +121,7 @@ func Refusal(who string, what func() string, why error) {
 
 func clip(text string) string { return text[:min(len(text), fieldBytes)] }
 
-func (b *book) add(who, what string, err error) {
+func (b *logFile) add(who, what string, err error) {
 	e := Entry{Time: time.Now().UTC(), Who: clip(who), What: clip(what)}
 	if err != nil {
 		e.Error = clip(err.Error())
@@ -133,12 +133,12 @@ func (b *book) add(who, what string, err error) {
 	}
 }
 
-func (b *book) skip(n int) {
+func (b *logFile) skip(n int) {
 	b.skipped.Add(uint64(n))
 	entries.WithLabelValues(b.event, "skipped").Add(float64(n))
 }
 
-func (b *book) keep(ctx context.Context, log *slog.Logger) {
+func (b *logFile) keep(ctx context.Context, log *slog.Logger) {
 	for failing := false; ctx.Err() == nil || len(b.queue) > 0; {
 		select {
 		case first := <-b.queue:
@@ -153,7 +153,7 @@ func (b *book) keep(ctx context.Context, log *slog.Logger) {
 }
 
 // write appends an entry and those that are waiting behind it.
-func (b *book) write(first Entry) error {
+func (b *logFile) write(first Entry) error {
 	const batch = 256
 	first.Skipped = b.skipped.Swap(0)
 	var lines []byte

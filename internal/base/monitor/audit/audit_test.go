@@ -47,7 +47,7 @@ func TestAFloodOfRefusalsIsCountedAndHidesNoAct(t *testing.T) {
 		for _, e := range refusals {
 			total += 1 + int(e.Skipped)
 		}
-		if len(refusals) != rationBurst+1 || total != flood+1 {
+		if len(refusals) != bucketBurst+1 || total != flood+1 {
 			t.Errorf("%d lines stand for %d refusals", len(refusals), total)
 		}
 		if acts := read(t, filepath.Join(dir, ActsFile)); len(acts) != 1 || acts[0].What != "switchover" {

@@ -2,7 +2,7 @@
 // file that holds the membership's log, streams to the other four, and what to do when
 // the disk fails (supervisor.go).
 //
-// A message is passed on only if the certificate of its connection names the member
+// A message is passed on only if the certificate of its connection names the voter
 // that it claims to be from.
 package voter
 
@@ -27,7 +27,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/transport"
 )
 
-// A Process is the process that holds a member.
+// A Process is one run of a voter.
 type Process struct {
 	ID     membership.ID
 	Node   config.Node
@@ -35,7 +35,7 @@ type Process struct {
 	Disk   *diskhealth.Monitor
 	Dialer *transport.Dialer
 	Log    *slog.Logger
-	// Boot tells this process from every other that has held the member.
+	// Boot tells this process from every other that has had the ID.
 	Boot uint64
 	// Server takes further services until Run is called.
 	Server *transport.Server
@@ -90,7 +90,7 @@ func (h *Process) Close() error {
 // Now reads the clock that leases are timed by. It is above zero.
 func (h *Process) Now() time.Duration { return leaseclock.Now().Sub(h.started) + time.Second }
 
-// Names returns the voters' names, by member.
+// Names returns the voters' names, by ID.
 func (h *Process) Names() (names [membership.Voters]string) {
 	for member, voter := range h.voters {
 		names[member] = voter.Name

@@ -70,7 +70,7 @@ func (h *Process) Run(ctx context.Context, deliver func(*wire.PeerMessage), tick
 	return group.Wait()
 }
 
-// runVoter fails once the configuration says that another machine has the member, or
+// runVoter fails once the configuration says that another machine has the ID, or
 // the probe that the disk is broken. So an idle voter steps aside before anyone needs it.
 func (h *Process) runVoter(ctx context.Context) error {
 	for tick := time.Tick(membership.Beat); h.Dialer.Grid.Current(h.Node) == h.Node; {
@@ -163,7 +163,7 @@ func (in *inbox) Send(stream wire.Peer_SendServer) error {
 	}
 }
 
-// IDOf returns the member of the peer that made a call, and fails if it has none.
+// IDOf returns the ID of the peer that made a call, and fails if it has none.
 func (h *Process) IDOf(ctx context.Context) (membership.ID, error) {
 	peer := transport.Peer(ctx)
 	for member, voter := range h.voters {

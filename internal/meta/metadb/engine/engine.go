@@ -47,7 +47,7 @@ type Config struct {
 type Engine struct {
 	*pebble.DB
 	config      Config
-	life        *Lifetime
+	lifetime    *Lifetime
 	options     *pebble.Options
 	compactions *compactor.Scheduler
 
@@ -55,8 +55,8 @@ type Engine struct {
 }
 
 // Open takes Pebble's lock, which keeps a second process away.
-func Open(c Config, life *Lifetime) (_ *Engine, err error) {
-	e := &Engine{config: c, life: life, compactions: compactor.New()}
+func Open(c Config, lifetime *Lifetime) (_ *Engine, err error) {
+	e := &Engine{config: c, lifetime: lifetime, compactions: compactor.New()}
 	e.options = e.NewOptions()
 	e.options.Experimental.CompactionScheduler = e.compactions
 	if e.DB, err = pebble.Open(c.Dir, e.options); err != nil {
@@ -70,7 +70,7 @@ func Open(c Config, life *Lifetime) (_ *Engine, err error) {
 func (e *Engine) NewOptions() *pebble.Options {
 	memtable := e.config.MemtableBytes
 	o := &pebble.Options{
-		FS:               guardedFS{e.config.FS, e.life},
+		FS:               guardedFS{e.config.FS, e.lifetime},
 		ErrorIfNotExists: e.config.MustExist,
 		ReadOnly:         e.config.ReadOnly,
 		// From this format on, a table's footer has a checksum too.
@@ -86,7 +86,7 @@ func (e *Engine) NewOptions() *pebble.Options {
 		LBaseMaxBytes:              8 * memtable,
 		MaxOpenFiles:               8192,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		Logger:                     pebbleLog{e.config.Log, e.life},
+		Logger:                     pebbleLog{e.config.Log, e.lifetime},
 		EventListener: &pebble.EventListener{
 			// Pebble would try again at once, and for ever.
 			BackgroundError: func(err error) {
@@ -96,10 +96,10 @@ func (e *Engine) NewOptions() *pebble.Options {
 					e.config.Log.Warn("there is no room to compact the namespace", "error", err)
 					e.compactions.Pause(fullPause)
 				default:
-					e.life.Stop(e.blame(err))
+					e.lifetime.Stop(e.blame(err))
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { e.life.Stop(e.blame(info.Details)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.Stop(e.blame(info.Details)) },
 			FlushEnd:       func(pebble.FlushInfo) { e.config.OnFlush() },
 		},
 	}
@@ -120,9 +120,9 @@ func (e *Engine) NewOptions() *pebble.Options {
 // blame explains an error of Pebble's. If the disk has given none, the files are at fault.
 func (e *Engine) blame(err error) error {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
-		return cmp.Or(e.life.Err(), err)
+		return cmp.Or(e.lifetime.Err(), err)
 	}
-	return cmp.Or(e.life.Err(), fmt.Errorf("%w: %v", journal.ErrDamaged, err))
+	return cmp.Or(e.lifetime.Err(), fmt.Errorf("%w: %v", journal.ErrDamaged, err))
 }
 
 // Flush makes all that has been applied durable in Pebble.
@@ -131,12 +131,12 @@ func (e *Engine) Flush() error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(e.life.Await(context.Background(), flushed), e.life.Err())
+	return cmp.Or(e.lifetime.Await(context.Background(), flushed), e.lifetime.Err())
 }
 
 type pebbleLog struct {
-	log  *slog.Logger
-	life *Lifetime
+	log      *slog.Logger
+	lifetime *Lifetime
 }
 
 func (p pebbleLog) Infof(format string, args ...any) {
@@ -150,7 +150,7 @@ func (p pebbleLog) Errorf(format string, args ...any) {
 // Fatalf must not return. It gives the owner time to end the process tidily.
 func (p pebbleLog) Fatalf(format string, args ...any) {
 	err := fmt.Errorf("pebble: "+format, args...)
-	p.life.Stop(err)
+	p.lifetime.Stop(err)
 	time.Sleep(2 * CloseTimeout)
 	panic(err)
 }

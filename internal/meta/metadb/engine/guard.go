@@ -20,7 +20,7 @@ import (
 // has not stopped by the time that it was given.
 type guardedFS struct {
 	vfs.FS
-	life *Lifetime
+	lifetime *Lifetime
 }
 
 // CompactionWrites marks the files of a compaction, which can fail and leave no harm.
@@ -29,14 +29,14 @@ const CompactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 // change makes a change whose failure Pebble could not bear.
 func (g guardedFS) change(do func() error) error {
 	if err := g.attempt(do); err != nil {
-		g.life.Stop(err)
+		g.lifetime.Stop(err)
 	}
 	return nil
 }
 
 // attempt makes a change whose failure Pebble deals with.
 func (g guardedFS) attempt(do func() error) error {
-	if g.life.failed.Load() {
+	if g.lifetime.failed.Load() {
 		return nil
 	}
 	return do()
@@ -46,7 +46,7 @@ func (g guardedFS) attempt(do func() error) error {
 // of the error is not taken for damage. A file that is missing or short is damage.
 func (g guardedFS) watch(err error) error {
 	if err != nil && err != io.EOF && !errors.Is(err, fs.ErrNotExist) {
-		g.life.Stop(err)
+		g.lifetime.Stop(err)
 	}
 	return err
 }

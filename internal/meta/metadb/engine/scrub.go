@@ -18,10 +18,10 @@ func (e *Engine) Scrub(ctx context.Context, bytesPerSecond int64, rest time.Dura
 	if bytesPerSecond <= 0 {
 		return
 	}
-	if err := e.life.Enter(); err != nil {
+	if err := e.lifetime.Enter(); err != nil {
 		return
 	}
-	defer e.life.Leave()
+	defer e.lifetime.Leave()
 	for e.sleep(ctx, rest) {
 		for _, table := range e.Tables() {
 			size, err := e.verifyTable(ctx, table)
@@ -30,7 +30,7 @@ func (e *Engine) Scrub(ctx context.Context, bytesPerSecond int64, rest time.Dura
 				continue
 			}
 			if err != nil {
-				e.life.Stop(e.blame(fmt.Errorf("scrubbing %s: %w", table, err)))
+				e.lifetime.Stop(e.blame(fmt.Errorf("scrubbing %s: %w", table, err)))
 			}
 			if !e.sleep(ctx, time.Duration(float64(size)/float64(bytesPerSecond)*float64(time.Second))) {
 				return
@@ -48,9 +48,9 @@ func (e *Engine) sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):
 	case <-ctx.Done():
-	case <-e.life.Stopped():
+	case <-e.lifetime.Stopped():
 	}
-	return ctx.Err() == nil && e.life.Err() == nil
+	return ctx.Err() == nil && e.lifetime.Err() == nil
 }
 
 // Tables returns the paths of the tables that Pebble is using.

@@ -106,10 +106,10 @@ func (s *Staging) Adopt(part *Staging) { s.paths = append(s.paths, part.paths...
 // it has them, so the database stops.
 func (s *Staging) Ingest() error {
 	if err := s.engine.Ingest(context.Background(), s.paths); err != nil {
-		return s.engine.life.Stop(err)
+		return s.engine.lifetime.Stop(err)
 	}
 	s.paths = nil
-	return s.engine.life.Err()
+	return s.engine.lifetime.Err()
 }
 
 // Discard removes whatever was not ingested. What it misses goes at the next Open.

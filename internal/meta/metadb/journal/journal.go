@@ -1,7 +1,7 @@
 // Package journal keeps a metadata server's log of records in segment files.
 //
 // Invariants:
-//   - A segment is written by one life of the process only, and is wholly synced
+//   - A segment is written by one lifetime of the process only, and is wholly synced
 //     before the next one exists. So only the newest can have a torn tail.
 //   - Nothing is truncated or overwritten while it counts. Opening, Cut and Reset
 //     each start a segment whose header supersedes the records from its first on,

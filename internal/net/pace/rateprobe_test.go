@@ -8,7 +8,7 @@ import (
 func TestASoundingStaysBelowTheLinksRateAndOutOfTheWay(t *testing.T) {
 	for _, link := range []float64{6e6, 62e6, 250e6, 1e9} {
 		var longest time.Duration
-		rate, err := soundedRate(func(bytes int) (time.Duration, error) {
+		rate, err := probedRate(func(bytes int) (time.Duration, error) {
 			longest = time.Duration(float64(bytes) / link * float64(time.Second))
 			return longest - time.Hour, nil
 		})

@@ -17,30 +17,30 @@ var requests = monitor.New.NewCounterVec(prometheus.CounterOpts{
 	Name: "twinfs_requests_total", Help: "Requests that this metadata server has answered.",
 }, []string{"kind", "outcome"})
 
-// A tally is the counters of one kind of request, looked up in advance.
-type tally struct {
+// requestCounters are those of one kind of request, looked up in advance.
+type requestCounters struct {
 	kind     string
 	outcomes [monitor.Outcomes]prometheus.Counter
 }
 
-// tallies is by the type of a request's Op. It is made from the protocol's own
+// countersByOp is by the type of a request's Op. It is made from the protocol's own
 // description, so a new kind of request is counted without a change here.
-var tallies = func() map[reflect.Type]*tally {
-	all := map[reflect.Type]*tally{nil: {"malformed", monitor.ByOutcome(requests, "malformed")}}
+var countersByOp = func() map[reflect.Type]*requestCounters {
+	all := map[reflect.Type]*requestCounters{nil: {"malformed", monitor.ByOutcome(requests, "malformed")}}
 	var req wire.Request
 	message := req.ProtoReflect()
 	ops := message.Descriptor().Oneofs().ByName("op").Fields()
 	for i := range ops.Len() {
 		message.Set(ops.Get(i), message.NewField(ops.Get(i)))
 		kind := string(ops.Get(i).Name())
-		all[reflect.TypeOf(req.Op)] = &tally{kind, monitor.ByOutcome(requests, kind)}
+		all[reflect.TypeOf(req.Op)] = &requestCounters{kind, monitor.ByOutcome(requests, kind)}
 	}
 	return all
 }()
 
 // countAndAudit counts an answer, and audits it if it should be.
 func (c call) countAndAudit(failure *wire.Failure) {
-	t, outcome := tallies[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
+	t, outcome := countersByOp[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
 	t.outcomes[outcome].Inc()
 	if outcome == monitor.OK && wire.SaveIn(c.Request) != nil {
 		saveSeconds.Observe(time.Since(c.arrived).Seconds())

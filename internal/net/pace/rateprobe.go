@@ -14,17 +14,17 @@ const (
 	probeTries = 3 // of each size, since the first finds buffers and windows cold
 	leastProbe = 32 << 10
 	mostProbe  = 256 << 10
-	// After a sounding that took this long, the next would be in the journal's way.
+	// After a probe that took this long, the next would be in the journal's way.
 	longProbe = 2 * time.Millisecond
 	// probeError is added to each time, so that noise cannot pass for great speed.
 	probeError    = 250 * time.Microsecond
 	probePatience = 5 * time.Second
 )
 
-// sound gives a new coordinator its first guess, since searching up from nothing
+// probeRate gives a new coordinator its first guess, since searching up from nothing
 // would slow the first large save on a fast link. It costs up to 1.5 MiB, which a
 // site's standby coordinator does not spend.
-func (c *Coordinator) sound(ctx context.Context) {
+func (c *Coordinator) probeRate(ctx context.Context) {
 	preferred := c.dialer.Grid.Metas()[2*c.site+1]
 	if !c.dialer.Grid.Tuning.Pace || preferred.Name != c.dialer.Cred.Identity().Name {
 		return
@@ -33,25 +33,25 @@ func (c *Coordinator) sound(ctx context.Context) {
 	defer closeAll(conns)
 	for len(conns) > 0 && wait.Sleep(ctx, idleProbeGap) {
 		for _, conn := range conns {
-			if rate, err := c.soundVia(ctx, conn); err == nil {
+			if rate, err := c.probeRateVia(ctx, conn); err == nil {
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				c.governor.startAt(rate)
-				c.log.Debug("sounded the link", "mbit_at_least", int(rate*8e-6))
+				c.log.Debug("probed the link's rate", "mbit_at_least", int(rate*8e-6))
 				return
 			}
 		}
 	}
 }
 
-func (c *Coordinator) soundVia(ctx context.Context, conn *grpc.ClientConn) (float64, error) {
+func (c *Coordinator) probeRateVia(ctx context.Context, conn *grpc.ClientConn) (float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	stream, err := wire.NewPacingClient(conn).Echo(ctx)
 	if err != nil {
 		return 0, err
 	}
-	return soundedRate(func(bytes int) (time.Duration, error) {
+	return probedRate(func(bytes int) (time.Duration, error) {
 		if err := stream.Send(&wire.Probe{Padding: make([]byte, bytes), Sent: int64(c.now())}); err != nil {
 			return 0, err
 		}
@@ -60,9 +60,9 @@ func (c *Coordinator) soundVia(ctx context.Context, conn *grpc.ClientConn) (floa
 	})
 }
 
-// soundedRate returns a rate that the link surely has, from how much longer a padded
+// probedRate returns a rate that the link surely has, from how much longer a padded
 // probe takes than an empty one. The padding doubles, as TCP's first windows do.
-func soundedRate(delayOf func(bytes int) (time.Duration, error)) (rate float64, err error) {
+func probedRate(delayOf func(bytes int) (time.Duration, error)) (rate float64, err error) {
 	least := func(bytes int) time.Duration {
 		least := never
 		for i := 0; i < probeTries && err == nil; i++ {

@@ -13,34 +13,34 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// urgings is the files that saves are waiting for. However many saves wait for one
+// expeditedFiles is the files that saves are waiting for. However many saves wait for one
 // file, one of them does the work and the rest sleep.
-type urgings struct {
+type expeditedFiles struct {
 	mu    sync.Mutex
-	files map[uint64]*urging
+	files map[uint64]*expeditedFile
 }
 
-type urging struct {
+type expeditedFile struct {
 	done      chan struct{}
 	err       error
 	abandoned bool // its save was withdrawn, so another must take over
 }
 
 // join returns the work on a file, and whether the caller is the one to do it.
-func (all *urgings) join(ino uint64) (u *urging, first bool) {
+func (all *expeditedFiles) join(ino uint64) (u *expeditedFile, first bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if u := all.files[ino]; u != nil {
 		return u, false
 	}
 	if all.files == nil {
-		all.files = make(map[uint64]*urging)
+		all.files = make(map[uint64]*expeditedFile)
 	}
-	all.files[ino] = &urging{done: make(chan struct{})}
+	all.files[ino] = &expeditedFile{done: make(chan struct{})}
 	return all.files[ino], true
 }
 
-func (all *urgings) finish(ino uint64, err error, abandoned bool) {
+func (all *expeditedFiles) finish(ino uint64, err error, abandoned bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	u := all.files[ino]
@@ -49,16 +49,16 @@ func (all *urgings) finish(ino uint64, err error, abandoned bool) {
 	close(u.done)
 }
 
-// Urge makes a file whole for the present mode, ahead of all other repair. A save is
+// Expedite makes a file whole for the present mode, ahead of all other repair. A save is
 // waiting for it. It returns as soon as the file is whole, be it by a new copy or by a
 // store's return, and that can take as long as copying the whole file.
-func (r *Repairer) Urge(ctx context.Context, ino uint64) error {
+func (r *Repairer) Expedite(ctx context.Context, ino uint64) error {
 	// Work that was under way may have looked at the file before the caller's change.
 	for fresh := false; ; fresh = true {
-		u, first := r.urgings.join(ino)
+		u, first := r.expeditedFiles.join(ino)
 		if first {
 			err := r.contain(func() error { return r.makeWhole(ctx, ino) })
-			r.urgings.finish(ino, err, ctx.Err() != nil)
+			r.expeditedFiles.finish(ino, err, ctx.Err() != nil)
 			return err
 		}
 		select {
@@ -150,7 +150,7 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, ino uin
 	copying, stop := context.WithCancel(ctx)
 	defer stop()
 	for _, d := range backlog {
-		r.urged.take(d.BlobName)
+		r.expedited.take(d.BlobName)
 	}
 	done := make(chan error, 1)
 	parts := slices.Collect(slices.Chunk(backlog, (len(backlog)+workers-1)/workers))

@@ -28,10 +28,10 @@ type snapshots struct {
 // restore imports a server's state, together with the neighbour if that may need it too.
 func (s *snapshots) restore(from membership.ID, since uint64, together bool) error {
 	self := s.holder.ID
-	first := self < self^1
+	first := self < self.Neighbour()
 	if together && !first {
 		subscribe := &wire.SnapshotRequest{Since: since, From: uint32(from)}
-		err := s.importFrom(self^1, wire.StateClient.Relay, subscribe, since, &snapshot.Transfer{})
+		err := s.importFrom(self.Neighbour(), wire.StateClient.Relay, subscribe, since, &snapshot.Transfer{})
 		if err == nil || s.tasks.ctx.Err() != nil {
 			return err
 		}

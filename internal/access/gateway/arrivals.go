@@ -3,13 +3,11 @@ package gateway
 import (
 	"context"
 	"crypto/x509"
-	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
+	"github.com/twinfs/twinfs/internal/net/limits"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -27,19 +25,11 @@ type arrivals struct {
 	cred     *auth.Credential
 	settings *certs.Settings
 	tokens   token.Verifier
-	all      *semaphore.Weighted
-
-	mu     sync.Mutex
-	queues map[string]*arrivalQueue // by account; "" is for the unproven
-}
-
-type arrivalQueue struct {
-	places  *semaphore.Weighted
-	members int // guarded by arrivals.mu
+	turns    *limits.Pool // by account; "" is for the unproven
 }
 
 func newArrivals(cred *auth.Credential, settings *certs.Settings) *arrivals {
-	return &arrivals{cred: cred, settings: settings, all: semaphore.NewWeighted(maxArrivals), queues: map[string]*arrivalQueue{}}
+	return &arrivals{cred: cred, settings: settings, turns: limits.NewPool(maxArrivals, limits.ForAll(limits.Limit{Account: userArrivals}))}
 }
 
 // inTurn calls redeem when the proof's turn has come.
@@ -48,14 +38,11 @@ func (a *arrivals) inTurn(ctx context.Context, proof *wire.Proof, redeem func() 
 	if err != nil {
 		return err
 	}
-	queue := a.join(account)
-	defer a.leave(account, queue)
-	for _, places := range []*semaphore.Weighted{queue.places, a.all} {
-		if places.Acquire(ctx, 1) != nil {
-			return errCrowded
-		}
-		defer places.Release(1)
+	who := limits.Of(account)
+	if err := a.turns.Acquire(ctx, who, 1); err != nil {
+		return errCrowded
 	}
+	defer a.turns.Release(who, 1)
 	return redeem()
 }
 
@@ -77,25 +64,4 @@ func (a *arrivals) accountOf(ctx context.Context, proof *wire.Proof) (string, er
 		return "", nil
 	}
 	return id.Account(), nil
-}
-
-func (a *arrivals) join(account string) *arrivalQueue {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	queue := a.queues[account]
-	if queue == nil {
-		queue = &arrivalQueue{places: semaphore.NewWeighted(userArrivals)}
-		a.queues[account] = queue
-	}
-	queue.members++
-	return queue
-}
-
-func (a *arrivals) leave(account string, queue *arrivalQueue) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	queue.members--
-	if queue.members == 0 {
-		delete(a.queues, account)
-	}
 }

@@ -85,12 +85,23 @@ type hold struct {
 // covers reports whether a layout that the holder has may list a dead copy.
 func (h hold) covers(d catalog.Dead) bool { return h.version < d.Version && d.Born < h.until }
 
+// A report is what a primary knows of the files that a session has open.
+//
+//	from an earlier epoch ──▶ unreported ──KeepAlive──▶ holdsFiles ◀──▶ holdsNothing ◀── begun in this one
+type report int
+
+const (
+	// unreported: it may have any file open, so none is deleted.
+	unreported report = iota
+	holdsNothing
+	holdsFiles
+)
+
 type session struct {
-	met      time.Time // when this primary first knew of it
-	heard    time.Time
-	reported bool // it has said what it holds, or began in this epoch
-	holding  bool // its last report named a file
-	excused  int  // reasons not to expect to hear from it
+	met     time.Time // when this primary first knew of it
+	heard   time.Time
+	report  report
+	excused int // reasons not to expect to hear from it
 	// Whatever it opened before covered, and still has open, is among its holds. That
 	// will be true of nextCovered after its next report.
 	covered, nextCovered time.Time
@@ -122,9 +133,9 @@ func (m *Manager) heard(id uint64) *session {
 
 func (m *Manager) addSession(id uint64) *session {
 	// Only a session from before this epoch can hold files unreported.
-	s := &session{met: time.Now(), reported: m.surveyed}
-	if s.reported {
-		s.covered, s.nextCovered = s.met, s.met
+	s := &session{met: time.Now(), report: unreported}
+	if m.surveyed {
+		s.report, s.covered, s.nextCovered = holdsNothing, s.met, s.met
 	} else {
 		m.silent++
 	}
@@ -138,7 +149,7 @@ func (m *Manager) Excuse(id uint64) (end func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := m.sessions[id]
-	if s == nil || !s.reported {
+	if s == nil || s.report == unreported {
 		return func() {}
 	}
 	s.excused++
@@ -200,10 +211,12 @@ func (m *Manager) replaceHolds(id uint64, s *session, holds []*wire.Hold) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s.holding = len(holds) > 0
-	if !s.reported {
-		s.reported = true
+	if s.report == unreported {
 		m.silent--
+	}
+	s.report = holdsNothing
+	if len(holds) > 0 {
+		s.report = holdsFiles
 	}
 	if now := time.Now(); now.Sub(s.nextCovered) >= reportGap {
 		s.covered, s.nextCovered = s.nextCovered, now
@@ -332,11 +345,11 @@ func (m *Manager) penalty(id uint64, at time.Time) penalty {
 	}
 	autoclose := max(m.tuning.SessionAutoclose, m.tuning.SessionTimeout)
 	switch silence := at.Sub(s.heard); {
-	case !s.reported && at.Sub(s.met) > autoclose:
+	case s.report == unreported && at.Sub(s.met) > autoclose:
 		return loseSession // whatever else it says, since nothing is deleted until it reports
 	case silence <= m.tuning.SessionTimeout:
 		return noPenalty
-	case silence <= autoclose && (s.holding || !s.reported):
+	case silence <= autoclose && s.report != holdsNothing:
 		return loseLocks
 	}
 	return loseSession

@@ -170,3 +170,17 @@ func TestLinksLeadSomewhere(t *testing.T) {
 		}
 	}
 }
+
+// A link such as [`Replica.follow`](follow.go) or [`catalog.Save`](save.go) must name a function in that file.
+func TestLinksToFunctionsFindThem(t *testing.T) {
+	toFunction := regexp.MustCompile("\\[`(\\w+)\\.(\\w+)`\\]\\(([^):#]+\\.go)\\)")
+	for name, text := range files(t, ".md") {
+		for _, link := range toFunction.FindAllStringSubmatch(text, -1) {
+			owner, function, file := link[1], link[2], path.Join(path.Dir(name), link[3])
+			declared := regexp.MustCompile(`(?m)^func (\(\w+ \*?` + owner + `\) )?` + function + `\(`)
+			if function != "go" && !declared.MatchString(read(t, file)) {
+				t.Errorf("%s links to %s.%s, which is not in %s", name, owner, function, file)
+			}
+		}
+	}
+}

@@ -135,7 +135,7 @@ func (p *process) settle() {
 		w.referee.fatalf("%s stopped: %v", names[p.member], err)
 	}
 	w.referee.inspect(p.node)
-	p.followOffice()
+	p.followEpoch()
 	p.answerWaiters()
 	if !p.syncing && !p.stalled && p.disk.synced < p.disk.end() {
 		p.sync()

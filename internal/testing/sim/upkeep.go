@@ -35,8 +35,8 @@ type upkeep struct {
 	ripe   uint64             // the catalog's last place at the round before
 }
 
-// followOffice starts and ends the upkeep with the replica's time in office.
-func (p *process) followOffice() {
+// followEpoch starts and ends the upkeep with the replica's epoch as primary.
+func (p *process) followEpoch() {
 	epoch := p.replica.ServingEpoch()
 	if p.upkeep != nil && p.upkeep.epoch != epoch {
 		p.upkeep = nil

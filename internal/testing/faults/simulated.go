@@ -36,6 +36,9 @@ var Simulated = []Fault{
 	{"clocks-step", aPause, clocksStep},
 	{"connections-reset", aPause, connectionsReset},
 	{"disk-slows", aPause, diskSlows},
+	{"site-disks-hang", singleSite, siteDisksHang},
+	{"sole-site-disks-hang", Outage, soleSiteDisksHang},
+	{"mount-sleeps", aPause, mountSleeps},
 	{"rolling-restart", aPause, rollingRestart},
 	{"store-stays-away", singleSite, storeStaysAway},
 	{"store-loses-index", singleSite, storeLosesIndex},
@@ -105,6 +108,31 @@ func diskSlows(n *Injector) {
 	n.slowDisk(n.anyLength(3*time.Second), node)
 	n.wait(2*time.Second, 10*time.Second)
 	n.slowDisk(0, node)
+}
+
+// siteDisksHang lasts for longer than any call may.
+func siteDisksHang(n *Injector) {
+	site := n.anySite()
+	n.breakDisk(faultfs.Hang, site)
+	n.awaitMode(status.SingleSite)
+	n.during(Window{Down: site}, func() {
+		n.goesOn(status.SingleSite)
+		n.sleep(Patience)
+	})
+}
+
+// soleSiteDisksHang leaves a lease holder that answers, but can commit nothing.
+func soleSiteDisksHang(n *Injector) {
+	lost := n.anySite()
+	n.siteDown(lost, lab.Kill)
+	n.breakDisk(faultfs.Hang, n.other(lost))
+	n.sleep(Patience + 10*time.Second)
+}
+
+// mountSleeps outlasts the grace period of the files that a mount has just opened.
+func mountSleeps(n *Injector) {
+	n.pauseClients(n.mount(n.anySite()))
+	n.sleep(n.grid.Tuning.Grace + 10*time.Second)
 }
 
 func rollingRestart(n *Injector) {

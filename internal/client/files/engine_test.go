@@ -36,6 +36,7 @@ func TestOnAGrid(t *testing.T) {
 		"an abandoned put does not undo a later one":              abandonedPut,
 		"locks carry writes from one machine to the other":        locking,
 		"a save outlives its session, unless under a lock":        sessionLoss,
+		"fsync tells once of bytes that another descriptor lost":  lossOfAnothersBytes,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, g, g.engine(t), g.engine(t)) })
 	}
@@ -431,4 +432,22 @@ func sessionLoss(t *testing.T, g *grid, here, there *Engine) {
 	check(t, again.Append(ctx, []byte("!")))
 	check(t, again.Close(ctx))
 	wantSaved(t, there, locked, []byte("before!"))
+}
+
+func lossOfAnothersBytes(t *testing.T, g *grid, here, _ *Engine) {
+	writer := g.create(t, here, []byte("saved"))
+	check(t, writer.Append(t.Context(), []byte("lost")))
+	writer.vnode.mu.Lock()
+	writer.vnode.failOpen(wire.NoSpace) // as when a recall's save fails
+	writer.vnode.mu.Unlock()
+
+	other := reopen(t, here, writer, readWrite)
+	if err := other.Sync(t.Context()); wire.KindOf(err) != wire.Unknown {
+		t.Errorf("the first fsync gave %v", err)
+	}
+	check(t, other.Sync(t.Context()))
+	if err := writer.Flush(t.Context()); wire.KindOf(err) != wire.NoSpace {
+		t.Errorf("the writer's close gave %v", err)
+	}
+	check(t, reopen(t, here, writer, readWrite).Sync(t.Context()))
 }

@@ -49,6 +49,7 @@ type Handle struct {
 	last     *dirtySet // the newest that has work of this handle's
 	failed   error     // why it can never save again
 	reported bool      // a flush has returned that
+	heardOf  []*Handle // the others whose failures its Sync has returned
 	closed   bool
 	pattern  pattern
 }

@@ -103,11 +103,37 @@ func (h *Handle) Sync(ctx context.Context) error {
 	v.mu.Lock()
 	unsaved := v.open != nil
 	v.mu.Unlock()
-	if err := h.Save(ctx); err != nil || unsaved { // a save's answer is the newest generation
+	if err := h.Save(ctx); err != nil {
+		return err
+	}
+	if err := h.hearOfLosses(); err != nil || unsaved { // a save's answer is the newest generation
 		return err
 	}
 	return h.Refresh(ctx)
 }
+
+// hearOfLosses fails, once for each, if other handles' bytes have been lost and they have yet to
+// hear of it. An fsync vouches for the whole file, whichever descriptor wrote to it. The error
+// is Unknown, since this handle's own bytes have been saved.
+func (h *Handle) hearOfLosses() (err error) {
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var losers []*Handle
+	for _, w := range v.writers {
+		if !w.hasUnreportedFailure() {
+			continue
+		}
+		losers = append(losers, w)
+		if !slices.Contains(h.heardOf, w) {
+			err = wire.Errorf(wire.Unknown, "what another descriptor wrote to the file was lost: %v", w.failed)
+		}
+	}
+	h.heardOf = losers
+	return err
+}
+
+func (h *Handle) hasUnreportedFailure() bool { return h.failed != nil && !h.reported }
 
 // SaveBeforeChange saves what this client has written to a file, ahead of a change to its
 // names or attributes. It fails if written bytes have been lost and their writer has yet
@@ -123,7 +149,7 @@ func (e *Engine) SaveBeforeChange(ctx context.Context, ino uint64) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, h := range v.writers {
-		if h.failed != nil && !h.reported {
+		if h.hasUnreportedFailure() {
 			return h.failed
 		}
 	}

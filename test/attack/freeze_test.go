@@ -16,6 +16,7 @@ func (s *speaker) makeSieve() *wire.Ref {
 	file := s.must(&wire.Create{Dir: root, Name: []byte("sieve"), Ino: wire.FirstIno(s.session) + 1, Mode: 0o600}).Attr.Ref()
 	for i := range uint64(46) {
 		s.must(s.scatter(file, i<<16))
+		s.must(&wire.KeepAlive{}) // on a slow machine, this loop outlasts a silent session
 	}
 	return file
 }

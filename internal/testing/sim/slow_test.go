@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A change of membership is about ten writes of the membership, one after another. On slow disks it must take
@@ -37,4 +40,28 @@ func TestAnElectionOnSlowDisksIsLeftToFinish(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A site that returns to a busy grid is always a round trip behind, until commits wait for it.
+func TestASiteRejoinsAGridThatNeverPauses(t *testing.T) {
+	for _, detour := range []time.Duration{0, 25 * time.Millisecond, 60 * time.Millisecond} {
+		t.Run(detour.String(), func(t *testing.T) {
+			tell(t, func(s story) {
+				s.Weather.Detour = detour
+				s.Kill(S1, S2)
+				s.saves(0, site, 1)
+				s.keepCommitting(s.nodes[N1].process)
+				s.Start(S1, S2)
+				s.expect(s.Until(3*time.Second, s.Healthy), "the site to be back in sync")
+			})
+		})
+	}
+}
+
+// keepCommitting has a primary number a record every few milliseconds.
+func (s story) keepCommitting(primary *process) {
+	primary.run(func() {
+		primary.upkeep.commit(func(tx kv.Txn, _ catalog.Env) error { return catalog.SetLinkPolicy(tx, &wire.LinkPolicy{}) })
+	})
+	s.after(3*time.Millisecond, func() { s.keepCommitting(primary) })
 }

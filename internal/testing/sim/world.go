@@ -37,6 +37,10 @@ type Weather struct {
 	Loss, Repeat float64 // shares of messages
 	Straggle     float64 // the share that is held up for as long as seconds
 	SlowSync     float64 // the share of syncs that take up to half a second
+
+	// Detour is added to each crossing of the link. Messages then keep their order, as on a connection:
+	// each that was overtaken would cost a follower a whole round trip.
+	Detour time.Duration
 }
 
 // A World is one simulated grid, with its clients.
@@ -122,12 +126,12 @@ func (w *World) carry(from, to membership.ID, deliver func()) {
 	for again := true; again; again = w.chance(w.Weather.Repeat) {
 		delay := w.between(50*time.Microsecond, 500*time.Microsecond)
 		if from.Site() != to.Site() {
-			delay += 4500 * time.Microsecond
+			delay += 4500*time.Microsecond + w.Weather.Detour
 		}
 		if w.chance(w.Weather.Straggle) {
 			delay += w.between(0, 4*time.Second)
 		}
-		if n := w.nodes[from]; n.membershipWrite > 0 {
+		if n := w.nodes[from]; n.membershipWrite > 0 || w.Weather.Detour > 0 {
 			// What waited for a write leaves all at once. A connection would keep it in order.
 			delay = max(delay, n.lastArrival[to]+1-w.now)
 			n.lastArrival[to] = w.now + delay

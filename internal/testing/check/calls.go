@@ -307,6 +307,7 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 	data = (*buffer)[:size]
 	n, err := f.ReadAt(data, 0)
 	if err != nil && err != io.EOF {
+		clear(data)
 		return nil, err
 	}
 	data = bytes.Clone(data[:n])

@@ -34,30 +34,30 @@ func (x *exchange) look(stat statFunc, name string) (*client.Info, error) {
 
 type statFunc = func(context.Context, string) (*client.Info, error)
 
-// A pin is what must still be so when a conditional change is made.
-type pin struct {
+// A precondition is what must still be so when a conditional change is made.
+type precondition struct {
 	absent  bool
 	version client.Version
 }
 
-// pin judges a request's conditions by what the name has now, which may be nil.
-func (x *exchange) pin(now *client.Info) (pin, error) {
+// precondition judges a request's conditions by what the name has now, which may be nil.
+func (x *exchange) pin(now *client.Info) (precondition, error) {
 	match, noneMatch := strings.Join(x.Header.Values("If-Match"), ","), strings.Join(x.Header.Values("If-None-Match"), ",")
 	since, undated := http.ParseTime(x.Header.Get("If-Unmodified-Since"))
 	switch {
 	case match == "" && noneMatch == "" && undated != nil:
-		return pin{}, nil
+		return precondition{}, nil
 	case now == nil && match == "":
-		return pin{absent: true}, nil
+		return precondition{absent: true}, nil
 	case now == nil,
 		match != "" && !listed(match, now),
 		match == "" && undated == nil && now.ModTime().Unix() > since.Unix(),
 		listed(strings.ReplaceAll(noneMatch, "W/", ""), now):
-		return pin{}, errPrecondition
+		return precondition{}, errPrecondition
 	case now.IsDir():
-		return pin{}, refuse(http.StatusPreconditionFailed, "a directory has no generation to make a change depend on")
+		return precondition{}, refuse(http.StatusPreconditionFailed, "a directory has no generation to make a change depend on")
 	}
-	return pin{version: now.Version()}, nil
+	return precondition{version: now.Version()}, nil
 }
 
 func listed(tags string, info *client.Info) bool {

@@ -40,7 +40,8 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	}
 	made := &newFile{thread: in.Pid, name: name, began: time.Now(), call: c.systemCall()}
 	flags, opens := made.call.openFlags()
-	if fs.retries.end(in.Pid) || !opens || in.Mode&unix.S_ISGID != 0 || groupsMatter(dir.attr.Load(), in.Uid) {
+	secondTry := fs.retries.end(in.Pid)
+	if secondTry || !opens || in.Mode&unix.S_ISGID != 0 || groupsMatter(dir.attr.Load(), in.Uid) {
 		made.caller = c.caller()
 	} else {
 		made.caller = c.callerWithoutGroups()
@@ -74,10 +75,15 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 // takeMade returns the node's MKNOD, once, to the thread that sent it. A look-up by that
 // thread takes it too: it has gone on to another call, so there was no OPEN to come.
 func (n *node) takeMade(thread uint32) *newFile {
-	if made := n.made.Load(); made != nil && made.thread == thread && n.made.CompareAndSwap(made, nil) {
-		return made
+	made := n.made.Load()
+	if made == nil || made.thread != thread {
+		return nil
 	}
-	return nil
+	taken := n.made.CompareAndSwap(made, nil)
+	if !taken {
+		return nil
+	}
+	return made
 }
 
 // openMade is the second half of an open that creates.

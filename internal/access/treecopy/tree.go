@@ -107,12 +107,12 @@ type sink interface {
 	Skip(length int64) error
 }
 
-// imagined is a directory that a dry run would have made in another. It is empty, and
+// dryRunDir is a directory that a dry run would have made in another. It is empty, and
 // is taken to allow what that one does.
-type imagined struct{ dir }
+type dryRunDir struct{ dir }
 
-func (imagined) list(context.Context) iter.Seq2[*info, error] {
+func (dryRunDir) list(context.Context) iter.Seq2[*info, error] {
 	return func(func(*info, error) bool) {}
 }
 
-func (imagined) close() {}
+func (dryRunDir) close() {}

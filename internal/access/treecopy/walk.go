@@ -232,7 +232,7 @@ func (j *Job) mkdir(ctx context.Context, to entry, want attrs, mark string) (*de
 	if err := checkKept(ctx, to, want); err != nil {
 		return nil, err
 	}
-	dest := &destDir{dir: imagined{to.dir}, self: to, marked: mark != "", final: &want}
+	dest := &destDir{dir: dryRunDir{to.dir}, self: to, marked: mark != "", final: &want}
 	if to.work == nil {
 		dest.self.work = &ownWork{mark: mark}
 	}

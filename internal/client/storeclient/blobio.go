@@ -10,7 +10,7 @@
 //   - A limit makes an upload wait. It never makes one fail.
 //   - Small requests have a connection to themselves, apart from bulk data.
 //
-// Lock order: Client.mu, peer.mu, lane.mu. None is held across the network.
+// Lock order: Client.mu, peer.mu, stream.mu. None is held across the network.
 package storeclient
 
 import (
@@ -85,14 +85,14 @@ type Client struct {
 
 	growing, whole *limits.Pool
 
-	ctx    context.Context
-	stop   context.CancelFunc
-	tasks  sync.WaitGroup
-	roused wait.Notifier // ends a doze
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+	wake  wait.Notifier // ends a maySleep
 
 	mu       sync.Mutex
 	peers    map[peerKey]*peer
-	dozing   bool        // the clock has stopped, as no peer needs it
+	asleep   bool        // the clock has stopped, as no peer needs it
 	required [2]lifetime // each ends when saves stop needing that site
 }
 
@@ -130,7 +130,7 @@ func New(o Options) *Client {
 		reports:   newReports(),
 		growing:   limits.NewPool(0, limits.ForAll(limits.Limit{Person: maxGrowing})),
 		whole:     limits.NewPool(0, limits.ForAll(limits.Limit{Person: maxWhole})),
-		roused:    wait.NewNotifier(),
+		wake:      wait.NewNotifier(),
 		peers:     map[peerKey]*peer{},
 	}
 	c.window.Store(rand.Int64N(anyWindow))

@@ -18,14 +18,14 @@ import (
 // Time is counted in ticks and not by the clock, so that a pause of this process
 // is not held against a store.
 const (
-	tick        = 100 * time.Millisecond
-	quietTicks  = 2   // of silence from a store that is in use, before it is pinged
-	spareTicks  = 5   // of silence, before it is also pinged on a connection with no data
-	checkTicks  = 5   // between pings in any case, since a store's disk can hang alone
-	silentTicks = 15  // of silence, before it is given up
-	shunTicks   = 20  // for which a store that refused a copy is the last choice
-	dozeTicks   = 100 // between looks at peers that are all at rest
-	idleTicks   = 600 // without use, before its connections are closed
+	tick         = 100 * time.Millisecond
+	quietTicks   = 2   // of silence from a store that is in use, before it is pinged
+	spareTicks   = 5   // of silence, before it is also pinged on a connection with no data
+	checkTicks   = 5   // between pings in any case, since a store's disk can hang alone
+	silentTicks  = 15  // of silence, before it is given up
+	backOffTicks = 20  // for which a store that refused a copy is the last choice
+	sleepTicks   = 100 // between looks at peers that are all at rest
+	idleTicks    = 600 // without use, before its connections are closed
 )
 
 const (
@@ -59,14 +59,14 @@ type peer struct {
 	heard   atomic.Bool   // since the last tick
 
 	mu      sync.Mutex
-	alive   lifetime // ends, and is replaced, when the store is given up
-	lanes   [2]*lane // on quick, and on bulk
-	failing bool     // until it answers a ping
-	stalled bool     // as its last answer to a ping said of its disk
-	pinging [2]bool  // on quick, and on spare
+	alive   lifetime        // ends, and is replaced, when the store is given up
+	streams [2]*batchStream // on quick, and on bulk
+	failing bool            // until it answers a ping
+	stalled bool            // as its last answer to a ping said of its disk
+	pinging [2]bool         // on quick, and on spare
 	closed  bool
 
-	silent, sincePing, idle, shunned int // in ticks
+	silent, sincePing, idle, backedOff int // in ticks
 }
 
 // acquire returns a store's peer with its load raised, which keeps it open.
@@ -86,9 +86,9 @@ func (c *Client) acquire(store *wire.StoreInfo) (*peer, error) {
 		c.peers[key] = p
 	}
 	p.load.Add(1)
-	if c.dozing {
-		c.dozing = false
-		c.roused.Notify()
+	if c.asleep {
+		c.asleep = false
+		c.wake.Notify()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -175,8 +175,8 @@ func (p *peer) close() {
 }
 
 type health struct {
-	failing, stalled, shunned bool
-	load                      int
+	failing, stalled, backedOff bool
+	load                        int
 }
 
 func (c *Client) health(store *wire.StoreInfo) health {
@@ -188,17 +188,17 @@ func (c *Client) health(store *wire.StoreInfo) health {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return health{p.failing, p.stalled, p.shunned > 0, int(p.load.Load())}
+	return health{p.failing, p.stalled, p.backedOff > 0, int(p.load.Load())}
 }
 
-// shun makes a store the last choice for new copies for a while.
-func (c *Client) shun(store *wire.StoreInfo) {
+// backOff makes a store the last choice for new copies for a while.
+func (c *Client) backOff(store *wire.StoreInfo) {
 	c.storeList.want()
 	if p, err := c.acquire(store); err == nil {
 		defer p.release()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.shunned = shunTicks
+		p.backedOff = backOffTicks
 	}
 }
 
@@ -206,7 +206,7 @@ func (c *Client) shun(store *wire.StoreInfo) {
 func (c *Client) watch() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for dozed := 0; ; {
+	for slept := 0; ; {
 		select {
 		case <-ticker.C:
 		case <-c.ctx.Done():
@@ -229,35 +229,35 @@ func (c *Client) watch() {
 				c.required[site] = lifetime{}
 			}
 		}
-		doze := c.opts.Sites == nil // which can only be polled
+		maySleep := c.opts.Sites == nil // which can only be polled
 		for key, p := range c.peers {
-			idle, settled := p.tick(dozed)
-			doze = doze && settled
+			idle, settled := p.tick(slept)
+			maySleep = maySleep && settled
 			if idle >= idleTicks {
 				unused = append(unused, p)
 				delete(c.peers, key)
 			}
 		}
-		c.dozing = doze
+		c.asleep = maySleep
 		c.mu.Unlock()
 		for _, p := range unused {
 			p.close()
 		}
-		dozed = 0
-		if doze {
+		slept = 0
+		if maySleep {
 			ticker.Stop()
-			dozed = c.doze()
+			slept = c.sleep()
 			ticker.Reset(tick)
 		}
 	}
 }
 
-// doze waits for a peer to be used, and returns how many ticks that skipped.
-func (c *Client) doze() int {
+// sleep waits for a peer to be used, and returns how many ticks that skipped.
+func (c *Client) sleep() int {
 	began := time.Now()
 	select {
-	case <-c.roused:
-	case <-time.After(dozeTicks * tick):
+	case <-c.wake:
+	case <-time.After(sleepTicks * tick):
 	case <-c.ctx.Done():
 	}
 	return int(time.Since(began) / tick)
@@ -265,18 +265,19 @@ func (c *Client) doze() int {
 
 // tick returns for how many ticks the peer has been unused, and whether further ones
 // would only add to that.
-func (p *peer) tick(dozed int) (idle int, settled bool) {
+func (p *peer) tick(slept int) (idle int, settled bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	busy := p.load.Load() > 0
-	p.shunned = max(p.shunned-1, 0)
-	p.sincePing += 1 + dozed
-	p.idle += 1 + dozed
+	p.backedOff = max(p.backedOff-1, 0)
+	p.sincePing += 1 + slept
+	p.idle += 1 + slept
 	if busy {
 		p.idle = 0
 	}
 	p.silent++
-	if p.heard.Swap(false) || !busy {
+	heard := p.heard.Swap(false)
+	if heard || !busy {
 		p.silent = 0
 	}
 	if p.silent >= silentTicks {
@@ -289,7 +290,7 @@ func (p *peer) tick(dozed int) (idle int, settled bool) {
 	if p.silent >= spareTicks {
 		p.startPingLocked(p.spare, &p.pinging[1])
 	}
-	return p.idle, !busy && !suspect && p.shunned == 0
+	return p.idle, !busy && !suspect && p.backedOff == 0
 }
 
 func (p *peer) startPingLocked(via wire.StoreClient, pinging *bool) {
@@ -322,7 +323,7 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 func (p *peer) giveUpLocked(cause error) {
 	p.alive.end(cause)
 	p.alive, p.silent = newLifetime(p.client.ctx), 0
-	p.lanes = [2]*lane{}
+	p.streams = [2]*batchStream{}
 	p.failLocked(cause)
 }
 
@@ -330,7 +331,7 @@ func (p *peer) failLocked(cause error) {
 	if !p.failing {
 		p.client.opts.Log.Debug("a store is out of reach", "store", p.name, "error", cause)
 		p.client.storeList.want()
-		p.client.roused.Notify()
+		p.client.wake.Notify()
 	}
 	p.failing = true
 }

@@ -84,7 +84,7 @@ func (c *Client) pick(l *listing, want placement) (*wire.StoreInfo, error) {
 			full++
 		case h.failing:
 			failing++
-		case seemsFull || h.stalled || h.shunned || s.State != wire.StoreInfo_UP:
+		case seemsFull || h.stalled || h.backedOff || s.State != wire.StoreInfo_UP:
 			doubtful = append(doubtful, s)
 		default:
 			good = append(good, candidate{s, (float64(s.Free) + 1) / float64((1+h.load)*(1+h.load))})

@@ -336,6 +336,6 @@ func (u *uploader) note(store *wire.StoreInfo, r *wire.Receipt, err error) error
 		u.full[store.Site] = append(u.full[store.Site], store.Id)
 	}
 	u.client.opts.Log.Debug("a store did not take a copy", "store", store.Name, "error", err)
-	u.client.shun(store)
+	u.client.backOff(store)
 	return err
 }

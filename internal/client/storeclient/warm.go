@@ -36,7 +36,7 @@ func (c *Client) keepWarm() {
 				continue
 			}
 			if p, err := c.acquire(store); err == nil {
-				_, _ = p.lane(false) // whoever comes to use it learns of any failure
+				_, _ = p.batchStream(false) // whoever comes to use it learns of any failure
 				p.release()
 			}
 			// Otherwise a large grid would shake all its hands in the same moment.

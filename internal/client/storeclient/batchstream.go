@@ -15,9 +15,9 @@ const (
 	batchRequests = 256
 )
 
-// A lane is one long-lived stream of small requests. Whatever queued up during one
-// send goes out together in the next, so batching adds no wait to an idle lane.
-type lane struct {
+// A batchStream is one long-lived stream of small requests. Whatever queued up during one
+// send goes out together in the next, so batching adds no wait to an idle stream.
+type batchStream struct {
 	lifetime
 	wake wait.Notifier
 
@@ -35,7 +35,7 @@ func (c *Client) call(ctx context.Context, store *wire.StoreInfo, req *wire.Stor
 		return nil, err
 	}
 	defer p.release()
-	l, err := p.lane(req.GetRead().GetRepair())
+	l, err := p.batchStream(req.GetRead().GetRepair())
 	if err != nil {
 		return nil, err
 	}
@@ -58,25 +58,25 @@ func (c *Client) call(ctx context.Context, store *wire.StoreInfo, req *wire.Stor
 	}
 }
 
-func (p *peer) lane(bulk bool) (*lane, error) {
+func (p *peer) batchStream(bulk bool) (*batchStream, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
 		return nil, errClosed
 	}
-	slot, store := &p.lanes[0], p.quick
+	slot, store := &p.streams[0], p.quick
 	if bulk {
-		slot, store = &p.lanes[1], p.bulk
+		slot, store = &p.streams[1], p.bulk
 	}
 	if *slot == nil || (*slot).Err() != nil {
-		l := &lane{lifetime: newLifetime(p.alive), wake: wait.NewNotifier(), waiting: map[uint64]chan *wire.StoreReply{}}
+		l := &batchStream{lifetime: newLifetime(p.alive), wake: wait.NewNotifier(), waiting: map[uint64]chan *wire.StoreReply{}}
 		p.client.tasks.Go(func() { l.run(p, store) })
 		*slot = l
 	}
 	return *slot, nil
 }
 
-func (l *lane) run(p *peer, store wire.StoreClient) {
+func (l *batchStream) run(p *peer, store wire.StoreClient) {
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	stream, err := store.Calls(l)
@@ -101,7 +101,7 @@ func (l *lane) run(p *peer, store wire.StoreClient) {
 	l.end(&wire.Error{Kind: wire.KindOf(err), Detail: wire.FailureOf(err).Detail})
 }
 
-func (l *lane) take(id uint64) chan *wire.StoreReply {
+func (l *batchStream) take(id uint64) chan *wire.StoreReply {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	answer := l.waiting[id]
@@ -110,7 +110,7 @@ func (l *lane) take(id uint64) chan *wire.StoreReply {
 }
 
 // send leaves errors to the receiving side, which gets the reason.
-func (l *lane) send(stream wire.Store_CallsClient) {
+func (l *batchStream) send(stream wire.Store_CallsClient) {
 	for {
 		if batch := l.nextBatch(); len(batch) > 0 {
 			if stream.Send(&wire.StoreRequests{Requests: batch}) != nil {
@@ -126,7 +126,7 @@ func (l *lane) send(stream wire.Store_CallsClient) {
 	}
 }
 
-func (l *lane) nextBatch() (batch []*wire.StoreRequest) {
+func (l *batchStream) nextBatch() (batch []*wire.StoreRequest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for size := 0; len(l.queue) > 0 && size < batchBytes && len(batch) < batchRequests; {

@@ -27,6 +27,7 @@ type options struct {
 
 	faults    string
 	faultTime time.Duration
+	stacksAt  time.Duration
 
 	keep, cover, plant, buildTo, profile string
 	child                                bool
@@ -44,6 +45,7 @@ func main() {
 	flag.BoolVar(&o.verbose, "v", false, "print what each seed cost")
 	flag.StringVar(&o.faults, "faults", "", "inflict just these faults, separated by commas")
 	flag.DurationVar(&o.faultTime, "fault-time", 2*time.Minute, "the virtual time for which each seed draws faults")
+	flag.DurationVar(&o.stacksAt, "stacks-at", 0, "end the run at this virtual time, and print every goroutine's stack")
 	flag.StringVar(&o.keep, "keep", "", "keep the traces of failed seeds in this `folder`")
 	flag.StringVar(&o.cover, "cover", "", "gather statement coverage in this `folder`, for go tool covdata")
 	flag.StringVar(&o.plant, "plant", "", "build with this `bug` from internal/testing/gridsim/planted")

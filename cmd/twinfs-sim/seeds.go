@@ -42,7 +42,7 @@ func runChild(o options) error {
 		}
 	}
 	// The folder has the same name in every run, since even a name's length can change one.
-	options := gridsim.Options{Seed: o.seed, Dir: "/proc/self/cwd", Duration: o.faultTime, Trace: os.Stderr}
+	options := gridsim.Options{Seed: o.seed, Dir: "/proc/self/cwd", Duration: o.faultTime, Trace: os.Stderr, StopAfter: o.stacksAt}
 	options.Faults = strings.FieldsFunc(o.faults, func(r rune) bool { return r == ',' })
 	gridsim.Run(options, func(result gridsim.Result) {
 		err := json.NewEncoder(os.Stdout).Encode(result)
@@ -76,7 +76,7 @@ func runSeed(o options, seed uint64, live io.Writer) (out outcome) {
 	ctx, cancel := context.WithTimeout(context.Background(), hangLimit+o.faultTime)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", "-child", "-seed", fmt.Sprint(seed), "-faults", o.faults,
-		"-fault-time", o.faultTime.String(), "-memory", fmt.Sprint(o.memory), "-cpuprofile", o.profile)
+		"-fault-time", o.faultTime.String(), "-stacks-at", o.stacksAt.String(), "-memory", fmt.Sprint(o.memory), "-cpuprofile", o.profile)
 	var trace bytes.Buffer
 	cmd.Dir, cmd.Stderr, cmd.SysProcAttr = dir, io.MultiWriter(&trace, live), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// One processor is a must. The rest only makes a seed cheaper.

@@ -44,6 +44,8 @@ type Options struct {
 	Faults   []string
 	Duration time.Duration
 	Trace    io.Writer
+	// StopAfter, if set, is the virtual time at which to crash, and so show every goroutine's stack.
+	StopAfter time.Duration
 }
 
 // A Result is how a run ended.
@@ -59,6 +61,9 @@ type Result struct {
 func Run(o Options, exit func(Result)) {
 	sched.Run(o.Seed, func() {
 		t := &trace{out: o.Trace, began: time.Now()}
+		if o.StopAfter > 0 {
+			sched.StopAt(t.began.Add(o.StopAfter))
+		}
 		invariant.Observe(func(v *invariant.Violation) { t.failf("%v\n%s", v, v.Stack) })
 		calls, err := simulate(context.Background(), o, t)
 		if err != nil {

@@ -2,7 +2,10 @@
 
 package sched
 
-import "runtime"
+import (
+	"runtime"
+	"time"
+)
 
 // Available reports whether this program was built with the Overlay.
 const Available = true
@@ -15,6 +18,9 @@ func Run(seed uint64, f func()) { runtime.SimRun(seed, f) }
 
 // Fingerprint differs between two runs, once they have scheduled anything differently.
 func Fingerprint() uint64 { return runtime.SimFingerprint() }
+
+// StopAt ends the program at some virtual time, with every goroutine's stack. Until then it changes nothing.
+func StopAt(when time.Time) { runtime.SimStopAt(when.UnixNano()) }
 
 func newGroup(owner any) *group         { return &group{Owner: owner} }
 func enter(g *group) (left *group)      { return runtime.SimEnter(g) }

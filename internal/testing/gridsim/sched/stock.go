@@ -2,6 +2,8 @@
 
 package sched
 
+import "time"
+
 // Available reports whether this program was built with the Overlay.
 const Available = false
 
@@ -12,6 +14,9 @@ func Run(uint64, func()) { panic("sched: this program was built without the over
 
 // Fingerprint returns zero. See patched.go.
 func Fingerprint() uint64 { return 0 }
+
+// StopAt does nothing. See patched.go.
+func StopAt(time.Time) {}
 
 func newGroup(any) *group     { return nil }
 func enter(*group) *group     { return nil }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/durable"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/compactor"
 	"github.com/twinfs/twinfs/internal/meta/metadb/engine"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -113,12 +114,12 @@ func (c *Checkpoints) build(dir string, end position, unapplied []*wire.Record) 
 	failed := make(chan error, 1)
 	options := c.options()
 	options.ReadOnly, options.FS = false, c.source.NewOptions().FS // which is guarded
-	options.EventListener.BackgroundError = func(err error) {
+	options.EventListener.BackgroundError = compactor.WithBackoff(func(err error) {
 		select {
 		case failed <- err:
 		default:
 		}
-	}
+	})
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return err

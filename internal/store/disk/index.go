@@ -84,7 +84,7 @@ func openIndex(f *folder, fs vfs.FS) (_ *index, err error) {
 		Logger:                pebbleLog{f.Log},
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.failed(info.Details) },
-			BackgroundError: func(err error) { _ = x.failed(err) },
+			BackgroundError: compactor.WithBackoff(func(err error) { _ = x.failed(err) }),
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

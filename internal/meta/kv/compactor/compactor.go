@@ -4,6 +4,7 @@
 package compactor
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -56,6 +57,20 @@ func (c *Scheduler) Pause(d time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.resume = time.Now().Add(d)
+}
+
+// retryGap is short, since Pebble may hold its lock meanwhile.
+const retryGap = 10 * time.Millisecond
+
+// WithBackoff wraps a handler of Pebble's background errors. Pebble tries a failed flush, compaction
+// or scan of its tables again as soon as the handler returns, and so would spin until it was closed.
+func WithBackoff(handle func(error)) func(error) {
+	return func(err error) {
+		if !errors.Is(err, pebble.ErrCancelledCompaction) {
+			handle(err)
+			time.Sleep(retryGap)
+		}
+	}
 }
 
 // offer starts waiting compactions for as long as there is room.

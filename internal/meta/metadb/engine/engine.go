@@ -88,17 +88,14 @@ func (e *Engine) NewOptions() *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		Logger:                     pebbleLog{e.config.Log, e.lifetime},
 		EventListener: &pebble.EventListener{
-			// Pebble would try again at once, and for ever.
-			BackgroundError: func(err error) {
-				switch {
-				case errors.Is(err, pebble.ErrCancelledCompaction):
-				case errors.Is(err, syscall.ENOSPC):
+			BackgroundError: compactor.WithBackoff(func(err error) {
+				if errors.Is(err, syscall.ENOSPC) {
 					e.config.Log.Warn("there is no room to compact the namespace", "error", err)
 					e.compactions.Pause(fullPause)
-				default:
+				} else {
 					e.lifetime.Stop(e.blame(err))
 				}
-			},
+			}),
 			DataCorruption: func(info pebble.DataCorruptionInfo) { e.lifetime.Stop(e.blame(info.Details)) },
 			FlushEnd:       func(pebble.FlushInfo) { e.config.OnFlush() },
 		},

@@ -32,11 +32,11 @@ func (p *Pacer) run(ctx context.Context) {
 	}
 	defer closeAll(conns)
 	for {
-		// After any session the search starts from the top, so that all the site's
-		// senders come to the same coordinator.
+		// A coordinator that has just failed is not asked again, which would double the pause.
+		// All the site's senders still come to the same one, since each returns to a better.
 		served := false
-		for i := 0; i < len(conns) && !served; i++ {
-			served = p.session(ctx, conns[i], conns[:i])
+		for i, conn := range conns {
+			served = p.session(ctx, conn, conns[:i]) || served
 		}
 		if !served {
 			p.goAlone()

@@ -190,7 +190,7 @@ func (j *judge) window(w faults.Window) {
 	for _, c := range j.History.Calls {
 		switch {
 		case c.Start-j.skew < w.Start || w.End < c.End+j.skew:
-		case c.Op == Empty && isOwnName(c.Path) && c.Start-j.skew < w.Start+int64(membership.Lease):
+		case c.Op == Empty && c.Start-j.skew < w.Start+int64(membership.Lease) && j.mayCreate(c):
 			// A plain create in a held directory is safe only at its close, which is judged as a Save.
 			// A hold is used under a cache lease, and none outlasts the write lease that the fault met.
 		case c.confirmed() && w.ReadOnly:
@@ -206,6 +206,13 @@ func (j *judge) window(w faults.Window) {
 	if w.Split && len(writers) > 1 {
 		j.broke(OneWriter, "with the link cut, %v", slices.Collect(maps.Values(writers)))
 	}
+}
+
+// mayCreate reports whether an Empty may have made its file: no earlier call shows that it existed.
+func (j *judge) mayCreate(empty *Call) bool {
+	return !slices.ContainsFunc(j.History.Calls, func(c *Call) bool {
+		return c.Path == empty.Path && c.End+j.skew < empty.Start && (c.Op == Save && c.confirmed() || c.Op == Read && c.current() && !c.Absent)
+	})
 }
 
 const shownPerPromise = 6

@@ -145,6 +145,8 @@ var histories = []struct {
 	{"one site writes in a cut", sound, calls(at(1, 2, Save, 7), at(3, 20, Save, 8, south)).with(faults.Window{End: ms(10), Split: true})},
 	{"both sites write in a cut", OneWriter, calls(at(1, 2, Save, 7), at(3, 4, Save, 8, south)).with(faults.Window{End: ms(10), Split: true})},
 	{"a create under a hold, as a fault begins", sound, calls(at(1, 2, Empty, 0, unique)).with(faults.Window{End: ms(10), ReadOnly: true})},
+	{"such a create of a name that others use", sound, calls(at(1, 2, Empty, 0)).with(faults.Window{End: ms(10), ReadOnly: true})},
+	{"a truncation, as a fault begins", Durable, calls(at(1, 2, Save, 7), at(4, 5, Empty, 0)).with(faults.Window{Start: ms(3), End: ms(10), ReadOnly: true})},
 	{"a create once every lease is over", Durable, calls(at(1700, 1701, Empty, 0, unique)).with(faults.Window{End: ms(2000), ReadOnly: true})},
 	{"the close of a create under a hold", Durable, calls(at(1, 2, Empty, 0, unique), at(3, 4, Save, 7, unique)).with(faults.Window{End: ms(10), ReadOnly: true})},
 	{"a save with too few machines", Durable, calls(at(1, 2, Save, 7)).with(faults.Window{End: ms(10), ReadOnly: true})},

@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -31,6 +33,7 @@ func TestOnAGrid(t *testing.T) {
 		"chmod and utimes commit, after what was written":         attrsAfterWrites,
 		"mapped pages keep what others saved between their bytes": mappedPages,
 		"mapped pages follow the vnode of the latest open":        pagesOutlastTheirVnode,
+		"a store to a page that may be out of date is not saved":  storeToAnOldPage,
 		"a chmod may come while the file is being opened":         chmodInMidOpen,
 		"a put appears whole, even if it loses a race":            puts,
 		"an abandoned put does not undo a later one":              abandonedPut,
@@ -280,6 +283,27 @@ func pagesOutlastTheirVnode(t *testing.T, g *grid, here, there *Engine) {
 	check(t, pages.WriteBack(ctx, h, mapped[:3], 0))
 	check(t, pages.Save(ctx))
 	wantSaved(t, there, writer, []byte("old"))
+}
+
+// The lease is granted, but the vnode cannot be brought up to the write that it has had saved.
+func storeToAnOldPage(t *testing.T, g *grid, here, there *Engine) {
+	ctx := t.Context()
+	h := g.create(t, here, []byte("old"))
+	writer, opener := reopen(t, there, h, readWrite), reopen(t, here, h, readWrite)
+	opener.access.router = metaclient.New(metaclient.Options{Dialer: g.Dialer(config.Admin)})
+	opener.access.router.Close()
+	pages := opener.NewPages(func(ranges.Range) {})
+	defer pages.Close()
+
+	check(t, writer.WriteAt(ctx, []byte("new"), 0))
+	mapped := make([]byte, pageSize)
+	_, err := pages.Read(ctx, h, mapped, 0)
+	check(t, err)
+	copy(mapped, "old")
+	check(t, pages.WriteBack(ctx, h, mapped[:3], 0))
+	if pages.Save(ctx) == nil {
+		wantSaved(t, there, writer, []byte("old"))
+	}
 }
 
 func chmodInMidOpen(t *testing.T, g *grid, here, there *Engine) {

@@ -57,6 +57,9 @@ type mapLease struct {
 	// refused says that the primary did not grant it, as when the grid is read-only. Pages are
 	// given all the same, since programs may only be reading, but their stores cannot be saved.
 	refused bool
+	// failure is why it did not begin. The primary may have granted it all the same, but its
+	// pages can lack the writes that it had saved, and a store of their old value would be missed.
+	failure error
 	retired bool // no more pages are given under it
 }
 
@@ -64,6 +67,16 @@ func (m *mapLeases) get() *mapLease {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.current
+}
+
+// forSave names the lease under which the stores are to be saved, or says why they cannot be.
+func (m *mapLeases) forSave() (*wire.RangeLease, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := m.current; l != nil && l.failure != nil {
+		return nil, wire.Errorf(wire.Overwritten, "the pages were mapped without a lease: %v", l.failure)
+	}
+	return m.current.name(), nil
 }
 
 func (m *mapLeases) close() {
@@ -179,6 +192,7 @@ func (p *Pages) ask(l *mapLease) (answered <-chan struct{}) {
 		m.mu.Lock()
 		l.term, l.refused = term, err != nil
 		if first {
+			l.failure = err
 			close(l.begun)
 		}
 		if err == nil && !live {

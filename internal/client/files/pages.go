@@ -336,6 +336,10 @@ func (p *Pages) mergeInto(ctx context.Context, h, w *Handle, spans []span) error
 }
 
 func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
+	lease, err := p.leases.forSave()
+	if err != nil {
+		return err
+	}
 	p.merging.Store(true)
 	defer p.merging.Store(false)
 	merged := make([][]byte, len(spans))
@@ -357,7 +361,6 @@ func (p *Pages) saveSpans(ctx context.Context, w *Handle, spans []span) error {
 			return err
 		}
 	}
-	lease := p.leases.get().name()
 	w.vnode.mu.Lock()
 	if d := w.vnode.open; d != nil {
 		d.guarded, d.mapping = true, lease

@@ -66,15 +66,8 @@ func (d *Dir) openFile(ctx context.Context, name string, flag int, perm fs.FileM
 	f = d.newFile(ctx, name, flag)
 	if flag&os.O_CREATE != 0 {
 		err = f.create(perm, umask)
-	} else {
-		from := d
-		if f.flags.Write {
-			from = d.toChange()
-		}
-		var at *place
-		if at, err = from.walk(ctx, name, true); err == nil {
-			err = f.openAt(at)
-		}
+	} else if err = f.openExisting(); errors.Is(err, wire.Gone) {
+		err = f.openExisting() // as the kernel does: the name may lead to another file by now
 	}
 	if err != nil {
 		return nil, err
@@ -102,6 +95,18 @@ func (f *File) create(perm fs.FileMode, umask uint32) error {
 	return err
 }
 
+func (f *File) openExisting() error {
+	from := f.dir
+	if f.flags.Write {
+		from = from.toChange()
+	}
+	at, err := from.walk(f.ctx, f.name, true)
+	if err != nil {
+		return err
+	}
+	return f.openAt(at)
+}
+
 func (f *File) openAt(at *place) (err error) {
 	switch at.kind {
 	case syscall.S_IFREG:
@@ -111,7 +116,7 @@ func (f *File) openAt(at *place) (err error) {
 		return flagged(wire.Errorf(wire.NotSupported, "not a regular file"), at.stale)
 	}
 	if f.handle, err = at.client.engine.Open(f.ctx, at.client.caller, at.ref, f.flags); err != nil {
-		return flagged(err, at.stale)
+		return flagged(files.BeyondReach(err, at.stale), at.stale)
 	}
 	if f.handle.Stale() {
 		at.client.staleAnswers.Add(1)

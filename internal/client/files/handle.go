@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/stages"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -69,6 +70,9 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		ask = e.router.DoAfresh
 	}
 	reply, err := ask(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
+	if errors.Is(err, metaclient.ErrUnknownWhileStale) && !f.Stale && !write {
+		err = errFoundWhileCurrent
+	}
 	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
 		if readOnly := e.router.Writable(); readOnly != nil {
 			err = readOnly
@@ -83,6 +87,10 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	}
 	return v.join(ctx, caller, reply, asked, f)
 }
+
+// errFoundWhileCurrent is ESTALE, so that the caller looks the name up again. The site was cut
+// off between the look-up and the open, and may well have an older file of that name.
+var errFoundWhileCurrent = wire.Errorf(wire.Gone, "the file is newer than any server in reach")
 
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {

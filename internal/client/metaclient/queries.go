@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -112,6 +113,10 @@ func (d *dispatcher) fallBack(c *Call, now time.Time) (*conn, error) {
 	}), nil
 }
 
+// ErrUnknownWhileStale takes the place of wire.Gone from a stale server, which cannot tell a
+// file that was deleted from one that it never had.
+var ErrUnknownWhileStale = wire.Errorf(wire.Unreachable, "a server that is not current does not have the file")
+
 // queryAnswered reports whether the query has to go elsewhere.
 func (d *dispatcher) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bool {
 	err := reply.Failure.Err()
@@ -125,8 +130,7 @@ func (d *dispatcher) queryAnswered(c *Call, reply *wire.Reply, now time.Time) bo
 		d.sessions.end(c.session)
 	}
 	if reply.Stale && errors.Is(err, wire.Gone) {
-		// Such a server cannot tell a file that was deleted from one that it never had.
-		err = wire.Errorf(wire.Unreachable, "%s, which is not current, does not have the file", c.at.name)
+		err = fmt.Errorf("%w: %s", ErrUnknownWhileStale, c.at.name)
 	}
 	d.finish(c, reply, err)
 	return false

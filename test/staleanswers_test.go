@@ -13,6 +13,8 @@ import (
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/treecopy"
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -122,5 +124,24 @@ func TestACopyRemovesNothingOnTheStrengthOfAStaleListing(t *testing.T) {
 	result := <-synced
 	if _, err := north.ReadFile(ctx, "d/data/f"); err != nil {
 		t.Errorf("a sync without --delete gave %v, and then: %v", result, err)
+	}
+}
+
+// ESTALE makes the kernel and the Go client look the name up again, which finds what the site has.
+func TestAnOpenThatACutOvertakesAsksForAnotherLookUp(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, south := engineAt(t, g, gridtest.North), engineAt(t, g, gridtest.South)
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	made, err := openInRoot(ctx, north, "new")
+	succeed(t, err)
+	defer made.Discard()
+	for lookUpWasStale, want := range map[bool]wire.Kind{false: wire.Gone, true: wire.Unreachable} {
+		_, err := south.Open(ctx, &wire.Caller{}, made.Attr().Ref(), files.Flags{Read: true, Stale: lookUpWasStale})
+		if !errors.Is(err, want) {
+			t.Errorf("an open gave %v, not %v", err, want)
+		}
 	}
 }

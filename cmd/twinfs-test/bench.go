@@ -18,6 +18,7 @@ const benchHelp = `Measure a file system through its mounts. Contents are new ea
 compress, and every byte is read back and checked through other mounts.
 
   save    the main job: write files and close them, then read each one back
+  reread  list, examine and read a tree that was saved elsewhere, twice
   mix     mostly look-ups and reads of a few hot files, with some saves and renames
   append  add synced records of 4 KiB to one large file
 
@@ -35,7 +36,7 @@ const benchExamples = `  twinfs-test bench
 
 func benchCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "bench [save|mix|append]",
+		Use:     "bench [save|reread|mix|append]",
 		Short:   "Measure saves through mounts, checking every byte at the other site",
 		Long:    benchHelp,
 		Example: benchExamples,
@@ -53,6 +54,7 @@ func benchCommand(a *app) *cobra.Command {
 	flags.IntVar(&o.Dirs, "dirs", 64, "directories that share the files")
 	flags.BoolVar(&o.Zipf, "zipf", false, "put most files in a few of the directories")
 	flags.BoolVar(&o.Own, "own", false, "for save: make and fill each directory through one mount only")
+	flags.BoolVar(&o.Publish, "publish", false, "for save: create with O_EXCL under another name, close, and rename")
 	flags.IntVar(&o.Workers, "workers", 64, "parallel callers")
 	flags.Float64Var(&o.Rate, "rate", 0, "files offered a second, each timed from when it is due (default: flat out)")
 	flags.DurationVar(&o.Limit, "limit", 30*time.Second, "start no new work after this long")

@@ -19,7 +19,7 @@ import (
 
 // Options describes a run.
 type Options struct {
-	Workload string   // "save", "mix" or "append"
+	Workload string   // "save", "reread", "mix" or "append"
 	On       []string // the mounts to write through; workers are dealt out among them
 	From     []string // the mounts to read back through
 	Metrics  []string // the addresses at which twinfs mounts say where the time of saves went
@@ -31,6 +31,7 @@ type Options struct {
 	Dirs      int  // directories that share the files
 	Zipf      bool // a few directories get most of the files
 	Own       bool // for save, each directory is made and filled through one mount only
+	Publish   bool // for save, each file is made under another name with O_EXCL, and then renamed
 	Workers   int  // parallel callers
 
 	Rate   float64       // for save, files offered a second; 0 is flat out
@@ -44,6 +45,7 @@ var ErrWrongAnswer = errors.New("wrong answer")
 
 var workloads = map[string]func(*run, context.Context) error{
 	"save":   (*run).save,
+	"reread": (*run).reread,
 	"mix":    (*run).mix,
 	"append": (*run).appendLog,
 }
@@ -96,7 +98,7 @@ func (o *Options) Folder() string { return fmt.Sprintf("bench-%016x", o.Seed) }
 func (o *Options) validate() error {
 	switch {
 	case workloads[o.Workload] == nil:
-		return fmt.Errorf("there is no workload %q; choose save, mix or append", o.Workload)
+		return fmt.Errorf("there is no workload %q; choose save, reread, mix or append", o.Workload)
 	case len(o.On) == 0 || len(o.From) == 0:
 		return errors.New("no mounts to measure; name one to write through and one to read from")
 	case min(o.Files, o.Size, o.Workers, o.Dirs) < 1 || o.Limit <= 0 || o.Rate < 0:

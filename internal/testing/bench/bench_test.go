@@ -19,7 +19,7 @@ func small(t *testing.T, workload string) Options {
 }
 
 func TestEveryWorkloadRunsOnALocalDisk(t *testing.T) {
-	for workload, kind := range map[string]string{"save": "save", "mix": "close", "append": "append"} {
+	for workload, kind := range map[string]string{"save": "save", "reread": "again", "mix": "close", "append": "append"} {
 		t.Run(workload, func(t *testing.T) {
 			o := small(t, workload)
 			if workload == "mix" {

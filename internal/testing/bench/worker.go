@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -41,8 +42,18 @@ func (w *worker) timed(kind string, call func() error) error {
 }
 
 // write saves file number n at path, opening it as fopen does for "w".
-func (w *worker) write(path string, n int) error {
-	fd, err := open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_TRUNC)
+func (w *worker) write(path string, n int) error { return w.create(path, n, syscall.O_TRUNC) }
+
+// writeAndRename saves file number n so that it appears whole or not at all.
+func (w *worker) writeAndRename(path string, n int) error {
+	if err := w.create(path+".tmp", n, syscall.O_EXCL); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}
+
+func (w *worker) create(path string, n, flag int) error {
+	fd, err := open(path, syscall.O_WRONLY|syscall.O_CREAT|flag)
 	if err != nil {
 		return err
 	}

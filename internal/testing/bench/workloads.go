@@ -65,7 +65,11 @@ func (r *run) save(ctx context.Context) error {
 			}
 		}
 		defer w.since("save", due)
-		return w.write(r.path(r.owner(r.dirOf(n), w.on), n), n)
+		path := r.path(r.owner(r.dirOf(n), w.on), n)
+		if r.Publish {
+			return w.writeAndRename(path, n)
+		}
+		return w.write(path, n)
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,121 @@
+package figures
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	pausebench "github.com/twinfs/twinfs/internal/testing/bench/pauses"
+	isolationbench "github.com/twinfs/twinfs/internal/testing/isolation"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+)
+
+// failover inflicts each fault once, or every fault if none is named.
+func (g grid) failover(faults ...string) (results []pausebench.Result) {
+	g.bench(&results, append([]string{"failover", "--trials=1"}, faults...)...)
+	return results
+}
+
+func pauses(t *trial) {
+	t.onGrid(func(g grid) {
+		for _, r := range g.failover() {
+			t.record(r.Fault, "longest write, s", r.Write[0])
+			t.record(r.Fault, "longest read, s", r.Read[0])
+			t.record(r.Fault, "calls that failed", float64(len(r.Errors)))
+			for _, seconds := range r.ReadOnly {
+				t.record(r.Fault, "EROFS at the stranded site after, s", seconds)
+			}
+			for _, seconds := range r.Flagged {
+				t.record(r.Fault, "flagged reads there after, s", seconds)
+			}
+		}
+	}, "--mounts=1")
+}
+
+func faultsUnderLoad(t *trial) {
+	for _, fault := range [][2]string{{"a store", near + "-store1"}, {"the primary", near + "-meta1"}, {"the primary's site", near}} {
+		t.onGrid(func(g grid) {
+			on, from := g.nearSite()
+			through := g.startLoad("save", on, from, append(t.steady(10_000, 10), "--settle=5s")...)
+			t.sleep(1700 * time.Millisecond) // making the directories takes 0.7 s
+			g.do(lab.Kill, fault[1])
+			t.sleep(9300 * time.Millisecond)
+			after := g.load("save", on, from, t.steady(10_000, 3)...)
+			t.record(fault[0], "longest save, ms", through().Latencies["save"].Max)
+			t.record(fault[0], "p99 from 10 s later, ms", after.Latencies["save"].P99)
+		})
+	}
+}
+
+var notInFileNames = regexp.MustCompile(`[^a-z0-9.]+`)
+
+// course runs a storm or a catch-up, records all its figures, and plots it over time.
+func (g grid) course(which, kind string, mbit int, flags ...string) {
+	plot := filepath.Join(g.Plots, notInFileNames.ReplaceAllString(strings.ToLower(kind+" "+which), "-")+".svg")
+	var course bench.Course
+	g.bench(&course, append([]string{kind, "--keep", flag("plot", plot)}, flags...)...)
+	for _, f := range course.Figures {
+		if name, isRate := strings.CutSuffix(f.Name, ", Mbit/s"); isRate {
+			g.record(which, name+", % of the link", 100*f.Value/float64(mbit))
+		} else {
+			g.record(which, f.Name, f.Value)
+		}
+	}
+}
+
+func storm(t *trial) {
+	writers := flag("workers", t.scale(64))
+	for _, mbit := range []int{500, 2000} {
+		for _, loss := range []float64{0, 0.1} {
+			for _, pacing := range []string{"paced", "unpaced"} {
+				t.onGrid(func(g grid) {
+					g.course(fmt.Sprintf("%d Mbit/s, %g%% loss, %s", mbit, loss, pacing), "storm", mbit, writers, "--bystander=100", "--limit=5s")
+				}, "--mounts=2", flag("mbit", mbit), flag("loss", loss), fmt.Sprint("--set=pace=", pacing == "paced"))
+			}
+		}
+	}
+	t.onGrid(func(g grid) {
+		destroy := strings.Join(g.command(t.Twinfs, "lab", "wipe", near, near+"-mount", near+"-mount2"), " ")
+		g.course("the writers' site is destroyed", "storm", 1000, writers, "--limit=12s", "--settle=5s", flag("at-peak", destroy))
+	}, "--mounts=2", "--mbit=1000")
+	t.onGrid(func(g grid) {
+		g.course("2 streams beside 64", "storm", 1000, writers, "--rivals=2", "--size=8MiB", "--limit=10s")
+	}, "--mounts=2", "--mbit=1000")
+}
+
+func catchUp(t *trial) {
+	run := func(which string, mbit int, flags ...string) {
+		t.onGrid(func(g grid) { g.course(fmt.Sprintf("%s, %d Mbit/s", which, mbit), "catchup", mbit, flags...) }, "--mounts=2", flag("mbit", mbit))
+	}
+	// backlog is files that would fill the link for six seconds.
+	backlog := func(mbit int) []string {
+		return []string{"--size=128KiB", flag("files", t.scale(mbit*6e6/8/(128<<10)))}
+	}
+	run("a million files of 4 KiB", 2000, flag("files", t.scale(1_000_000)), "--workers=256", "--dirs=1024")
+	run("files of 128 KiB", 2000, backlog(2000)...)
+	for _, mbit := range []int{500, 2000} {
+		run("files of 128 KiB under live saves", mbit, append(backlog(mbit), flag("live-mbit", mbit/2), "--live-size=256KiB")...)
+	}
+}
+
+func isolation(t *trial) {
+	for _, load := range isolationbench.Loads[:t.scale(len(isolationbench.Loads))] {
+		if t.err != nil {
+			return
+		}
+		result, err := isolationbench.Measure(t.ctx, isolationbench.Options{
+			Twinfs: t.Twinfs, Dir: t.Scratch, RTT: 9 * time.Millisecond, For: time.Duration(t.scale(12)) * time.Second,
+			Actor: []string{t.TwinfsTest, "isolation", "act"},
+		}, load)
+		t.check(err)
+		for i, loaded := range result.Loaded {
+			which := load.Name + ": " + loaded.Kind
+			t.record(which, "quiet p99, ms", ms(result.Quiet[i].P99))
+			t.record(which, "loaded p99, ms", ms(loaded.P99))
+			t.record(which, "errors", float64(loaded.Errors))
+		}
+	}
+}

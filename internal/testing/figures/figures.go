@@ -1,0 +1,75 @@
+// Package figures measures what docs/benchmarks.md publishes, and keeps the results.
+//
+// An Experiment starts grids of its own, loads them by running the commands of twinfs-test,
+// and records figures. Each experiment has a CSV file with a line for every figure of every
+// run. Tables and plots are made from those files alone, so they show nothing that was not recorded.
+package figures
+
+import (
+	"context"
+	"io"
+)
+
+// An Experiment is a set of measurements that belong in one table.
+type Experiment struct {
+	Name  string
+	About string
+
+	run  func(*trial)
+	plot *chart // nil if it has none
+}
+
+// Experiments are all that are published.
+var Experiments = []Experiment{
+	{Name: "one-writer", run: oneWriter, plot: &chart{bars: true, figure: "p50, ms"},
+		About: "One caller at a time, at the primary's site, at the other site, and at a centre that is a round trip from both."},
+	{Name: "own-directories", run: ownDirectories, plot: &chart{figure: "p99, ms"},
+		About: "512 callers save small files at a fixed rate through two mounts at each site. Each mount fills its own directories."},
+	{Name: "shared-directories", run: sharedDirectories, plot: &chart{figure: "p99, ms"},
+		About: "The same, but every mount saves into all 64 directories."},
+	{Name: "one-site", run: oneSite, plot: &chart{figure: "p99, ms"},
+		About: "The same, through four mounts at the primary's site."},
+	{Name: "flat-out", run: flatOut,
+		About: "Small files as fast as they are taken."},
+	{Name: "reread", run: reread, plot: &chart{bars: true, figure: "files a second"},
+		About: "One reader lists, examines and reads 2,000 small files that were saved elsewhere, twice."},
+	{Name: "large-file", run: largeFile,
+		About: "One file of 2 GiB, by dd, and appends to files of two sizes."},
+	{Name: "tools", run: tools,
+		About: "cp, tar and rsync of 100 files through a mount; twinfs cp and rm of 100,000."},
+	{Name: "metadata", run: metadata,
+		About: "The metadata servers alone, with nine reads in ten and no cache in the way."},
+	{Name: "recalls", run: recalls,
+		About: "Replacing a small file that 100 mounts at a centre have cached, and doing so while one of them is frozen."},
+	{Name: "crowd", run: crowd,
+		About: "What 10,000 active clients, with 1,000 directories cached in each, cost the primary."},
+	{Name: "pauses", run: pauses,
+		About: "The longest call during each fault, of programs that sync and read 160 KiB at both sites."},
+	{Name: "faults-under-load", run: faultsUnderLoad,
+		About: "A node or a site is killed while 10,000 small files a second are offered."},
+	{Name: "storm", run: storm,
+		About: "64 writers offer the link far more than it can carry, while a bystander saves 100 small files a second."},
+	{Name: "catch-up", run: catchUp,
+		About: "A site returns, and is sent the files that were saved while it was away."},
+	{Name: "isolation", run: isolation,
+		About: "One user's saves, on a quiet grid and then while another does her worst."},
+}
+
+// A Rig is what experiments run on.
+type Rig struct {
+	Twinfs, TwinfsTest string // the programs
+	// StartGrid runs `twinfs up` in a folder, and returns when the grid is ready.
+	StartGrid func(dir string, flags ...string) (stop func(), err error)
+	Scratch   string // the folder for the grids, which decides their disk
+	Plots     string // the folder for plots of single runs
+	// Quick shrinks every load to a tenth. That tries the experiments out, and measures nothing.
+	Quick    bool
+	Progress io.Writer
+}
+
+// Run runs an experiment once. If it fails, it also returns the figures that it had by then.
+func (r *Rig) Run(ctx context.Context, e Experiment) ([]Figure, error) {
+	t := &trial{Rig: r, ctx: ctx}
+	e.run(t)
+	return t.figures, t.err
+}

@@ -1,0 +1,162 @@
+package figures
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/lab"
+)
+
+// The places of a new grid. The primary starts at the near site.
+const near, far, centre = "northgate", "southmere", "centre"
+
+// small are the flags for files with the sizes of a real file system's, up to 64 KiB.
+var small = []string{"--census", "--size=64KiB"}
+
+// A grid is a running `twinfs up`.
+type grid struct {
+	*trial
+	dir string
+}
+
+// onGrid does some work on a new grid, which has four mounts at each site unless the flags say otherwise.
+func (t *trial) onGrid(work func(grid), flags ...string) {
+	g := grid{t, t.tempDir(t.Scratch)}
+	defer os.RemoveAll(g.dir)
+	if t.err != nil {
+		return
+	}
+	stop, err := t.StartGrid(g.dir, append([]string{"--mounts=4"}, flags...)...)
+	if t.check(err); err != nil {
+		return
+	}
+	defer stop()
+	if len(bench.Mounts(g.dir, near)) == 0 {
+		t.check(fmt.Errorf("the grid in %s has no mounts; this needs FUSE", g.dir))
+		return
+	}
+	t.sleep(time.Second) // for the work of starting to end
+	work(g)
+}
+
+// mount returns the path of a place's nth mount, from 1.
+func (g grid) mount(place string, n int) string {
+	if n > 1 {
+		place = fmt.Sprint(place, "-", n)
+	}
+	return filepath.Join(g.dir, "mnt", place)
+}
+
+// mounts lists all of a place's mounts, for --on and --from.
+func (g grid) mounts(place string) string { return strings.Join(bench.Mounts(g.dir, place), ",") }
+
+func (g grid) command(program string, words ...string) []string {
+	return append([]string{program, flag("config", filepath.Join(g.dir, config.FileName))}, words...)
+}
+
+func (g grid) twinfs(words ...string) []byte { return g.exec(g.command(g.Twinfs, words...)...) }
+
+func (g grid) benchCommand(words ...string) []string {
+	return g.command(g.TwinfsTest, append([]string{"bench"}, words...)...)
+}
+
+// bench runs `twinfs-test bench`, and decodes its result.
+func (g grid) bench(result any, words ...string) {
+	g.decode(g.exec(g.benchCommand(append(words, "--json")...)...), result)
+}
+
+// startLoad starts a workload through some mounts. The function that it returns waits for the result.
+func (g grid) startLoad(workload, on, from string, flags ...string) (finish func() loadResult) {
+	output := g.start(g.benchCommand(append([]string{workload, "--json", flag("on", on), flag("from", from)}, flags...)...)...)
+	return func() (r loadResult) {
+		g.decode(output(), &r)
+		return r
+	}
+}
+
+func (g grid) load(workload, on, from string, flags ...string) loadResult {
+	return g.startLoad(workload, on, from, flags...)()
+}
+
+type loadResult struct{ bench.Result }
+
+// rate returns the files a second of a phase.
+func (r loadResult) rate(phase string) float64 {
+	if i := slices.IndexFunc(r.Phases, func(p bench.Phase) bool { return p.Name == phase }); i >= 0 {
+		return r.Phases[i].PerSecond
+	}
+	return 0
+}
+
+func (g grid) do(action lab.Action, target string) {
+	g.check(lab.Control(g.dir).Do(g.ctx, action, target))
+}
+
+func (g grid) processes() []lab.ProcessState {
+	state, err := lab.Control(g.dir).State(g.ctx)
+	if g.check(err); err != nil {
+		return nil
+	}
+	return state.Processes
+}
+
+func (g grid) process(name string) lab.ProcessState {
+	for _, p := range g.processes() {
+		if p.Name == name {
+			return p
+		}
+	}
+	g.check(fmt.Errorf("the grid has no process named %q", name))
+	return lab.ProcessState{}
+}
+
+func (g grid) primary() string {
+	var report status.Report
+	g.decode(g.twinfs("status", "--json"), &report)
+	if report.Primary == "" {
+		g.check(errors.New("the grid has no primary"))
+	}
+	return report.Primary
+}
+
+func (g grid) epoch() float64 { return g.metric("witness", "twinfs_epoch") }
+
+// metric returns the sum of a process's counters or gauges that have the name.
+func (g grid) metric(process, name string) (sum float64) {
+	client := http.Client{Timeout: time.Minute}
+	response, err := client.Get(g.process(process).Metrics + "/metrics")
+	if g.check(err); err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	g.check(err)
+	for _, m := range families[name].GetMetric() {
+		sum += cmp.Or(m.GetCounter().GetValue(), m.GetGauge().GetValue())
+	}
+	return sum
+}
+
+const cpuSeconds, residentBytes = "process_cpu_seconds_total", "process_resident_memory_bytes"
+
+// cpu returns the processor seconds that all nodes and mounts have used.
+func (g grid) cpu() (seconds float64) {
+	for _, p := range g.processes() {
+		seconds += g.metric(p.Name, cpuSeconds)
+	}
+	return seconds
+}

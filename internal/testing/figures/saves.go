@@ -1,0 +1,193 @@
+package figures
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/testing/bench"
+)
+
+// A place is where a caller works, and where what it writes is read back.
+type place struct{ label, name, other string }
+
+var (
+	sites  = []place{{"primary's site", near, far}, {"other site", far, near}}
+	places = append(sites[:2:2], place{"centre", centre, near})
+)
+
+func oneWriter(t *trial) {
+	t.onGrid(func(g grid) {
+		for _, p := range places {
+			oneWriterAt(g, p)
+		}
+	}, "--centres=1")
+}
+
+func oneWriterAt(g grid, p place) {
+	calls, on := g.scale(40), g.mount(p.name, 1)
+	record := func(what string, p50 float64) { g.record(what+": "+p.label, "p50, ms", p50) }
+	load := func(workload string, flags ...string) float64 {
+		flags = append(flags, "--workers=1", "--dirs=1", flag("files", calls))
+		return g.load(workload, on, g.mount(p.other, 1), flags...).Latencies[workload].P50
+	}
+	record("small file", load("save", small...))
+	record("64 KiB", load("save", "--size=64KiB"))
+	record("256 KiB", load("save", "--size=256KiB"))
+	record("publish", load("save", append(small, "--publish")...))
+	record("append", load("append", "--size=1MiB"))
+
+	root := g.tempDir(on)
+	g.makeTree(root, 1, calls)
+	name := func(prefix string, n int) string { return fmt.Sprint(root, "/", prefix, n) }
+	median := func(call func(n int) error) float64 {
+		var took []float64
+		for n := 0; n < calls && g.err == nil; n++ {
+			took = append(took, ms(timed(func() { g.check(call(n)) })))
+		}
+		return spreadOf(took).median
+	}
+	record("mkdir", median(func(n int) error { return os.Mkdir(name("m", n), 0o755) }))
+	record("rename", median(func(n int) error { return os.Rename(name("d0/f", n), name("d0/g", n)) }))
+	record("unlink", median(func(n int) error { return os.Remove(name("d0/g", n)) }))
+}
+
+// makeTree makes files of 4 KiB, named d0/f0 and so on.
+func (t *trial) makeTree(root string, dirs, each int) {
+	contents := make([]byte, 4<<10)
+	for d := 0; d < dirs && t.err == nil; d++ {
+		dir := fmt.Sprint(root, "/d", d)
+		t.check(os.MkdirAll(dir, 0o755))
+		for n := range each {
+			rand.Read(contents)
+			t.check(os.WriteFile(fmt.Sprint(dir, "/f", n), contents, 0o644))
+		}
+	}
+}
+
+// steady returns the flags that offer small files at a rate.
+func (t *trial) steady(rate, seconds int) []string {
+	rate = t.scale(rate)
+	return append(small, "--workers=512", "--dirs=64", flag("rate", rate), flag("files", rate*seconds), flag("limit", time.Duration(seconds+2)*time.Second))
+}
+
+// bothSites returns two mounts at each site to write through, and one more at each to read through.
+func (g grid) bothSites() (on, from string) {
+	return strings.Join([]string{g.mount(near, 1), g.mount(near, 2), g.mount(far, 1), g.mount(far, 2)}, ","), g.mount(far, 3) + "," + g.mount(near, 3)
+}
+
+func (g grid) nearSite() (on, from string) { return g.mounts(near), g.mounts(far) }
+
+// sweep offers each rate to a new grid.
+func sweep(t *trial, mounts func(grid) (on, from string), rates []int, seconds int, flags ...string) {
+	for _, rate := range rates {
+		t.onGrid(func(g grid) {
+			on, from := mounts(g)
+			before := g.cpu()
+			result := g.load("save", on, from, append(t.steady(rate, seconds), flags...)...)
+			saves, which := result.Latencies["save"], fmt.Sprint(rate, " a second")
+			t.record(which, "saved a second", result.rate("saved"))
+			t.record(which, "p50, ms", saves.P50)
+			t.record(which, "p99, ms", saves.P99)
+			t.record(which, "processor time for a file, ms", 1000*(g.cpu()-before)/float64(saves.Count))
+		})
+	}
+}
+
+func ownDirectories(t *trial) { sweep(t, grid.bothSites, []int{2000, 4000, 10000, 20000}, 4, "--own") }
+
+func sharedDirectories(t *trial) { sweep(t, grid.bothSites, []int{500, 2000, 10000}, 4) }
+
+func oneSite(t *trial) { sweep(t, grid.nearSite, []int{2000, 4000, 6000, 8000, 10000, 14000}, 8) }
+
+func flatOut(t *trial) {
+	t.onGrid(func(g grid) {
+		measure := func(which, on, from string, flags ...string) {
+			flags = append(flags, flag("files", t.scale(200_000)), "--limit=2s")
+			t.record(which, "saved a second", g.load("save", on, from, flags...).rate("saved"))
+		}
+		for _, p := range sites {
+			measure("512 writers, one directory: "+p.label, g.mount(p.name, 1), g.mount(p.other, 1), "--workers=512", "--dirs=1")
+		}
+		measure("64 writers publish in one directory", g.mount(near, 1), g.mount(far, 1), "--workers=64", "--dirs=1", "--publish")
+		on, from := g.bothSites()
+		measure("512 writers at both sites, 64 shared directories", on, from, append(small, "--workers=512")...)
+	})
+}
+
+func reread(t *trial) {
+	t.onGrid(func(g grid) {
+		for _, p := range places[1:] {
+			result := g.load("reread", g.mount(near, 1), g.mount(p.name, 1), append(small, "--workers=1", "--dirs=40", flag("files", t.scale(2000)))...)
+			t.record("first: "+p.label, "files a second", result.rate("first"))
+			t.record("again: "+p.label, "files a second", result.rate("again"))
+		}
+	}, "--centres=1")
+}
+
+func largeFile(t *trial) {
+	dd := func(which string, words ...string) {
+		mebibytes := t.scale(2048)
+		took := timed(func() { t.exec(append([]string{"dd", "bs=1M", fmt.Sprint("count=", mebibytes)}, words...)...) })
+		t.record(which, "MB/s", float64(mebibytes<<20)/1e6/took.Seconds())
+	}
+	t.onGrid(func(g grid) {
+		dd("written", "if=/dev/zero", "of="+g.mount(near, 1)+"/f", "conv=fsync")
+		dd("read at the other site", "if="+g.mount(far, 1)+"/f", "of=/dev/null")
+		dd("written to the bare disk", "if=/dev/zero", "of="+g.dir+"/f", "conv=fsync")
+		for _, mebibytes := range []int{1, 1024} {
+			result := g.load("append", g.mount(near, 1), g.mount(far, 1), "--workers=1", "--dirs=1", "--files=100", flag("size", t.scale(mebibytes)<<20))
+			t.record(fmt.Sprintf("append 4 KiB to %d MiB", mebibytes), "p50, ms", result.Latencies["append"].P50)
+		}
+	})
+	t.onGrid(func(g grid) {
+		dd("written over a link of 250 MB/s", "if=/dev/zero", "of="+g.mount(near, 1)+"/f", "conv=fsync")
+	}, "--mbit=2000")
+}
+
+func tools(t *trial) {
+	local := t.tempDir("/dev/shm")
+	defer os.RemoveAll(local)
+	tree, archive, large := filepath.Join(local, "tree"), filepath.Join(local, "tar"), filepath.Join(local, "large")
+	files, many := 5*t.scale(20), 100*t.scale(1000)
+	t.makeTree(tree, 5, files/5)
+	t.makeTree(large, 100, many/100)
+	t.exec("tar", "cf", archive, "-C", local, "tree")
+	t.onGrid(func(g grid) {
+		for _, tool := range [][]string{{"cp", "-r", tree}, {"tar", "xf", archive, "-C"}, {"rsync", "-a", tree}} {
+			for _, p := range sites {
+				to := t.tempDir(g.mount(p.name, 1))
+				took := timed(func() { t.exec(append(slices.Clone(tool), to)...) })
+				t.exec("diff", "-r", tree, filepath.Join(g.mount(p.other, 1), filepath.Base(to), "tree"))
+				t.record(tool[0]+": "+p.label, "ms a file", ms(took)/float64(files))
+			}
+		}
+		took := timed(func() { g.twinfs("cp", "-r", large, "twinfs:/large") })
+		t.exec("diff", "-r", large+"/d99", g.mount(far, 1)+"/large/d99")
+		t.record("twinfs cp -r", "files a second", float64(many)/took.Seconds())
+		took = timed(func() { g.twinfs("rm", "-r", "/large") })
+		t.record("twinfs rm -r", "files a second", float64(many)/took.Seconds())
+	})
+}
+
+func metadata(t *trial) {
+	t.onGrid(func(g grid) {
+		var result bench.MetadataResult
+		words := []string{"meta", "--json", "--keep", "--limit=3s", flag("files", t.scale(50_000))}
+		g.bench(&result, append(words, "--workers=2048")...)
+		t.record("all four servers", "operations a second", result.PerSecond)
+		if runtime.NumCPU() < 16 {
+			return // the load needs processors of its own
+		}
+		primary := g.primary()
+		t.exec("taskset", "-apc", "0-7", fmt.Sprint(g.process(primary).PID))
+		elsewhere := []string{"taskset", "-c", fmt.Sprint("8-", runtime.NumCPU()-1)}
+		t.decode(t.exec(append(elsewhere, g.benchCommand(append(words, flag("site", near), flag("server", primary))...)...)...), &result)
+		t.record("the primary alone, on 8 cores", "operations a second", result.PerSecond)
+	})
+}

@@ -145,6 +145,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
 - [reading-the-stores-afresh](reading-the-stores-afresh.md): six bugs that random faults of disks had missed, most of them an old record undoing a new one.
 - [checking-changed-fault-tests](checking-changed-fault-tests.md): which changes to fault tests lost strictness, and how it was restored.
+- [earlier-benchmarks](earlier-benchmarks.md): one command now makes the published figures; the older series, and why they missed.
 - [emulated-link](emulated-link.md): the lab's link is a TCP relay; what that gets wrong.
 - [lab-processes](lab-processes.md): how `twinfs up` keeps its processes and ports.
 - [tests-on-two-processors](tests-on-two-processors.md): most of the time goes on compiling.

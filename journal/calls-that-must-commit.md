@@ -23,7 +23,7 @@ after the first flush, changes of attributes no longer go inline.
 - The `close` of a file too large to go inline in the journal (64 KiB at most) is two, as its contents go first.
 - `rsync` reopens the file read-only for its last `chmod`. Putting that off would only move the wait to the `close`.
 
-`test/posix/commits_test.go` counts the changes that each tool causes, and `scripts/benchmarks.py` counts the calls
+`test/posix/commits_test.go` counts the changes that each tool causes, and a script, since removed, counted the calls
 beside the time.
 Single runs on a busy machine, ms a file, with the directories' calls shared out:
 

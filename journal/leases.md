@@ -43,3 +43,18 @@ The last was no bug: taking any name from a file writes its inode. That dependen
 
 **Wrong guess.** The test first changed something six times a second, and then hardly anything was ever cached: 2,900 hits in 360,000 steps.
 It now counts its hits, and fails if there are too few to show anything.
+
+## A hundred mounts, and ten thousand
+
+Measured at 837a0e0 by `twinfs-test figures recalls crowd`, three times each on an otherwise idle machine of 32 cores. [The figures](../docs/benchmarks.md#what-caches-cost).
+
+**Replacing a file that 100 mounts have cached misses its four round trips:** it takes 4.4 by rename, and 5.4 in place. The last of 100 mounts must answer a recall
+before the change is even numbered, and either way there are two commits. With 10 mounts, on a busy machine, one trial took about as long, so the cost is the steps and not the
+number of holders. We did not trace them.
+
+**A frozen holder meets its goal.** It delayed the first writer by 0.82 s, which is the rest of its lease, and the next not at all. The p99 of other saves on the same
+mount did not rise.
+
+**10,000 clients with 1,000 directories each miss theirs, badly.** They ran as four processes beside the grid. In all three runs the grid failed over 6 or 7 times in
+45 s, the caches never filled, and no failover could then be timed. The machine's load average reached 84 to 101. The server that was primary at the end used 3.6 to 4.2 cores and 2.0 to 2.5 GiB in the two runs that had
+one, and had no callbacks when they were counted.

@@ -44,8 +44,8 @@ func (l *link) figures(sheet monitor.Sheet) {
 	sheet.Gauge("twinfs_pace_rate_bytes_per_second", "What may be handed out; 0 while the link cannot be measured.", use.GetRate())
 	sheet.Gauge("twinfs_pace_queue_seconds", "The delay that the link's queue adds, towards the other site.", time.Duration(use.GetQueueNanos()).Seconds())
 	for _, share := range use.GetShares() {
-		labels := []string{"class", pace.Class(share.Class).String(), "uid", strconv.FormatUint(uint64(share.User), 10)}
-		sheet.Gauge("twinfs_pace_share_bytes_per_second", "The heaviest users of each class, just now.", share.BytesPerSecond, labels...)
-		sheet.Gauge("twinfs_pace_waiting_files", "Their files that are waiting for a turn.", float64(share.WaitingFiles), labels...)
+		class, uid := pace.Class(share.Class).String(), strconv.FormatUint(uint64(share.User), 10)
+		sheet.Gauge("twinfs_pace_share_bytes_per_second", "The heaviest users of each class, just now.", share.BytesPerSecond, "class", class, "uid", uid)
+		sheet.Gauge("twinfs_pace_waiting_files", "Files of the heaviest users that are waiting for a turn on the link.", float64(share.WaitingFiles), "class", class, "uid", uid)
 	}
 }

@@ -127,7 +127,7 @@ func databaseFigures(sheet monitor.Sheet, l *metadb.DB) {
 	sheet.Counter("twinfs_metadb_keys_read_total", "Keys read from the namespace.", float64(st.KeysRead))
 	sheet.Counter("twinfs_metadb_scrubs_total", "Passes of the scrub over the namespace.", float64(st.Scrubs))
 	sheet.Counter("twinfs_metadb_syncs_total", "Syncs of the journal.", float64(st.Syncs))
-	sheet.Counter("twinfs_metadb_sync_seconds_total", "Time spent in them.", st.SyncTime.Seconds())
+	sheet.Counter("twinfs_metadb_sync_seconds_total", "Time spent in syncs of the journal.", st.SyncTime.Seconds())
 	sheet.Counter("twinfs_metadb_export_bytes_total", "State sent to servers that were catching up.", float64(st.ExportBytesSent))
 	sheet.Counter("twinfs_metadb_import_bytes_total", "State fetched while catching up.", float64(st.ImportBytes))
 }

@@ -88,7 +88,7 @@ func (w watched) Figures(sheet monitor.Sheet) {
 	sheet.Flag("twinfs_mount_stale", "1 if no server within reach gives current answers.", !w.router.Current())
 	cached := w.router.CacheStats()
 	sheet.Counter("twinfs_mount_metadata_hits_total", "Questions about names and attributes that were answered from the cache.", float64(cached.Hits))
-	sheet.Counter("twinfs_mount_metadata_misses_total", "Those that went to a server.", float64(cached.Misses))
+	sheet.Counter("twinfs_mount_metadata_misses_total", "Questions about names and attributes that went to a server.", float64(cached.Misses))
 	sheet.Counter("twinfs_mount_recalls_total", "Callbacks that the primary has recalled.", float64(cached.Recalls))
 	sheet.Gauge("twinfs_mount_metadata_bytes", "The size of the cached answers.", float64(cached.Bytes))
 	sheet.Gauge("twinfs_mount_callbacks", "Subjects that the primary is to recall before they change.", float64(cached.Callbacks))

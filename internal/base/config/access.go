@@ -16,11 +16,11 @@ const Guest = "guest"
 
 // Gateway is an HTTPS and WebDAV front end. It keeps no data.
 type Gateway struct {
-	Name    string `toml:"name"`
-	Site    string `toml:"site"`
-	Address string `toml:"address"`
-	Listen  string `toml:"listen,omitempty"`
-	Metrics string `toml:"metrics,omitempty"`
+	Name    string `toml:"name"`              // a name that no node, site or other gateway has
+	Site    string `toml:"site"`              // the site whose servers it prefers
+	Address string `toml:"address"`           // the HOST:PORT at which clients reach it
+	Listen  string `toml:"listen,omitempty"`  // what it binds, if not Address
+	Metrics string `toml:"metrics,omitempty"` // where it serves metrics and health checks, if anywhere
 	// Admins lets administrators' certificates in. Whoever steals the gateway after
 	// one has been shown to it is an administrator.
 	Admins bool `toml:"admins,omitempty"`
@@ -31,21 +31,19 @@ func (w Gateway) URL() string { return "https://" + w.Address }
 
 // Issuer is an OpenID provider whose tokens the grid accepts.
 type Issuer struct {
-	URL       string   `toml:"url"`
-	Audiences []string `toml:"audiences"` // a token must name one
-	BasePath  string   `toml:"base_path"` // what "/" means in its scopes
+	URL       string   `toml:"url"`       // the provider's https:// address, as its tokens give it
+	Audiences []string `toml:"audiences"` // the names by which tokens mean this grid. A token must have one
+	BasePath  string   `toml:"base_path"` // the directory that "/" means in its scopes
 	// Unscoped lets a token with no storage scopes do all that its user may under
 	// BasePath. Otherwise such a token is refused.
 	Unscoped bool `toml:"unscoped,omitempty"`
 
-	// A token's user is the first of these that gives one.
-	Users       map[string]string `toml:"users,omitempty"`      // by subject
-	UserClaim   string            `toml:"user_claim,omitempty"` // a claim that holds the name
-	DefaultUser string            `toml:"default_user,omitempty"`
+	Users       map[string]string `toml:"users,omitempty"`        // the user for each subject. One of this, UserClaim and DefaultUser must be set
+	UserClaim   string            `toml:"user_claim,omitempty"`   // a claim that holds the user's name, for subjects that are not in Users
+	DefaultUser string            `toml:"default_user,omitempty"` // the user, if neither Users nor UserClaim gives one
 
-	// For `twinfs login`: a public client with the device flow, and what it asks for.
-	ClientID string   `toml:"client_id,omitempty"`
-	Scopes   []string `toml:"scopes,omitempty"`
+	ClientID string   `toml:"client_id,omitempty"` // a public client with the device flow, for `twinfs login`
+	Scopes   []string `toml:"scopes,omitempty"`    // what `twinfs login` asks for
 }
 
 // Gateway finds a gateway by name.

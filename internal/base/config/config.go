@@ -50,13 +50,13 @@ type Grid struct {
 
 // Node is one server.
 type Node struct {
-	Name    string `toml:"name"`
-	Role    string `toml:"role"`
-	Site    string `toml:"site"`
-	Address string `toml:"address"`           // where others reach it
+	Name    string `toml:"name"`              // up to 63 letters, digits, dots, dashes or underscores
+	Role    string `toml:"role"`              // "meta", "store" or "witness"
+	Site    string `toml:"site"`              // one of the two sites, or "witness" for the witness
+	Address string `toml:"address"`           // the HOST:PORT at which others reach it
 	Listen  string `toml:"listen,omitempty"`  // what it binds, if not Address
 	Metrics string `toml:"metrics,omitempty"` // where it serves metrics and health checks, if anywhere
-	Data    string `toml:"data"`              // its whole disk; absolute once loaded
+	Data    string `toml:"data"`              // the folder that holds all its data
 
 	// Replaced is when another machine last took the node's place, in seconds since
 	// 1970 by the authority's clock. Credentials issued before then are refused.

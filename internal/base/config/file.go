@@ -26,15 +26,15 @@ const fileHeading = `# A twinfs grid. Every machine gets the same copy of this f
 
 // document is the file's form of a Grid.
 type document struct {
-	Version  int            `toml:"version"`
-	ID       string         `toml:"id"`
-	Sites    []string       `toml:"sites"`
-	Link     string         `toml:"link,omitempty"`
-	Console  string         `toml:"console,omitempty"`
-	Tuning   map[string]any `toml:"tuning,omitempty"`
-	Nodes    []Node         `toml:"node"`
-	Gateways []Gateway      `toml:"gateway,omitempty"`
-	Issuers  []Issuer       `toml:"issuer,omitempty"`
+	Version  int            `toml:"version"`           // the file's format, which is 1
+	ID       string         `toml:"id"`                // the grid's identity, which is stamped on every credential and data folder
+	Sites    []string       `toml:"sites"`             // the two sites' names. Never reorder them: their order numbers them
+	Link     string         `toml:"link,omitempty"`    // the address of the emulated link of `twinfs up`. Leave it out on a real network
+	Console  string         `toml:"console,omitempty"` // the HOST:PORT of the web console
+	Tuning   map[string]any `toml:"tuning,omitempty"`  // settings that differ from the defaults
+	Nodes    []Node         `toml:"node"`              // a table for each server: two metadata servers and some stores at each site, and a witness. Never reorder the metadata servers
+	Gateways []Gateway      `toml:"gateway,omitempty"` // a table for each HTTPS and WebDAV gateway
+	Issuers  []Issuer       `toml:"issuer,omitempty"`  // a table for each OpenID provider whose tokens are accepted
 }
 
 // Load reads and checks a configuration file.

@@ -39,10 +39,10 @@ type Tuning struct {
 	StoreCapacity int64 `key:"store_capacity"`
 	// ScrubPeriod is the time in which a store reads all that it holds, in search of rot.
 	ScrubPeriod time.Duration `key:"scrub_period"`
-	// ScrubRate is the fewest bytes a second at which it does so, and the rate at which
+	// ScrubRate is the fewest bytes a second at which a store scrubs, and the rate at which
 	// a metadata server reads its tables. Zero turns both scrubs off.
 	ScrubRate int64 `key:"scrub_rate"`
-	// ScrubRest is how long either waits between passes.
+	// ScrubRest is how long a scrub waits between passes.
 	ScrubRest time.Duration `key:"scrub_rest"`
 	// OpenRoot gives a new grid's root directory the mode 1777, instead of 755.
 	OpenRoot bool `key:"open_root"`

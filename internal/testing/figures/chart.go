@@ -68,6 +68,7 @@ func (c chart) drawLines(p *plot.Plot, t table) error {
 			lines = append(lines, build, points.XYs)
 		}
 	}
+	p.Y.Min, p.Y.Max = p.Y.Min/1.5, p.Y.Max*1.5
 	return plotutil.AddLinePoints(p, lines...)
 }
 

@@ -3,6 +3,7 @@
 // An Experiment starts grids of its own, loads them by running the commands of twinfs-test,
 // and records figures. Each experiment has a CSV file with a line for every figure of every
 // run. Tables and plots are made from those files alone, so they show nothing that was not recorded.
+// See journal/earlier-benchmarks.md.
 package figures
 
 import (
@@ -27,11 +28,11 @@ var Experiments = []Experiment{
 		About: "512 callers save small files at a fixed rate through two mounts at each site. Each mount fills its own directories."},
 	{Name: "shared-directories", run: sharedDirectories, plot: &chart{figure: "p99, ms"},
 		About: "The same, but every mount saves into all 64 directories."},
-	{Name: "one-site", run: oneSite, plot: &chart{figure: "p99, ms"},
+	{Name: "one-site", run: oneSite,
 		About: "The same, through four mounts at the primary's site."},
 	{Name: "flat-out", run: flatOut,
 		About: "Small files as fast as they are taken."},
-	{Name: "reread", run: reread, plot: &chart{bars: true, figure: "files a second"},
+	{Name: "reread", run: reread,
 		About: "One reader lists, examines and reads 2,000 small files that were saved elsewhere, twice."},
 	{Name: "large-file", run: largeFile,
 		About: "One file of 2 GiB, by dd, and appends to files of two sizes."},

@@ -88,7 +88,7 @@ func (r Results) Add(e Experiment, build string, figures []Figure) error {
 	return os.WriteFile(r.path(e, ".csv"), text.Bytes(), 0o644)
 }
 
-// A table is an experiment's runs, gathered by build, case and figure. Its lists are in the file's order.
+// A table is an experiment's runs, gathered by build, case and figure.
 type table struct {
 	builds, cases, figures []string
 	runs                   map[cell][]float64
@@ -99,9 +99,16 @@ type cell struct{ build, which, figure string }
 func tabulate(rows []row) table {
 	t := table{runs: map[cell][]float64{}}
 	for _, w := range rows {
-		t.builds, t.cases, t.figures = including(t.builds, w.build), including(t.cases, w.Case), including(t.figures, w.Name)
+		t.builds = including(t.builds, w.build)
 		c := cell{w.build, w.Case, w.Name}
 		t.runs[c] = append(t.runs[c], w.Value)
+	}
+	for _, build := range slices.Backward(t.builds) { // the newest has the experiment's present order
+		for _, w := range rows {
+			if w.build == build {
+				t.cases, t.figures = including(t.cases, w.Case), including(t.figures, w.Name)
+			}
+		}
 	}
 	return t
 }

@@ -42,6 +42,6 @@ func TestThePublishedSummaryIsCurrent(t *testing.T) {
 		t.Fatal(err)
 	}
 	if got, err := os.ReadFile(filepath.Join(published, SummaryName)); string(got) != want {
-		t.Errorf("docs/results/%s does not match the data (%v); run `go generate ./docs`", SummaryName, err)
+		t.Errorf("docs/results/%s does not match the data (%v); run `go run ./cmd/twinfs-test figures --runs 0 --out docs/results`", SummaryName, err)
 	}
 }

@@ -36,6 +36,7 @@ replayed on another machine, from a new build, did.
 | `status` called a server up, and all files safe, just after it had restarted on an old disk. | Up means level with a primary since it started. |
 | A user's hard-linked file that could not be saved failed the rename of any directory on that mount. | Only a file known to be below it can. |
 | A file whose two intact copies had come back stayed unreadable in `status`, and unrepaired, for a minute. | A copy that is taken back is proved at once. |
+| After stores had had the wrong disks, a file stayed at one site for a minute, though its copy there was intact. | A failed try counts against the copies that were tried, not their blob, and only until a store changes. |
 | With both disks of the lease holder's site hung, the primary never resigned. | It no longer waits for its neighbour to do better. |
 | `fstat` showed a recalled save's size after another mount's truncation. | It waits for the save's answer. |
 | A store whose disk hung held saves up for 20 s. | A disk that stands still for 5 s is failing. |
@@ -70,6 +71,12 @@ changed keys, the list of stores in a large grid, stores that are too busy, and 
 - A file created in a held directory counted as a confirmed change before its close.
 - No time-out fires in virtual time, so a search for an order could run for ever. It is now bounded by steps, and pruned.
 - `status` could be asked so soon after a heal that a drop which was under way came after it. An episode now lasts a second longer.
+- A deleted copy's bytes stay in their pack until it is rewritten, and counted as a copy. After a fault had wiped a site's only real one, freeing
+  them looked like the deletion of its last. Seven seeds failed so, and none had lost anything. The judge now
+  [reads the packs' deletions](../internal/testing/gridsim/packs.go), which makes it stricter too. Reading only the packs that are left cured
+  all but one seed: a deletion's pack can go before the bytes' own. Asking the store's engine was rejected, as it is what is being judged.
+- `site-fills` waits for five removals. The light load seldom has a name to remove: 5 seeds of 8 made only 3 or 4 in a minute, and none was
+  refused. So seeds with that fault get the busy load, with which none of 160 failed so.
 - The model of shared files does not know that an append may pass another mount's across a write between them, nor that it misses an unsaved
   write whose lease a fault has ended. Such appends are not made. The second differs from a local disk, though no byte is lost.
 
@@ -82,8 +89,6 @@ These kinds of failure, from that run and those near it, are open. About one see
 | seen | what is known |
 |---|---|
 | A call takes over 60 s while all of a site's disks hang. | A look-up stays with a server that answers pings, for its whole minute. A sole site's changes wait up to 10 minutes. |
-| A save waits over 60 s for a file's repair, in `chaos`. | That may be the documented wait, and the judge too strict. |
+| A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
 | A file that is open, and has been removed, gives `ESTALE` after its mount has been paused for 10 to 14 s. | The one examined had a grace of 5 s. Probably the hold had not been reported yet. |
-| Copies are still owed a minute after several stores have had the wrong disk. | Not examined. |
-| A site's stores lose their last copy of a file that can still be read. | Not examined. The bytes may have been dead already, or still in the journal. |
 | A save is marked single-site, or gives `EIO`, outside a fault that allows it; a stepped clock is blamed for a failover. | Not examined. Earlier ones were a fault's tail, after its episode had ended. |

@@ -34,8 +34,6 @@ const (
 
 // The frontend serves the clients' streams. It charges for each request, and passes it to whoever answers it.
 type frontend struct {
-	wire.UnimplementedMetaServer
-
 	driver     *driver
 	database   *metadb.DB
 	rules      *rules.Runner

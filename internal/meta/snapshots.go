@@ -16,8 +16,6 @@ import (
 // snapshots sends the database's state to servers that are too far behind for the journal, and
 // fetches it when this one is.
 type snapshots struct {
-	wire.UnimplementedStateServer
-
 	holder   *voter.Process
 	database *metadb.DB
 	relay    *snapshot.Relay
@@ -97,7 +95,7 @@ func (s *snapshots) export(ctx context.Context, req *wire.SnapshotRequest, send 
 }
 
 // Relay implements wire.StateServer.
-func (s *snapshots) Subscribe(req *wire.SnapshotRequest, stream wire.State_RelayServer) error {
+func (s *snapshots) Relay(req *wire.SnapshotRequest, stream wire.State_RelayServer) error {
 	if _, err := s.importerOf(stream.Context()); err != nil {
 		return transport.Error(err)
 	}

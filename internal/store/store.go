@@ -96,7 +96,6 @@ func Run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 }
 
 type server struct {
-	wire.UnimplementedStoreServer
 	Options
 	seal   *auth.Seal
 	disk   *disk.Disk

@@ -31,7 +31,6 @@ import (
 
 // Service is a metadata server's side of a backup.
 type Service struct {
-	wire.UnimplementedBackupServer
 	DB    *metadb.DB
 	Admit func(context.Context) error
 }

@@ -25,7 +25,6 @@ const (
 
 // Service is a metadata server's side of an examination.
 type Service struct {
-	wire.UnimplementedFsckServer
 	DB       *metadb.DB
 	Dialer   *transport.Dialer
 	Admit    func(context.Context) error

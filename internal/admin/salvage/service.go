@@ -26,7 +26,6 @@ const Diverged = "diverged"
 
 // Service is a metadata server's side of a salvage.
 type Service struct {
-	wire.UnimplementedSalvageServer
 	DB     *metadb.DB
 	Dialer *transport.Dialer
 	Admit  func(context.Context) error

@@ -224,7 +224,6 @@ func (a *Asker) Earliest(ctx context.Context, own int64) int64 {
 
 // A Service answers other servers' askers from a table.
 type Service struct {
-	wire.UnimplementedClocksServer
 	Table *Table
 	Wall  func() time.Time
 }

@@ -25,7 +25,6 @@ const (
 // A Coordinator hands out one site's direction of the link to the senders that ask
 // it, and answers the other site's probes. It implements wire.PacingServer.
 type Coordinator struct {
-	wire.UnimplementedPacingServer
 	dialer *transport.Dialer
 	site   int
 	log    *slog.Logger

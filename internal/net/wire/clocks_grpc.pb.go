@@ -51,17 +51,16 @@ func (c *clocksClient) Read(ctx context.Context, in *ClockQuery, opts ...grpc.Ca
 }
 
 // ClocksServer is the server API for Clocks service.
-// All implementations must embed UnimplementedClocksServer
+// All implementations should embed UnimplementedClocksServer
 // for forward compatibility.
 //
 // Clocks tells the time on the steady clocks by which grants and short-lived certificates end. Every
 // metadata server offers it, whatever its standing, to other servers only.
 type ClocksServer interface {
 	Read(context.Context, *ClockQuery) (*ClockReadings, error)
-	mustEmbedUnimplementedClocksServer()
 }
 
-// UnimplementedClocksServer must be embedded to have
+// UnimplementedClocksServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -71,8 +70,7 @@ type UnimplementedClocksServer struct{}
 func (UnimplementedClocksServer) Read(context.Context, *ClockQuery) (*ClockReadings, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
 }
-func (UnimplementedClocksServer) mustEmbedUnimplementedClocksServer() {}
-func (UnimplementedClocksServer) testEmbeddedByValue()                {}
+func (UnimplementedClocksServer) testEmbeddedByValue() {}
 
 // UnsafeClocksServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to ClocksServer will

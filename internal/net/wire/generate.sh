@@ -1,5 +1,6 @@
 #!/bin/sh
 # Regenerates the Go code for the .proto files here. Needs protoc.
+# Servers embed no default methods, so that one which is missing or misnamed fails to compile.
 set -eu
 cd "$(dirname "$0")"
 protoc \
@@ -7,6 +8,6 @@ protoc \
 	--plugin=protoc-gen-go-grpc="$(go tool -n protoc-gen-go-grpc)" \
 	--plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
 	--go_out=paths=source_relative:. \
-	--go-grpc_out=paths=source_relative:. \
+	--go-grpc_out=paths=source_relative,require_unimplemented_servers=false:. \
 	--go-vtproto_out=paths=source_relative,features=marshal+unmarshal+size+clone+equal:. \
 	./*.proto

@@ -51,17 +51,16 @@ func (c *issuerClient) Redeem(ctx context.Context, in *Proof, opts ...grpc.CallO
 }
 
 // IssuerServer is the server API for Issuer service.
-// All implementations must embed UnimplementedIssuerServer
+// All implementations should embed UnimplementedIssuerServer
 // for forward compatibility.
 //
 // Issuer is how a guest or a gateway comes to act for a user. Any metadata server
 // offers it, with or without a lease.
 type IssuerServer interface {
 	Redeem(context.Context, *Proof) (*ShortLivedCertificate, error)
-	mustEmbedUnimplementedIssuerServer()
 }
 
-// UnimplementedIssuerServer must be embedded to have
+// UnimplementedIssuerServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -71,8 +70,7 @@ type UnimplementedIssuerServer struct{}
 func (UnimplementedIssuerServer) Redeem(context.Context, *Proof) (*ShortLivedCertificate, error) {
 	return nil, status.Error(codes.Unimplemented, "method Redeem not implemented")
 }
-func (UnimplementedIssuerServer) mustEmbedUnimplementedIssuerServer() {}
-func (UnimplementedIssuerServer) testEmbeddedByValue()                {}
+func (UnimplementedIssuerServer) testEmbeddedByValue() {}
 
 // UnsafeIssuerServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to IssuerServer will

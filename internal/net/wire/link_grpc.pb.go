@@ -85,7 +85,7 @@ func (c *pacingClient) Survey(ctx context.Context, in *LinkPolicy, opts ...grpc.
 }
 
 // PacingServer is the server API for Pacing service.
-// All implementations must embed UnimplementedPacingServer
+// All implementations should embed UnimplementedPacingServer
 // for forward compatibility.
 //
 // Pacing shares out the link between the sites. Every metadata server offers it,
@@ -98,10 +98,9 @@ type PacingServer interface {
 	Echo(grpc.BidiStreamingServer[Probe, Probe]) error
 	// Survey is for the primary. It sets the policy, and returns the recent use.
 	Survey(context.Context, *LinkPolicy) (*LinkUse, error)
-	mustEmbedUnimplementedPacingServer()
 }
 
-// UnimplementedPacingServer must be embedded to have
+// UnimplementedPacingServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -117,8 +116,7 @@ func (UnimplementedPacingServer) Echo(grpc.BidiStreamingServer[Probe, Probe]) er
 func (UnimplementedPacingServer) Survey(context.Context, *LinkPolicy) (*LinkUse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
 }
-func (UnimplementedPacingServer) mustEmbedUnimplementedPacingServer() {}
-func (UnimplementedPacingServer) testEmbeddedByValue()                {}
+func (UnimplementedPacingServer) testEmbeddedByValue() {}
 
 // UnsafePacingServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to PacingServer will

@@ -56,7 +56,7 @@ func (c *metaClient) Calls(ctx context.Context, opts ...grpc.CallOption) (grpc.B
 type Meta_CallsClient = grpc.BidiStreamingClient[Requests, Replies]
 
 // MetaServer is the server API for Meta service.
-// All implementations must embed UnimplementedMetaServer
+// All implementations should embed UnimplementedMetaServer
 // for forward compatibility.
 //
 // Meta is what a metadata server offers to clients and stores.
@@ -65,10 +65,9 @@ type MetaServer interface {
 	// changes of one caller on one stream are numbered in the order that they were sent,
 	// unless one has to wait, as for a recall or for its receipts.
 	Calls(grpc.BidiStreamingServer[Requests, Replies]) error
-	mustEmbedUnimplementedMetaServer()
 }
 
-// UnimplementedMetaServer must be embedded to have
+// UnimplementedMetaServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -78,8 +77,7 @@ type UnimplementedMetaServer struct{}
 func (UnimplementedMetaServer) Calls(grpc.BidiStreamingServer[Requests, Replies]) error {
 	return status.Error(codes.Unimplemented, "method Calls not implemented")
 }
-func (UnimplementedMetaServer) mustEmbedUnimplementedMetaServer() {}
-func (UnimplementedMetaServer) testEmbeddedByValue()              {}
+func (UnimplementedMetaServer) testEmbeddedByValue() {}
 
 // UnsafeMetaServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to MetaServer will

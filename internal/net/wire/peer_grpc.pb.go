@@ -67,7 +67,7 @@ func (c *peerClient) ReportDisk(ctx context.Context, in *DiskFault, opts ...grpc
 }
 
 // PeerServer is the server API for Peer service.
-// All implementations must embed UnimplementedPeerServer
+// All implementations should embed UnimplementedPeerServer
 // for forward compatibility.
 //
 // Peer is what the five voters offer to one another. Messages may be lost,
@@ -76,10 +76,9 @@ type PeerServer interface {
 	Send(grpc.ClientStreamingServer[PeerMessage, PeerClosed]) error
 	// ReportDisk is repeated for as long as the caller's disk has a fault, whether or not it votes.
 	ReportDisk(context.Context, *DiskFault) (*PeerClosed, error)
-	mustEmbedUnimplementedPeerServer()
 }
 
-// UnimplementedPeerServer must be embedded to have
+// UnimplementedPeerServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -92,8 +91,7 @@ func (UnimplementedPeerServer) Send(grpc.ClientStreamingServer[PeerMessage, Peer
 func (UnimplementedPeerServer) ReportDisk(context.Context, *DiskFault) (*PeerClosed, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportDisk not implemented")
 }
-func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
-func (UnimplementedPeerServer) testEmbeddedByValue()              {}
+func (UnimplementedPeerServer) testEmbeddedByValue() {}
 
 // UnsafePeerServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to PeerServer will
@@ -223,7 +221,7 @@ func (c *stateClient) Relay(ctx context.Context, in *SnapshotRequest, opts ...gr
 type State_RelayClient = grpc.ServerStreamingClient[StateChunk]
 
 // StateServer is the server API for State service.
-// All implementations must embed UnimplementedStateServer
+// All implementations should embed UnimplementedStateServer
 // for forward compatibility.
 //
 // State is how a metadata server fetches another's namespace.
@@ -231,10 +229,9 @@ type StateServer interface {
 	Export(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error
 	// Relay passes on, packed, a snapshot that this server is about to fetch for itself.
 	Relay(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error
-	mustEmbedUnimplementedStateServer()
 }
 
-// UnimplementedStateServer must be embedded to have
+// UnimplementedStateServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -247,8 +244,7 @@ func (UnimplementedStateServer) Export(*SnapshotRequest, grpc.ServerStreamingSer
 func (UnimplementedStateServer) Relay(*SnapshotRequest, grpc.ServerStreamingServer[StateChunk]) error {
 	return status.Error(codes.Unimplemented, "method Relay not implemented")
 }
-func (UnimplementedStateServer) mustEmbedUnimplementedStateServer() {}
-func (UnimplementedStateServer) testEmbeddedByValue()               {}
+func (UnimplementedStateServer) testEmbeddedByValue() {}
 
 // UnsafeStateServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to StateServer will

@@ -54,17 +54,16 @@ func (c *fsckClient) Examine(ctx context.Context, opts ...grpc.CallOption) (grpc
 type Fsck_ExamineClient = grpc.BidiStreamingClient[ExamineStep, Examination]
 
 // FsckServer is the server API for Fsck service.
-// All implementations must embed UnimplementedFsckServer
+// All implementations should embed UnimplementedFsckServer
 // for forward compatibility.
 //
 // Fsck examines one fixed state of a server.
 type FsckServer interface {
 	// Each step is answered by Examinations, the last of which says so.
 	Examine(grpc.BidiStreamingServer[ExamineStep, Examination]) error
-	mustEmbedUnimplementedFsckServer()
 }
 
-// UnimplementedFsckServer must be embedded to have
+// UnimplementedFsckServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -74,8 +73,7 @@ type UnimplementedFsckServer struct{}
 func (UnimplementedFsckServer) Examine(grpc.BidiStreamingServer[ExamineStep, Examination]) error {
 	return status.Error(codes.Unimplemented, "method Examine not implemented")
 }
-func (UnimplementedFsckServer) mustEmbedUnimplementedFsckServer() {}
-func (UnimplementedFsckServer) testEmbeddedByValue()              {}
+func (UnimplementedFsckServer) testEmbeddedByValue() {}
 
 // UnsafeFsckServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to FsckServer will
@@ -173,17 +171,16 @@ func (c *salvageClient) Read(ctx context.Context, in *ReadDiverged, opts ...grpc
 type Salvage_ReadClient = grpc.ServerStreamingClient[Salvaged]
 
 // SalvageServer is the server API for Salvage service.
-// All implementations must embed UnimplementedSalvageServer
+// All implementations should embed UnimplementedSalvageServer
 // for forward compatibility.
 //
 // Salvage reads the histories that a server has set aside.
 type SalvageServer interface {
 	List(context.Context, *ListDiverged) (*DivergedList, error)
 	Read(*ReadDiverged, grpc.ServerStreamingServer[Salvaged]) error
-	mustEmbedUnimplementedSalvageServer()
 }
 
-// UnimplementedSalvageServer must be embedded to have
+// UnimplementedSalvageServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -196,8 +193,7 @@ func (UnimplementedSalvageServer) List(context.Context, *ListDiverged) (*Diverge
 func (UnimplementedSalvageServer) Read(*ReadDiverged, grpc.ServerStreamingServer[Salvaged]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
 }
-func (UnimplementedSalvageServer) mustEmbedUnimplementedSalvageServer() {}
-func (UnimplementedSalvageServer) testEmbeddedByValue()                 {}
+func (UnimplementedSalvageServer) testEmbeddedByValue() {}
 
 // UnsafeSalvageServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to SalvageServer will
@@ -309,16 +305,15 @@ func (c *backupClient) Take(ctx context.Context, in *TakeBackup, opts ...grpc.Ca
 type Backup_TakeClient = grpc.ServerStreamingClient[StateChunk]
 
 // BackupServer is the server API for Backup service.
-// All implementations must embed UnimplementedBackupServer
+// All implementations should embed UnimplementedBackupServer
 // for forward compatibility.
 //
 // Backup copies a server's committed state.
 type BackupServer interface {
 	Take(*TakeBackup, grpc.ServerStreamingServer[StateChunk]) error
-	mustEmbedUnimplementedBackupServer()
 }
 
-// UnimplementedBackupServer must be embedded to have
+// UnimplementedBackupServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -328,8 +323,7 @@ type UnimplementedBackupServer struct{}
 func (UnimplementedBackupServer) Take(*TakeBackup, grpc.ServerStreamingServer[StateChunk]) error {
 	return status.Error(codes.Unimplemented, "method Take not implemented")
 }
-func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
-func (UnimplementedBackupServer) testEmbeddedByValue()                {}
+func (UnimplementedBackupServer) testEmbeddedByValue() {}
 
 // UnsafeBackupServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to BackupServer will

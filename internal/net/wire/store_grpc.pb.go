@@ -135,7 +135,7 @@ func (c *storeClient) Command(ctx context.Context, in *StoreCommand, opts ...grp
 }
 
 // StoreServer is the server API for Store service.
-// All implementations must embed UnimplementedStoreServer
+// All implementations should embed UnimplementedStoreServer
 // for forward compatibility.
 //
 // Store is what a store offers. Every upload, even of a blob that the store
@@ -156,10 +156,9 @@ type StoreServer interface {
 	TopUp(context.Context, *TopUpRequest) (*Placed, error)
 	// Command is for the primary.
 	Command(context.Context, *StoreCommand) (*StoreCommandReply, error)
-	mustEmbedUnimplementedStoreServer()
 }
 
-// UnimplementedStoreServer must be embedded to have
+// UnimplementedStoreServer should be embedded to have
 // forward compatible implementations.
 //
 // NOTE: this should be embedded by value instead of pointer to avoid a nil
@@ -184,8 +183,7 @@ func (UnimplementedStoreServer) TopUp(context.Context, *TopUpRequest) (*Placed, 
 func (UnimplementedStoreServer) Command(context.Context, *StoreCommand) (*StoreCommandReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Command not implemented")
 }
-func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
-func (UnimplementedStoreServer) testEmbeddedByValue()               {}
+func (UnimplementedStoreServer) testEmbeddedByValue() {}
 
 // UnsafeStoreServer may be embedded to opt out of forward compatibility for this service.
 // Use of this interface is not recommended, as added methods to StoreServer will

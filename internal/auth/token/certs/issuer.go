@@ -32,8 +32,6 @@ const (
 
 // An Issuer gives out short-lived certificates.
 type Issuer struct {
-	wire.UnimplementedIssuerServer
-
 	cred     *auth.Credential
 	admit    func(auth.Identity) error
 	clocks   Clocks

@@ -131,7 +131,6 @@ func pour(ctx context.Context, peer wire.PeerClient, queue lane) error {
 }
 
 type inbox struct {
-	wire.UnimplementedPeerServer
 	holder  *Process
 	deliver func(*wire.PeerMessage)
 

@@ -86,6 +86,13 @@ again, and that restoration too: it only narrows excuses and puts checks back. S
 | *Restore four checks that changed tests had lost*; *Have the exact simulation hold reads to every commit*; *Check a silent writer's own view*; *Make the recorded recall meet another mount's lease*; *Keep stores through mappings in order with other mounts' writes* | Stricter |
 | *Run the second checker in two halves in CI*; *Give the mapping leases' cost, and run their stress test with the long ones* | CI still runs every test |
 | *Keep what packages draw during init the same in every simulated run*; *Test a stamp on a bad sector* | No judge changes |
+| *Count no deleted copy when the simulation surveys the disks* | Stricter, and the judge was wrong: dead bytes had vouched for a copy |
+| *Let the judge excuse any plain create under a hold, whatever its name* | **A wider excuse, and justified:** promise 1 makes that exception for any name. It lasts only a lease, and never covers a close, or the truncation of a file that had been saved or read |
+| *Make a seed of the simulation cheaper* | A read that failed left its bytes in the shared buffer. Now cleared; that line has had no second reader |
+| *Keep the attacker's session alive while it prepares its file* | The set-up was wrong. The attack and its limits are the same |
+| *Show a simulated reset to the reader as soon as to the writer* | The simulated network was wrong. No judge changes |
+| *Move checks, benchmarks and loaders to twinfs-test*, and the splits of the servers and clients | Only names and places change. The scripted renaming was not read line by line |
+| *Keep calls from waiting on disks that hang together*; *Simulate disks that hang and mounts that sleep*; *Test an open that a cut overtakes* | They only add |
 
 ## What it taught
 

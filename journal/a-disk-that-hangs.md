@@ -29,7 +29,7 @@ In the whole-grid simulation, calls took over a minute while all of a site's dis
 
 | gap | cure |
 |---|---|
-| A server that is stuck in a read still answers pings, so a look-up stayed with it for its whole minute. | After a second it says that its disk hangs. Look-ups that wait there move to a server that is no older, or fail after 15 s. |
+| A server that is stuck in a read still answers pings, so a look-up stayed with it for its whole minute. | After a second it says that its disk hangs. Look-ups that wait there move to a server that is no older, or fail once the disk has hung for 15 s. At first each look-up had 15 s of its own, and a path of four took a minute. |
 | With no disk left to commit on, the primary still offered to take changes, and they waited 10 minutes. | It stops offering after 3.5 s at a sole site, so `EROFS` comes within 10 s. Two sites get 16 s, since a drop takes 8, and four disks that stop together are more likely busy. |
 | A change that hung in a read had numbered no record, so nothing showed the primary to be late. | The time that a record has been in the making counts too, if the probe blames the disk. |
 | A primary never resigned if a disk at the other site hung with its own. | Any two servers that do better are enough. |

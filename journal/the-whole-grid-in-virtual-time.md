@@ -41,7 +41,14 @@ replayed on another machine, from a new build, did.
 | `fstat` showed a recalled save's size after another mount's truncation. | It waits for the save's answer. |
 | A store whose disk hung held saves up for 20 s. | A disk that stands still for 5 s is failing. |
 
-The last two were also met, and were cured, through other tests.
+The last two were also met, and were cured, through other tests. These were found in later runs:
+
+| bug | cure |
+|---|---|
+| An open file that had been removed gave `ESTALE` after its mount was paused. It had not been reported yet. | [Freeing waits for every client's report.](freeing-waits-for-reports.md) |
+| The Go client gave `ESTALE` for a file that it had opened at a site that was cut off. | The same; and if it was freed before the open, `EIO`, as on a mount. |
+| Calls took over 60 s while a site's disks hung, and 12 s while one follower's did. | [Look-ups move or fail, and a stuck primary refuses changes.](a-disk-that-hangs.md#later-several-disks-that-hang) |
+| An `fsync` succeeded though another descriptor's bytes had been lost in a recalled save. | It fails once, as on Linux. |
 
 ## Planted bugs
 Seeds were drawn as usual, with no choice of faults, but for the one row that says so. Each count is one short run.
@@ -88,7 +95,5 @@ These kinds of failure, from that run and those near it, are open. About one see
 
 | seen | what is known |
 |---|---|
-| A call takes over 60 s while all of a site's disks hang. | A look-up stays with a server that answers pings, for its whole minute. A sole site's changes wait up to 10 minutes. |
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
-| A file that is open, and has been removed, gives `ESTALE` after its mount has been paused for 10 to 14 s. | The one examined had a grace of 5 s. Probably the hold had not been reported yet. |
-| A save is marked single-site, or gives `EIO`, outside a fault that allows it; a stepped clock is blamed for a failover. | Not examined. Earlier ones were a fault's tail, after its episode had ended. |
+| A save is marked single-site, or gives `EIO`, outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](a-disk-that-hangs.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |

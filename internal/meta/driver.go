@@ -193,7 +193,8 @@ func (d *driver) describe(st *standing, l *metadb.DB) *wire.Standing {
 		Role: st.Role, Epoch: st.Epoch, Primary: d.holder.Names()[st.Primary], Sites: uint32(st.Sites),
 		Writable: st.Writable, LeftOut: st.LeftOut, Position: &wire.Position{Epoch: epoch, Seq: seq},
 		InlineLimit: d.inlineLimit(), Full: st.Full,
-		Lagging: st.Lagging, Checkpoint: l.Checkpoints.Oldest(), DiskHangs: d.holder.Disk.StalledFor(time.Second),
+		Lagging: st.Lagging, Checkpoint: l.Checkpoints.Oldest(),
+		DiskHungSeconds: uint32(d.holder.Disk.Waited() / time.Second),
 	}
 	if st.Role > wire.Standing_STALE && !st.Current(d.holder.Now()) {
 		described.Role, described.Writable = wire.Standing_STALE, false

@@ -158,13 +158,16 @@ type probeError struct{ error }
 func (e probeError) Unwrap() []error { return []error{e.error, errProbe} }
 
 // Stalled reports whether a probe is taking longer than one should. The disk may only be busy.
-func (m *Monitor) Stalled() bool { return m.StalledFor(stallLimit) }
+func (m *Monitor) Stalled() bool { return m.Waited() > stallLimit }
 
-// StalledFor reports whether the probe that is under way has taken longer than a limit.
-func (m *Monitor) StalledFor(limit time.Duration) bool {
+// Waited returns how long the probe that is under way has taken, or zero if none is.
+func (m *Monitor) Waited() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return !m.probing.IsZero() && time.Since(m.probing) > limit
+	if m.probing.IsZero() {
+		return 0
+	}
+	return time.Since(m.probing)
 }
 
 // Note records an error that the disk gave. It ignores nil. For want of space, it gives

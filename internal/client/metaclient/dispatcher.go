@@ -46,7 +46,7 @@ const (
 	idleFailover = readOnlyAfter - backdating - redialledAfter
 
 	queryLimit  = time.Minute      // for a server that answers pings but not the query
-	hungLimit   = 15 * time.Second // likewise, if it says that its disk hangs
+	hungLimit   = 15 * time.Second // of a server's disk standing still, after which queries hardly wait for it
 	changeLimit = 10 * time.Minute
 
 	// callerWindow leaves room for the other users of a shared client.

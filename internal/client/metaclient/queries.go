@@ -148,9 +148,10 @@ func (d *dispatcher) takeBackQueries(l *conn) {
 
 // leaveHungDisks deals with the queries that wait at servers whose disks hang. Such a server
 // answers pings, so it is never suspected. They go to one that is as good, if there is one.
+// The limit is on the disk's wait and not on each query's, since one system call makes many.
 func (d *dispatcher) leaveHungDisks(now time.Time) {
 	for _, l := range d.servers.conns {
-		if !l.standing.GetDiskHangs() {
+		if l.diskHung() == 0 {
 			continue
 		}
 		replaceable := slices.ContainsFunc(d.servers.conns, l.canYieldTo)
@@ -160,16 +161,21 @@ func (d *dispatcher) leaveHungDisks(now time.Time) {
 			case c.class == wire.Read && replaceable, c.class == wire.ForPrimary && l != d.servers.primary():
 				l.backOffUntil = now.Add(suspectAfter)
 				d.takeBack(c)
-			case waited >= hungLimit:
+			case l.diskHung() >= hungLimit && waited >= suspectAfter:
 				d.finish(c, nil, wire.Errorf(wire.Unreachable, "the disk of %s does not answer, and no other server can", l.name))
 			}
 		}
 	}
 }
 
+// diskHung returns how long the server last said that its disk had stood still.
+func (l *conn) diskHung() time.Duration {
+	return time.Duration(l.standing.GetDiskHungSeconds()) * time.Second
+}
+
 // canYieldTo reports whether another server has a disk that works, and answers that are no older.
 func (l *conn) canYieldTo(other *conn) bool {
-	if other.standing.GetDiskHangs() || other.role() == wire.Standing_NONE {
+	if other.diskHung() > 0 || other.role() == wire.Standing_NONE {
 		return false
 	}
 	return other.role() >= wire.Standing_FOLLOWER || l.role() <= wire.Standing_STALE && compareStale(other.standing, l.standing) >= 0

@@ -323,17 +323,25 @@ func TestARefusedCredentialFailsAtOnce(t *testing.T) {
 
 func TestAReadLeavesAServerWhoseDiskHangs(t *testing.T) {
 	scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
-		hung := &wire.Standing{Role: wire.Standing_FOLLOWER, DiskHangs: true}
+		hung := &wire.Standing{Role: wire.Standing_FOLLOWER, DiskHungSeconds: 1}
 		g.stand(hung, south1, south2)
 		within(t, 0, 2*pingAfter, func() { answerer(t, r) })
 
 		// With no other current server it fails, and takes no old answer.
 		g.kill(north1)
 		g.stand(stale(1), north2)
-		within(t, hungLimit, hungLimit+time.Second, func() {
-			_, err := r.Do(t.Context(), read())
-			wantKind(t, err, wire.Unreachable)
+		time.AfterFunc(hungLimit, func() {
+			g.set(func() {
+				hung = &wire.Standing{Role: wire.Standing_FOLLOWER, DiskHungSeconds: uint32(hungLimit / time.Second)}
+				g.servers[south1].standing, g.servers[south2].standing = hung, hung
+			})
 		})
+		for _, wait := range []time.Duration{hungLimit, suspectAfter} {
+			within(t, wait, wait+time.Second, func() {
+				_, err := r.Do(t.Context(), read())
+				wantKind(t, err, wire.Unreachable)
+			})
+		}
 	})
 }
 

@@ -203,7 +203,7 @@ func (st *scriptedStream) Send(batch *wire.Requests) error {
 		for _, req := range batch.Requests {
 			reply := &wire.Reply{Id: req.Id, Data: []byte(s.name)}
 			reply.Failure = wire.FailureOf(st.answer(req, reply))
-			if !s.standing.DiskHangs && (!s.mute || req.Class() != wire.Change) {
+			if s.standing.DiskHungSeconds == 0 && (!s.mute || req.Class() != wire.Change) {
 				st.replies <- &wire.Replies{Replies: []*wire.Reply{reply}}
 			}
 		}

@@ -169,7 +169,7 @@ func (s *serverSet) describe() string {
 			state = "does not answer"
 		case l.standing.Writable:
 			state = "has only just come within reach"
-		case l.standing.DiskHangs:
+		case l.diskHung() > 0:
 			state = "has a disk that does not answer"
 		case l.role() == wire.Standing_PRIMARY:
 			state = "has too few servers in sync"

@@ -439,10 +439,10 @@ type Standing struct {
 	// only be restarting. It is worth waiting for.
 	Lagging    bool   `protobuf:"varint,50,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	Checkpoint uint64 `protobuf:"varint,51,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // the last record of its oldest checkpoint, or zero if it has none
-	// Its disk has stood still for a second. It answers from memory, but any other read waits.
-	DiskHangs     bool `protobuf:"varint,52,opt,name=disk_hangs,json=diskHangs,proto3" json:"disk_hangs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For how many whole seconds its disk has stood still. It answers from memory, but any other read waits.
+	DiskHungSeconds uint32 `protobuf:"varint,52,opt,name=disk_hung_seconds,json=diskHungSeconds,proto3" json:"disk_hung_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
@@ -552,11 +552,11 @@ func (x *Standing) GetCheckpoint() uint64 {
 	return 0
 }
 
-func (x *Standing) GetDiskHangs() bool {
+func (x *Standing) GetDiskHungSeconds() uint32 {
 	if x != nil {
-		return x.DiskHangs
+		return x.DiskHungSeconds
 	}
-	return false
+	return 0
 }
 
 type Request struct {
@@ -4239,7 +4239,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05lease\x18\x05 \x01(\v2\x15.twinfs.v1.LeaseReplyR\x05lease\x12\x14\n" +
 	"\x05stamp\x18\x04 \x01(\x03R\x05stamp\x12\x1b\n" +
 	"\tlast_sync\x18\x0e \x01(\x03R\blastSync\x12#\n" +
-	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\xae\x03\n" +
+	"\rlock_question\x18\x14 \x01(\x04R\flockQuestionJ\x04\b\x03\x10\x04\"\xbb\x03\n" +
 	"\bStanding\x12,\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x18.twinfs.v1.Standing.RoleR\x04role\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4253,9 +4253,8 @@ const file_meta_proto_rawDesc = "" +
 	"\alagging\x182 \x01(\bR\alagging\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x183 \x01(\x04R\n" +
-	"checkpoint\x12\x1d\n" +
-	"\n" +
-	"disk_hangs\x184 \x01(\bR\tdiskHangs\"6\n" +
+	"checkpoint\x12*\n" +
+	"\x11disk_hung_seconds\x184 \x01(\rR\x0fdiskHungSeconds\"6\n" +
 	"\x04Role\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +

@@ -112,7 +112,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Full = m.Full
 	r.Lagging = m.Lagging
 	r.Checkpoint = m.Checkpoint
-	r.DiskHangs = m.DiskHangs
+	r.DiskHungSeconds = m.DiskHungSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1656,7 +1656,7 @@ func (this *Standing) EqualVT(that *Standing) bool {
 	if this.Checkpoint != that.Checkpoint {
 		return false
 	}
-	if this.DiskHangs != that.DiskHangs {
+	if this.DiskHungSeconds != that.DiskHungSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4209,13 +4209,8 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DiskHangs {
-		i--
-		if m.DiskHangs {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.DiskHungSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskHungSeconds))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -8359,8 +8354,8 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Checkpoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
 	}
-	if m.DiskHangs {
-		n += 3
+	if m.DiskHungSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskHungSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10756,9 +10751,9 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 		case 52:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskHangs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHungSeconds", wireType)
 			}
-			var v int
+			m.DiskHungSeconds = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10768,12 +10763,11 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.DiskHungSeconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DiskHangs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

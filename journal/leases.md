@@ -58,3 +58,14 @@ mount did not rise.
 **10,000 clients with 1,000 directories each miss theirs, badly.** They ran as four processes beside the grid. In all three runs the grid failed over 6 or 7 times in
 45 s, the caches never filled, and no failover could then be timed. The machine's load average reached 84 to 101. The server that was primary at the end used 3.6 to 4.2 cores and 2.0 to 2.5 GiB in the two runs that had
 one, and had no callbacks when they were counted.
+
+**The cause was one lock.** The goroutine that sends the primary's heartbeats also ticks the table of callbacks, under the table's lock. Dumps of the goroutines, with
+2,000 clients, showed it waiting behind 500 to 1,500 streams, each of which wanted 2,000 callbacks. So the write lease ran out, and the failover made every client
+ask again. We had first blamed the shared processors.
+
+| option | with 2,000 clients that come, fill their caches and go, on 7 busy cores |
+|---|---|
+| as it was | a failover in each of three runs |
+| requests for callbacks queue on a second lock, so that one at a time waits for the table | the caches filled, but there was a failover as the clients left and gave their callbacks back (one run) |
+| surrenders queue there too (chosen) | no failover in three runs |
+| tick the table from another goroutine | not built. It would save the heartbeat, but changes and renewals would still wait behind the crowd |

@@ -16,8 +16,9 @@
 //   - Changes that share a subject are admitted in the order in which they came.
 //   - A range lease lapses only when its holder can be buffering no more under it (ranges.go).
 //
-// A table lasts for one epoch. It has one lock, under which it calls only the functions
-// that wake a goroutine.
+// A table lasts for one epoch. Under its locks it calls only the functions that wake a goroutine.
+//
+// Lock order: bulk, then mu.
 package leases
 
 import (
@@ -49,6 +50,11 @@ var DefaultLimits = Limits{Holder: 1 << 18, Account: 1 << 23, Total: 1 << 25}
 type Table[C any] struct {
 	Config
 	began time.Duration
+
+	// bulk is where requests that can touch thousands of callbacks queue, so that only one
+	// waits for mu. Every client makes one after a failover. If they all queued for mu, so
+	// would changes, renewals and the server's own heartbeat. See journal/leases.md.
+	bulk sync.Mutex
 
 	mu        sync.Mutex
 	closed    bool
@@ -99,14 +105,19 @@ func (t *Table[C]) Handle(now, writeLeaseEnd time.Duration, h *Holder, req *wire
 		defer t.mu.Unlock()
 		do()
 	}
+	bulkStep := func(do func()) {
+		t.bulk.Lock()
+		defer t.bulk.Unlock()
+		step(do)
+	}
 	if req.Surrender {
-		step(func() { t.surrender(now, h) })
+		bulkStep(func() { t.surrender(now, h) })
 	}
 	for _, s := range req.Released {
 		step(func() { t.release(now, h, wire.Subject(s)) })
 	}
 	for _, want := range req.Wanted {
-		step(func() { t.judge(now, h, want) })
+		bulkStep(func() { t.judge(now, h, want) })
 	}
 	if req.Renewal != 0 {
 		step(func() { t.renew(now, writeLeaseEnd, h, req.Renewal) })

@@ -96,4 +96,5 @@ These kinds of failure, from that run and those near it, are open. About one see
 | seen | what is known |
 |---|---|
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
-| A save is marked single-site, or gives `EIO`, outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](a-disk-that-hangs.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |
+| A mount's `close` gives `EIO` after the mount was paused (1 seed of 2,336). | Another client had changed the same bytes once its lease had run out. [posix.md](../docs/posix.md) says that this fails, but no fault that only pauses a mount allows it. Either the later bytes should win in silence, or the judge should excuse just that case. Neither has been changed. |
+| A save is marked single-site outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](a-disk-that-hangs.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |

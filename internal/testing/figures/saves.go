@@ -4,9 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
@@ -150,23 +148,26 @@ func largeFile(t *trial) {
 	}, "--mbit=2000")
 }
 
-func tools(t *trial) {
-	local := t.tempDir("/dev/shm")
-	defer os.RemoveAll(local)
-	tree, archive, large := filepath.Join(local, "tree"), filepath.Join(local, "tar"), filepath.Join(local, "large")
-	files, many := 5*t.scale(20), 100*t.scale(1000)
-	t.makeTree(tree, 5, files/5)
-	t.makeTree(large, 100, many/100)
-	t.exec("tar", "cf", archive, "-C", local, "tree")
+func programs(t *trial) {
 	t.onGrid(func(g grid) {
-		for _, tool := range [][]string{{"cp", "-r", tree}, {"tar", "xf", archive, "-C"}, {"rsync", "-a", tree}} {
-			for _, p := range sites {
-				to := t.tempDir(g.mount(p.name, 1))
-				took := timed(func() { t.exec(append(slices.Clone(tool), to)...) })
-				t.exec("diff", "-r", tree, filepath.Join(g.mount(p.other, 1), filepath.Base(to), "tree"))
-				t.record(tool[0]+": "+p.label, "ms a file", ms(took)/float64(files))
+		for _, p := range places {
+			var times []bench.ToolTime
+			g.bench(&times, "tools", flag("on", g.mount(p.name, 1)), flag("from", g.mount(p.other, 1)), flag("files", t.scale(200)), "--dirs=5")
+			for _, took := range times {
+				if !took.Missing {
+					t.record(took.Tool+": "+p.label, "ms a file", took.MsPerFile())
+				}
 			}
 		}
+	}, "--centres=1")
+}
+
+func tools(t *trial) {
+	large := t.tempDir("/dev/shm")
+	defer os.RemoveAll(large)
+	many := 100 * t.scale(1000)
+	t.makeTree(large, 100, many/100)
+	t.onGrid(func(g grid) {
 		took := timed(func() { g.twinfs("cp", "-r", large, "twinfs:/large") })
 		t.exec("diff", "-r", large+"/d99", g.mount(far, 1)+"/large/d99")
 		t.record("twinfs cp -r", "files a second", float64(many)/took.Seconds())

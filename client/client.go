@@ -119,6 +119,8 @@ type Client struct {
 	ids          *idmap.Map
 	umask        uint32
 	staleAnswers atomic.Uint64
+
+	recordsDigests bool // the servers take its word for them
 }
 
 // A requester gets answers from the metadata servers.
@@ -148,8 +150,9 @@ func Dial(ctx context.Context, configPath string, o Options) (*Client, error) {
 	}
 	c := &Client{
 		grid: dialer.Grid, router: router, meta: router, ids: ids, umask: uint32(o.Umask.Perm()),
-		engine: files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Cache: cmp.Or(o.Cache, &Cache{}).blocks, Log: log}),
-		caller: ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
+		engine:         files.New(files.Options{Router: router, Dialer: dialer, MemoryBytes: o.MemoryBytes, Cache: cmp.Or(o.Cache, &Cache{}).blocks, Log: log}),
+		caller:         ids.Caller(uint32(os.Geteuid()), uint32(os.Getegid()), processGroups()),
+		recordsDigests: dialer.Cred.Identity().MayRecordDigests(),
 	}
 	c.Dir = &Dir{client: c, ref: &wire.Ref{Ino: wire.RootIno}}
 	return c, nil

@@ -59,6 +59,9 @@ type NewFile struct {
 	Attrs        Attrs
 	RemoveXattrs []string // such as an ACL that it would inherit
 	Xattrs       map[string][]byte
+
+	// Digests is as in PutOptions. An Upload with holes gets none.
+	Digests []Algorithm
 }
 
 func (n NewFile) request() *wire.Create {
@@ -111,16 +114,24 @@ type Upload struct {
 	dir  *Dir // that is to hold it
 	name string
 	put  *files.Put
+	sums summer
 }
 
 // Upload begins a regular file. It is [Dir.Put] for those who need holes, or more
 // attributes. A symbolic link that has the name is not followed.
 func (d *Dir) Upload(ctx context.Context, name string, n NewFile) (u *Upload, err error) {
 	defer d.describe(ctx, &err, "save", name)
-	return d.upload(ctx, name, false, n.request())
+	return d.upload(ctx, name, false, n.request(), n.Digests)
 }
 
-func (d *Dir) upload(ctx context.Context, name string, follow bool, create *wire.Create) (*Upload, error) {
+func (d *Dir) upload(ctx context.Context, name string, follow bool, create *wire.Create, digests []Algorithm) (*Upload, error) {
+	sums, err := newSummer(digests)
+	if err != nil {
+		return nil, err
+	}
+	if !d.client.recordsDigests {
+		clear(sums)
+	}
 	dir, last, err := d.fileEntry(ctx, name, follow)
 	if err != nil {
 		return nil, err
@@ -130,7 +141,7 @@ func (d *Dir) upload(ctx context.Context, name string, follow bool, create *wire
 	if err != nil {
 		return nil, err
 	}
-	return &Upload{ctx: ctx, dir: dir, name: string(last), put: put}, nil
+	return &Upload{ctx: ctx, dir: dir, name: string(last), put: put, sums: sums}, nil
 }
 
 // Write implements [io.Writer].
@@ -139,12 +150,15 @@ func (u *Upload) Write(p []byte) (n int, err error) {
 	if err := u.put.Write(u.ctx, p); err != nil {
 		return 0, err
 	}
-	return len(p), nil
+	return u.sums.Write(p)
 }
 
 // Skip adds a hole, which reads as zeros and takes no space.
 func (u *Upload) Skip(length int64) (err error) {
 	defer u.dir.describe(u.ctx, &err, "save", u.name)
+	if length != 0 {
+		clear(u.sums)
+	}
 	return u.put.Skip(length)
 }
 
@@ -162,6 +176,7 @@ func (u *Upload) commit() (*Info, error) {
 	if err := u.ctx.Err(); err != nil {
 		return nil, err
 	}
+	u.put.SetDigests(u.sums.digests())
 	attr, err := u.put.Commit(u.ctx)
 	if err != nil {
 		return nil, saveOutcome(u.ctx, err)

@@ -27,6 +27,9 @@ type PutOptions struct {
 	// IfVersion, unless zero, makes Put fail with ErrChanged if, at the moment of
 	// saving, the name does not have that version.
 	IfVersion Version
+	// Digests are worked out on the way, and kept with the file if the grid takes the
+	// client's word for them: see [Algorithm].
+	Digests []Algorithm
 }
 
 // Put saves all that r yields as the file at name, in one step: until it is whole
@@ -71,12 +74,12 @@ func (d *Dir) put(ctx context.Context, name string, r io.Reader, o PutOptions, c
 	if !o.Exclusive {
 		create.Replace = wire.Create_OVERWRITE
 	}
-	u, err := d.upload(ctx, name, !o.Exclusive, create)
+	u, err := d.upload(ctx, name, !o.Exclusive, create, o.Digests)
 	if err != nil {
 		return nil, err
 	}
 	defer u.Abort()
-	if err := fill(ctx, u.put, r); err != nil {
+	if err := fill(ctx, u.put, io.TeeReader(r, u.sums)); err != nil {
 		return nil, err
 	}
 	u.put.Expect = o.IfVersion.expectedAt(u.dir, []byte(u.name))

@@ -61,7 +61,11 @@ type Identity struct {
 	Subject     string  // for a short-lived certificate from a token: who bears it, as SubjectOf says
 	TokenIssued int64   // for a short-lived certificate from a token: when that was issued, in nanoseconds
 	Term        Term    // for a short-lived certificate
+	ViaGateway  bool    // for a short-lived certificate: a gateway has its key, and the user does not
 }
+
+// MayRecordDigests reports whether the servers take its word for what a file's digest is.
+func (i Identity) MayRecordDigests() bool { return i.ViaGateway || i.Role == RoleAdmin }
 
 // A Term is when a short-lived certificate ends, in two ways that need no one's time of day.
 type Term struct {

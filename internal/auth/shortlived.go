@@ -36,6 +36,7 @@ type terms struct {
 	Subject     string            `json:"subject"`
 	TokenIssued int64             `json:"token_issued"`
 	Term        Term              `json:"term"`
+	ViaGateway  bool              `json:"via_gateway,omitempty"`
 }
 
 // termsOf returns nil for a certificate that is not a short-lived certificate.
@@ -59,6 +60,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 		return err
 	}
 	i.ShortLived, i.Subject, i.TokenIssued, i.Term = true, t.Subject, t.TokenIssued, t.Term
+	i.ViaGateway = t.ViaGateway
 	if t.Scopes != nil {
 		i.Scopes, err = NewScopes(t.Scopes)
 	}
@@ -92,7 +94,7 @@ func (c *Credential) SignShortLived(id Identity, key []byte) ([]byte, error) {
 	}
 	c.reload()
 	h := c.held.Load()
-	t := terms{Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term}
+	t := terms{Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term, ViaGateway: id.ViaGateway}
 	if id.Scopes != nil {
 		t.Scopes = id.Scopes.paths
 	}

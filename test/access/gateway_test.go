@@ -31,6 +31,7 @@ func TestGateway(t *testing.T) {
 		"does no work for huge holes":                        testHoles,
 		"deletes a tree of any depth":                        testDeepTree,
 		"keeps to one generation of many extents":            testOneGeneration,
+		"keeps a digest with its generation":                 testKeptDigests,
 		"works with curl":                                    testCurl,
 		"works with rclone":                                  testRclone,
 		"passes litmus":                                      testLitmus,

@@ -105,23 +105,25 @@ func (x *exchange) put() error {
 	if err != nil {
 		return err
 	}
-	digests := wanted(x.Header)
-	body, err := verified(x.Header, summing(x.Body, digests))
+	claims, err := claimsIn(x.Header)
 	if err != nil {
 		return err
 	}
-	o := client.PutOptions{Exclusive: pin.absent, IfVersion: pin.version}
+	digests := wanted(x.Header)
+	o := client.PutOptions{Exclusive: pin.absent, IfVersion: pin.version, Digests: toKeep(digests, claims)}
 	// This is ownCloud's header, and the only way that rclone has to keep times.
 	if seconds, err := strconv.ParseInt(x.Header.Get("X-OC-Mtime"), 10, 33); err == nil {
 		o.ModTime = time.Unix(seconds, 0)
 		x.w.Header().Set("X-OC-Mtime", "accepted")
 	}
-	saved, err := x.grid.PutStat(x.ctx, x.path, body, o)
+	saved, err := x.grid.PutStat(x.ctx, x.path, verified(x.Body, claims), o)
 	if err != nil {
 		return creating(err, pin.absent)
 	}
 	x.describe(saved)
-	x.w.report(digests)
+	for _, d := range digests {
+		d.set(x.w.Header(), saved.Digest(d.algorithm()))
+	}
 	return x.made(old != nil)
 }
 

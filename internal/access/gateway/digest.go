@@ -1,42 +1,31 @@
 package gateway
 
 import (
-	"crypto/md5"
-	"crypto/sha1"
-	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/base64"
 	"encoding/hex"
 	"hash"
-	"hash/adler32"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/twinfs/twinfs/client"
 )
 
 // Checksums come in two dialects: RFC 3230's Digest, which the grids' transfer
 // tools speak, and RFC 9530's Repr-Digest, which replaces it.
 
-var algorithms = map[string]func() hash.Hash{
-	"adler32": func() hash.Hash { return adler32.New() },
-	"adler":   func() hash.Hash { return adler32.New() },
-	"crc32c":  func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
-	"md5":     md5.New,
-	"sha":     sha1.New,
-	"sha-256": sha256.New,
-	"sha-512": sha512.New,
+var algorithms = map[string]client.Algorithm{
+	"adler32": client.Adler32, "adler": client.Adler32, "crc32c": client.CRC32C,
+	"md5": client.MD5, "sha": client.SHA1, "sha-256": client.SHA256, "sha-512": client.SHA512,
 }
 
 // A digest is one checksum, as it is written in one header.
-type digest struct {
-	header, algorithm string
-	hash              hash.Hash
-}
+type digest struct{ header, name string }
 
-func (d digest) value() string {
-	sum := d.hash.Sum(nil)
+func (d digest) algorithm() client.Algorithm { return algorithms[d.name] }
+
+func (d digest) format(sum []byte) string {
 	switch {
 	case d.header == "Repr-Digest" || d.header == "Content-Digest":
 		return ":" + base64.StdEncoding.EncodeToString(sum) + ":"
@@ -46,11 +35,24 @@ func (d digest) value() string {
 	return base64.StdEncoding.EncodeToString(sum)
 }
 
-func (d digest) matches(claimed string) bool {
-	if d.header == "Digest" && d.hash.Size() == 4 { // in hexadecimal, perhaps without leading zeros
-		return strings.EqualFold(strings.TrimLeft(claimed, "0"), strings.TrimLeft(d.value(), "0"))
+// set puts the digest in a header, unless it is not known.
+func (d digest) set(h http.Header, sum []byte) {
+	if sum != nil {
+		h.Set(d.header, d.name+"="+d.format(sum))
 	}
-	return claimed == d.value()
+}
+
+// A claim is what somebody says that a digest is.
+type claim struct {
+	digest
+	value string
+}
+
+func (c claim) matches(sum []byte) bool {
+	if c.header == "Digest" && len(sum) == 4 { // in hexadecimal, perhaps without leading zeros
+		return strings.EqualFold(strings.TrimLeft(c.value, "0"), strings.TrimLeft(c.format(sum), "0"))
+	}
+	return c.value == c.format(sum)
 }
 
 // members splits a header into its algorithms, each with whatever follows it.
@@ -75,62 +77,90 @@ func wanted(h http.Header) (digests []digest) {
 			if err != nil {
 				weight = 1
 			}
-			if algorithms[algorithm] != nil && weight > 0 && (weight > bestWeight || weight == bestWeight && algorithm > best) {
+			if algorithms[algorithm] != 0 && weight > 0 && (weight > bestWeight || weight == bestWeight && algorithm > best) {
 				best, bestWeight = algorithm, weight
 			}
 		}
 		if best != "" {
-			digests = append(digests, digest{header, best, algorithms[best]()})
+			digests = append(digests, digest{header, best})
 		}
 	}
 	return digests
 }
 
-func summing(r io.Reader, digests []digest) io.Reader {
-	for _, d := range digests {
-		r = io.TeeReader(r, d.hash)
-	}
-	return r
-}
-
-func (w *response) report(digests []digest) {
-	for _, d := range digests {
-		w.Header().Set(d.header, d.algorithm+"="+d.value())
-	}
-}
-
-// verified returns a body that ends in an error, and so is not saved, unless it has
-// the checksums that its sender claims. A claim that cannot be checked is refused.
-func verified(h http.Header, body io.Reader) (io.Reader, error) {
-	if claimed := h.Get("Content-MD5"); claimed != "" {
-		body = &verifier{body, digest{"Content-MD5", "md5", md5.New()}, claimed}
+// claimsIn returns the digests that headers give for a body. It fails if one header has none that can be checked.
+func claimsIn(h http.Header) (claims []claim, err error) {
+	if value := h.Get("Content-MD5"); value != "" {
+		claims = append(claims, claim{digest{"Content-MD5", "md5"}, value})
 	}
 	for _, header := range []string{"Digest", "Repr-Digest", "Content-Digest"} {
-		claims, known := members(h, header), 0
-		for algorithm, claimed := range claims {
-			if newHash := algorithms[algorithm]; newHash != nil {
-				body = &verifier{body, digest{header, algorithm, newHash()}, claimed}
-				known++
+		given, before := members(h, header), len(claims)
+		for name, value := range given {
+			if algorithms[name] != 0 {
+				claims = append(claims, claim{digest{header, name}, value})
 			}
 		}
-		if len(claims) > 0 && known == 0 {
-			return nil, refuse(http.StatusBadRequest, header+" needs one of adler32, crc32c, md5, sha, sha-256 and sha-512")
+		if len(given) > 0 && len(claims) == before {
+			err = refuse(http.StatusBadRequest, header+" needs one of adler32, crc32c, md5, sha, sha-256 and sha-512")
 		}
 	}
-	return body, nil
+	return claims, err
+}
+
+// verified returns a body that ends in an error, and so is not saved, unless the claims are true of it.
+func verified(body io.Reader, claims []claim) io.Reader {
+	for _, c := range claims {
+		body = &verifier{body, c, c.algorithm().New()}
+	}
+	return body
 }
 
 type verifier struct {
 	body io.Reader
-	digest
-	claimed string
+	claim
+	hash hash.Hash
 }
 
 func (v *verifier) Read(p []byte) (int, error) {
 	n, err := v.body.Read(p)
 	v.hash.Write(p[:n])
-	if err == io.EOF && !v.matches(v.claimed) {
-		err = refuse(http.StatusBadRequest, "nothing was saved: the body's "+v.algorithm+" is "+v.value()+", not as in "+v.header)
+	if err == io.EOF && !v.matches(v.hash.Sum(nil)) {
+		err = refuse(http.StatusBadRequest, "nothing was saved: the body's "+v.name+" is "+v.format(v.hash.Sum(nil))+", not as in "+v.header)
 	}
 	return n, err
+}
+
+// toKeep returns the digests that are saved with an upload: those that its sender has shown an
+// interest in, and Adler-32, which is cheap and which the grids' tools ask for after every transfer.
+func toKeep(wanted []digest, claims []claim) []client.Algorithm {
+	keep := []client.Algorithm{client.Adler32}
+	for _, d := range wanted {
+		keep = append(keep, d.algorithm())
+	}
+	for _, c := range claims {
+		keep = append(keep, c.algorithm())
+	}
+	return keep
+}
+
+// Holes cost their owner nothing, and reading them waits for nothing. So these bound what
+// one user's digests can take of a processor for them.
+const (
+	holeRate = 64 << 20 // bytes a second
+	maxHoles = 4 << 30  // in one file
+)
+
+// sum returns a file's digest, or nil if it has too many holes. Both RFCs let a server leave one out.
+func (x *exchange) sum(f *client.File, info *client.Info, a client.Algorithm) ([]byte, error) {
+	holes := info.Size() - info.Stored()
+	if known := info.Digest(a); known != nil || holes > maxHoles {
+		return known, nil
+	}
+	for ; holes > 0; holes -= holeRate {
+		if err := x.account.holes.WaitN(x.ctx, int(min(holes, holeRate))); err != nil {
+			return nil, err
+		}
+	}
+	digestBytes.Add(float64(info.Size()))
+	return f.Digest(a)
 }

@@ -53,6 +53,10 @@ var answered = monitor.New.NewCounterVec(prometheus.CounterOpts{
 	Name: "twinfs_gateway_requests_total", Help: "Requests that the gateway answered.",
 }, []string{"method", "status"})
 
+var digestBytes = monitor.New.NewCounter(prometheus.CounterOpts{
+	Name: "twinfs_gateway_digest_read_bytes_total", Help: "Bytes that were read for digests which the grid did not have yet.",
+})
+
 // Options say which gateway to run.
 type Options struct {
 	Grid    *config.Grid

@@ -65,17 +65,20 @@ func FuzzADigestThatIsGivenOutIsAcceptedBack(f *testing.F) {
 	f.Add("md5;q=0.3, ADLER32 ; q=1", "body")
 	f.Add("sha-256=3,crc32c=0", "")
 	f.Fuzz(func(t *testing.T, header, body string) {
-		verified(http.Header{"Digest": {header}, "Repr-Digest": {header}}, strings.NewReader(body))
-		digests := wanted(http.Header{"Want-Digest": {header}, "Want-Repr-Digest": {header}})
-		io.Copy(io.Discard, summing(strings.NewReader(body), digests))
-		w := newResponse(httptest.NewRecorder())
-		w.report(digests)
-		r, err := verified(w.Header(), strings.NewReader(body))
+		claims, _ := claimsIn(http.Header{"Digest": {header}, "Repr-Digest": {header}})
+		io.ReadAll(verified(strings.NewReader(body), claims))
+		given := http.Header{}
+		for _, d := range wanted(http.Header{"Want-Digest": {header}, "Want-Repr-Digest": {header}}) {
+			hash := d.algorithm().New()
+			io.WriteString(hash, body)
+			d.set(given, hash.Sum(nil))
+		}
+		claims, err := claimsIn(given)
 		if err == nil {
-			_, err = io.ReadAll(r)
+			_, err = io.ReadAll(verified(strings.NewReader(body), claims))
 		}
 		if err != nil {
-			t.Errorf("%v: %v", w.Header(), err)
+			t.Errorf("%v: %v", given, err)
 		}
 	})
 }

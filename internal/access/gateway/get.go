@@ -24,8 +24,8 @@ func (x *exchange) get() error {
 	switch {
 	case errors.Is(err, wire.IsDirectory):
 		return x.index()
-	case errors.Is(err, wire.AccessDenied) && x.Method == http.MethodHead && wanted(x.Header) == nil:
-		return x.stat()
+	case errors.Is(err, wire.AccessDenied) && x.Method == http.MethodHead:
+		return x.stat(err)
 	case err != nil:
 		return err
 	}
@@ -37,8 +37,12 @@ func (x *exchange) get() error {
 	if err := x.flag(info.Stale()); err != nil {
 		return err
 	}
-	if err := x.sum(f, info); err != nil {
-		return err
+	for _, d := range wanted(x.Header) {
+		sum, err := x.sum(f, info, d.algorithm())
+		if err != nil {
+			return err
+		}
+		d.set(x.w.Header(), sum)
 	}
 	if strings.Count(x.Header.Get("Range"), ",") >= maxRanges {
 		x.Header.Del("Range")
@@ -46,41 +50,18 @@ func (x *exchange) get() error {
 	return x.send(info, f)
 }
 
-// Holes cost their owner nothing, and reading them waits for nothing. So these bound what
-// one user's digests can take of a processor for them.
-const (
-	holeRate = 64 << 20 // bytes a second
-	maxHoles = 4 << 30  // in one file
-)
-
-// sum reports the digests that were asked for. Both RFCs let a server leave them out.
-func (x *exchange) sum(f *client.File, info *client.Info) error {
-	digests, holes := wanted(x.Header), info.Size()-info.Stored()
-	if digests == nil || holes > maxHoles {
-		return nil
-	}
-	for ; holes > 0; holes -= holeRate {
-		if err := x.account.holes.WaitN(x.ctx, int(min(holes, holeRate))); err != nil {
-			return err
-		}
-	}
-	if _, err := io.CopyBuffer(discard{}, summing(io.NewSectionReader(f, 0, info.Size()), digests), make([]byte, 256<<10)); err != nil {
-		return err
-	}
-	x.w.report(digests)
-	return nil
-}
-
-// discard is io.Discard without its small reads.
-type discard struct{}
-
-func (discard) Write(p []byte) (int, error) { return len(p), nil }
-
 // stat answers a HEAD for one who may see a file but not read it, such as an uploader.
-func (x *exchange) stat() error {
+func (x *exchange) stat(unreadable error) error {
 	info, err := x.grid.Stat(x.ctx, x.path)
 	if err != nil {
 		return err
+	}
+	for _, d := range wanted(x.Header) {
+		sum := info.Digest(d.algorithm())
+		if sum == nil {
+			return unreadable
+		}
+		d.set(x.w.Header(), sum)
 	}
 	if err := x.flag(info.Stale()); err != nil {
 		return err

@@ -31,6 +31,7 @@ func (c *creation) request(ino uint64, body *wire.Save) *wire.Create {
 	return &wire.Create{
 		Dir: c.Dir, Name: c.Name, Ino: ino, Mode: syscall.S_IFREG | c.Mode&0o7777, Umask: c.Umask,
 		Exclusive: true, Write: true, Save: body, Replace: c.Replace, Change: c.Change, Xattrs: c.Xattrs,
+		Digests: c.Digests,
 	}
 }
 
@@ -134,6 +135,16 @@ func (p *Put) Skip(length int64) error {
 	return nil
 }
 
+// SetDigests has digests of the contents saved with them. It must come before Commit.
+func (p *Put) SetDigests(digests []*wire.Digest) {
+	v := p.handle.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.creation != nil {
+		v.creation.Digests = digests
+	}
+}
+
 // Commit saves the file and ends the Put. The generation and size that it returns are
 // those that it saved, whatever has been saved since. If ctx ends first the outcome is unknown.
 func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
@@ -163,6 +174,7 @@ func (p *Put) Commit(ctx context.Context) (*wire.Attr, error) {
 	if made := h.last.made; made != nil {
 		attr = attr.CloneVT()
 		attr.Generation, attr.Size, attr.Stored = made.Generation, made.Size, made.Size
+		attr.Digests = nil // they are the later generation's
 	}
 	return attr, nil
 }

@@ -62,6 +62,9 @@ func (c *call) setAttr(op *wire.SetAttr) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
+	if op.Keep != nil {
+		return result{file: n, show: showAttr}, c.keepDigests(n, op.Keep)
+	}
 	change := op.Change
 	if change == nil {
 		change = new(wire.AttrChange) // as chown(-1, -1), which sets only the ctime

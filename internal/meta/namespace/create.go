@@ -60,6 +60,9 @@ func (c *call) create(op *wire.Create) (result, error) {
 	if err := c.setFirstXattrs(n, op.Xattrs); err != nil {
 		return result{}, err
 	}
+	if err := c.addDigests(n, op.Digests); err != nil {
+		return result{}, err
+	}
 	if op.RangeLease != 0 && kind == typeFile {
 		if err := c.leaseNewFile(n, op.RangeLease); err != nil {
 			return result{}, err

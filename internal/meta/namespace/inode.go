@@ -54,6 +54,7 @@ type inode struct {
 	reclaiming bool // its contents are partly dropped, so it counts as gone
 
 	contents catalog.Contents // of a regular file
+	digests  digests          // likewise
 	target   []byte           // of a symbolic link
 	rdev     uint32           // of a device
 	defaults acl.List         // of a directory
@@ -73,6 +74,7 @@ const (
 	isTrashed
 	isInUse
 	isHeld
+	hasDigests
 	endOfFlags
 )
 
@@ -91,6 +93,7 @@ func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
+	flags |= flag(hasDigests, n.currentDigests() != nil)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -112,6 +115,9 @@ func (n *inode) encode() []byte {
 	}
 	if n.heldBy != 0 {
 		w = w.Uint(n.heldBy)
+	}
+	if flags&hasDigests != 0 {
+		w = appendDigests(w, n.currentDigests())
 	}
 	switch n.kind() {
 	case typeFile:
@@ -157,10 +163,13 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	if flags&isHeld != 0 {
 		n.heldBy = r.Uint()
 	}
+	if flags&hasDigests != 0 {
+		n.digests.known = readDigests(&r)
+	}
 	switch n.kind() {
 	case typeFile:
 		contents, rest, err := catalog.DecodeContents(r.Rest())
-		n.contents = contents
+		n.contents, n.digests.generation = contents, contents.Generation
 		if err != nil || len(rest) > 0 {
 			r.Fail()
 		}
@@ -261,7 +270,7 @@ func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, erro
 		Ino: n.ino, Signature: c.env.Seal.Signature(c.holder, n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
-		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil,
+		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),
 	}
 	switch n.kind() {
 	case typeSymlink:

@@ -141,7 +141,7 @@ func (c *call) inScope(req *wire.Request) bool {
 	case *wire.Request_EndRangeLeases:
 		return true
 	case *wire.Request_SetAttr:
-		return may(op.SetAttr.GetFile(), mayWrite)
+		return may(op.SetAttr.GetFile(), mayWrite) || op.SetAttr.GetKeep() != nil && may(op.SetAttr.GetFile(), mayRead)
 	case *wire.Request_SetXattr:
 		return may(op.SetXattr.GetFile(), mayWrite)
 	case *wire.Request_Create:

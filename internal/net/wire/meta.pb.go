@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35, 0}
+	return file_meta_proto_rawDescGZIP(), []int{36, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36, 0}
+	return file_meta_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with a Standing.
@@ -2630,8 +2630,9 @@ type Create struct {
 	Save    *Save          `protobuf:"bytes,11,opt,name=save,proto3" json:"save,omitempty"`
 	Replace Create_Replace `protobuf:"varint,31,opt,name=replace,proto3,enum=twinfs.v1.Create_Replace" json:"replace,omitempty"`
 	// For a new inode, in this order, after the save. Nobody sees it without them.
-	Change *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
-	Xattrs []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"` // only their name, value and remove are used
+	Change  *AttrChange `protobuf:"bytes,32,opt,name=change,proto3" json:"change,omitempty"`
+	Xattrs  []*SetXattr `protobuf:"bytes,33,rep,name=xattrs,proto3" json:"xattrs,omitempty"`    // only their name, value and remove are used
+	Digests []*Digest   `protobuf:"bytes,160,rep,name=digests,proto3" json:"digests,omitempty"` // of what the save leaves; only from those who may send KeepDigests
 	// It asks for a hold on the directory. If that is given, the reply has dependencies, and
 	// the directory's names unless it says more.
 	Hold bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
@@ -2765,6 +2766,13 @@ func (x *Create) GetChange() *AttrChange {
 func (x *Create) GetXattrs() []*SetXattr {
 	if x != nil {
 		return x.Xattrs
+	}
+	return nil
+}
+
+func (x *Create) GetDigests() []*Digest {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -3205,6 +3213,7 @@ type SetAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Change        *AttrChange            `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	Keep          *KeepDigests           `protobuf:"bytes,160,opt,name=keep,proto3" json:"keep,omitempty"` // in place of a change
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3253,6 +3262,75 @@ func (x *SetAttr) GetChange() *AttrChange {
 	return nil
 }
 
+func (x *SetAttr) GetKeep() *KeepDigests {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
+// KeepDigests records digests of a file, and fails with Changed unless it still has this generation
+// and ctime. It is only for administrators, and for gateways on behalf of a user who may read the file.
+type KeepDigests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Ctime         int64                  `protobuf:"varint,2,opt,name=ctime,proto3" json:"ctime,omitempty"`
+	Digests       []*Digest              `protobuf:"bytes,3,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepDigests) Reset() {
+	*x = KeepDigests{}
+	mi := &file_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepDigests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepDigests) ProtoMessage() {}
+
+func (x *KeepDigests) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
+func (*KeepDigests) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *KeepDigests) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KeepDigests) GetCtime() int64 {
+	if x != nil {
+		return x.Ctime
+	}
+	return 0
+}
+
+func (x *KeepDigests) GetDigests() []*Digest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type SetXattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -3267,7 +3345,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3357,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3370,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -3358,7 +3436,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3448,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3461,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -3452,7 +3530,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3464,7 +3542,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3477,7 +3555,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -3533,7 +3611,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3623,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3636,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -3586,7 +3664,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3676,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3689,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3672,7 +3750,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3762,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3775,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3759,7 +3837,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3849,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3862,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3847,7 +3925,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +3937,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +3950,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -3902,7 +3980,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3992,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4005,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -3962,7 +4040,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4052,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4065,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -4008,7 +4086,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4098,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4111,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -4053,7 +4131,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4143,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4156,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -4099,7 +4177,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4189,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4202,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -4143,7 +4221,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4233,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4246,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 // Promote makes the server that is asked primary although the membership cannot
@@ -4182,7 +4260,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4194,7 +4272,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4285,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -4429,7 +4507,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\x06R\tsignature\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x04R\x05until\"\x96\x04\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\"\xc4\x04\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -4445,7 +4523,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04save\x18\v \x01(\v2\x0f.twinfs.v1.SaveR\x04save\x123\n" +
 	"\areplace\x18\x1f \x01(\x0e2\x19.twinfs.v1.Create.ReplaceR\areplace\x12-\n" +
 	"\x06change\x18  \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
-	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12\x12\n" +
+	"\x06xattrs\x18! \x03(\v2\x13.twinfs.v1.SetXattrR\x06xattrs\x12,\n" +
+	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x12\n" +
 	"\x04hold\x18d \x01(\bR\x04hold\x12\x1f\n" +
 	"\vrange_lease\x18x \x01(\x06R\n" +
 	"rangeLease\"/\n" +
@@ -4490,10 +4569,17 @@ const file_meta_proto_rawDesc = "" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
-	"\x06_mtime\"\\\n" +
+	"\x06_mtime\"\x89\x01\n" +
 	"\aSetAttr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12-\n" +
-	"\x06change\x18\x02 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\"\xb4\x01\n" +
+	"\x06change\x18\x02 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12+\n" +
+	"\x04keep\x18\xa0\x01 \x01(\v2\x16.twinfs.v1.KeepDigestsR\x04keep\"p\n" +
+	"\vKeepDigests\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x14\n" +
+	"\x05ctime\x18\x02 \x01(\x03R\x05ctime\x12+\n" +
+	"\adigests\x18\x03 \x03(\v2\x11.twinfs.v1.DigestR\adigests\"\xb4\x01\n" +
 	"\bSetXattr\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -4593,7 +4679,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),      // 0: twinfs.v1.Standing.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -4629,63 +4715,65 @@ var file_meta_proto_goTypes = []any{
 	(*Rename)(nil),          // 31: twinfs.v1.Rename
 	(*AttrChange)(nil),      // 32: twinfs.v1.AttrChange
 	(*SetAttr)(nil),         // 33: twinfs.v1.SetAttr
-	(*SetXattr)(nil),        // 34: twinfs.v1.SetXattr
-	(*Save)(nil),            // 35: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 36: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 37: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 38: twinfs.v1.Upload
-	(*Edit)(nil),            // 39: twinfs.v1.Edit
-	(*Lock)(nil),            // 40: twinfs.v1.Lock
-	(*TestLock)(nil),        // 41: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 42: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 43: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 44: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 45: twinfs.v1.Switchover
-	(*ForceSingleSite)(nil), // 46: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 47: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 48: twinfs.v1.Promote
-	(*LeaseRequest)(nil),    // 49: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 50: twinfs.v1.Position
-	(*Receipt)(nil),         // 51: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 52: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 53: twinfs.v1.Caller
-	(*AccountQuery)(nil),    // 54: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 55: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 56: twinfs.v1.TrashQuery
-	(*AccountChange)(nil),   // 57: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 58: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 59: twinfs.v1.TrashChange
-	(*Upkeep)(nil),          // 60: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 61: twinfs.v1.Ref
-	(*Failure)(nil),         // 62: twinfs.v1.Failure
-	(*Attr)(nil),            // 63: twinfs.v1.Attr
-	(*Layout)(nil),          // 64: twinfs.v1.Layout
-	(*Grant)(nil),           // 65: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 66: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 67: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 68: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 69: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 70: twinfs.v1.TrashPage
-	(*Status)(nil),          // 71: twinfs.v1.Status
-	(*Dependencies)(nil),    // 72: twinfs.v1.Dependencies
-	(*LeasedRanges)(nil),    // 73: twinfs.v1.LeasedRanges
-	(*RangeLease)(nil),      // 74: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 75: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 76: twinfs.v1.BlobID
+	(*KeepDigests)(nil),     // 34: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),        // 35: twinfs.v1.SetXattr
+	(*Save)(nil),            // 36: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 37: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 38: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 39: twinfs.v1.Upload
+	(*Edit)(nil),            // 40: twinfs.v1.Edit
+	(*Lock)(nil),            // 41: twinfs.v1.Lock
+	(*TestLock)(nil),        // 42: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 43: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 44: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 45: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 46: twinfs.v1.Switchover
+	(*ForceSingleSite)(nil), // 47: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 48: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 49: twinfs.v1.Promote
+	(*LeaseRequest)(nil),    // 50: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 51: twinfs.v1.Position
+	(*Receipt)(nil),         // 52: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 53: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 54: twinfs.v1.Caller
+	(*AccountQuery)(nil),    // 55: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 56: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 57: twinfs.v1.TrashQuery
+	(*AccountChange)(nil),   // 58: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 59: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 60: twinfs.v1.TrashChange
+	(*Upkeep)(nil),          // 61: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 62: twinfs.v1.Ref
+	(*Failure)(nil),         // 63: twinfs.v1.Failure
+	(*Attr)(nil),            // 64: twinfs.v1.Attr
+	(*Layout)(nil),          // 65: twinfs.v1.Layout
+	(*Grant)(nil),           // 66: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 67: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 68: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 69: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 70: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 71: twinfs.v1.TrashPage
+	(*Status)(nil),          // 72: twinfs.v1.Status
+	(*Dependencies)(nil),    // 73: twinfs.v1.Dependencies
+	(*LeasedRanges)(nil),    // 74: twinfs.v1.LeasedRanges
+	(*Digest)(nil),          // 75: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 76: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 77: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 78: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	49,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	50,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	51,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	50,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	51,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	52,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	50,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	52,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	51,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	53,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	50,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	53,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	51,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	54,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
 	11,  // 13: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 14: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
@@ -4695,11 +4783,11 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 18: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	18,  // 19: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	19,  // 20: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	41,  // 21: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	42,  // 21: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 22: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	54,  // 23: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	55,  // 24: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	56,  // 25: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	55,  // 23: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	56,  // 24: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	57,  // 25: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
 	21,  // 26: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
 	23,  // 27: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
 	22,  // 28: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
@@ -4708,97 +4796,100 @@ var file_meta_proto_depIdxs = []int32{
 	30,  // 31: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
 	31,  // 32: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
 	33,  // 33: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	34,  // 34: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	35,  // 35: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	42,  // 36: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	57,  // 37: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	58,  // 38: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	59,  // 39: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	35,  // 34: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	36,  // 35: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	43,  // 36: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	58,  // 37: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	59,  // 38: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	60,  // 39: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
 	28,  // 40: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
 	27,  // 41: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	36,  // 42: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	37,  // 43: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	37,  // 42: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	38,  // 43: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
 	24,  // 44: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	60,  // 45: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	45,  // 46: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	46,  // 47: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	43,  // 48: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	47,  // 49: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	48,  // 50: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	44,  // 51: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	61,  // 52: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	62,  // 53: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	63,  // 54: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	64,  // 55: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	65,  // 56: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	61,  // 45: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	46,  // 46: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	47,  // 47: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	44,  // 48: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	48,  // 49: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	49,  // 50: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	45,  // 51: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	62,  // 52: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	63,  // 53: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	64,  // 54: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	65,  // 55: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	66,  // 56: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
 	15,  // 57: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	40,  // 58: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	66,  // 59: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	67,  // 60: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	68,  // 61: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	69,  // 62: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	70,  // 63: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	71,  // 64: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	72,  // 65: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	50,  // 66: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	41,  // 58: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	67,  // 59: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	68,  // 60: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	69,  // 61: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	70,  // 62: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	71,  // 63: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	72,  // 64: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	73,  // 65: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	51,  // 66: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
 	10,  // 67: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	73,  // 68: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	61,  // 69: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	61,  // 70: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	61,  // 71: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	74,  // 68: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	62,  // 69: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	62,  // 70: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	62,  // 71: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
 	32,  // 72: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	61,  // 73: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	65,  // 74: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	63,  // 75: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	64,  // 76: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	65,  // 77: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	61,  // 78: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	61,  // 79: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	65,  // 80: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	61,  // 81: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	61,  // 82: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	62,  // 73: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	66,  // 74: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	64,  // 75: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	65,  // 76: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	66,  // 77: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	62,  // 78: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	62,  // 79: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	66,  // 80: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	62,  // 81: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	62,  // 82: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
 	25,  // 83: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	61,  // 84: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	35,  // 85: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	62,  // 84: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	36,  // 85: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
 	1,   // 86: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
 	32,  // 87: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	34,  // 88: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	61,  // 89: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	61,  // 90: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	61,  // 91: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	61,  // 92: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	61,  // 93: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	61,  // 94: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	61,  // 95: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	61,  // 96: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32,  // 97: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	61,  // 98: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	61,  // 99: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	65,  // 100: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	38,  // 101: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	39,  // 102: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32,  // 103: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	74,  // 104: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	61,  // 105: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	65,  // 106: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	74,  // 107: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	75,  // 108: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	76,  // 109: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	51,  // 110: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 111: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 112: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	61,  // 113: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	40,  // 114: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	61,  // 115: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	40,  // 116: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	65,  // 117: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 118: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 119: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	119, // [119:120] is the sub-list for method output_type
-	118, // [118:119] is the sub-list for method input_type
-	118, // [118:118] is the sub-list for extension type_name
-	118, // [118:118] is the sub-list for extension extendee
-	0,   // [0:118] is the sub-list for field type_name
+	35,  // 88: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	75,  // 89: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	62,  // 90: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	62,  // 91: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	62,  // 92: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	62,  // 93: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	62,  // 94: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	62,  // 95: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	62,  // 96: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	62,  // 97: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32,  // 98: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	34,  // 99: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	75,  // 100: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	62,  // 101: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	62,  // 102: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	66,  // 103: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	39,  // 104: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	40,  // 105: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32,  // 106: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	76,  // 107: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	62,  // 108: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	66,  // 109: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	76,  // 110: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	77,  // 111: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	78,  // 112: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	52,  // 113: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 114: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 115: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	62,  // 116: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	41,  // 117: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	62,  // 118: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	41,  // 119: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	66,  // 120: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 121: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 122: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	122, // [122:123] is the sub-list for method output_type
+	121, // [121:122] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4854,14 +4945,14 @@ func file_meta_proto_init() {
 		(*Request_AnswerHolder)(nil),
 	}
 	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[35].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,70 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Digest_Algorithm int32
+
+const (
+	Digest_NONE          Digest_Algorithm = 0
+	Digest_ADLER32       Digest_Algorithm = 1
+	Digest_CRC32C        Digest_Algorithm = 2
+	Digest_MD5           Digest_Algorithm = 3
+	Digest_SHA1          Digest_Algorithm = 4
+	Digest_SHA256        Digest_Algorithm = 5
+	Digest_SHA512        Digest_Algorithm = 6
+	Digest_MULTIPART_MD5 Digest_Algorithm = 7 // S3's: the MD5 of the parts' MD5s, then their number in two bytes
+)
+
+// Enum value maps for Digest_Algorithm.
+var (
+	Digest_Algorithm_name = map[int32]string{
+		0: "NONE",
+		1: "ADLER32",
+		2: "CRC32C",
+		3: "MD5",
+		4: "SHA1",
+		5: "SHA256",
+		6: "SHA512",
+		7: "MULTIPART_MD5",
+	}
+	Digest_Algorithm_value = map[string]int32{
+		"NONE":          0,
+		"ADLER32":       1,
+		"CRC32C":        2,
+		"MD5":           3,
+		"SHA1":          4,
+		"SHA256":        5,
+		"SHA512":        6,
+		"MULTIPART_MD5": 7,
+	}
+)
+
+func (x Digest_Algorithm) Enum() *Digest_Algorithm {
+	p := new(Digest_Algorithm)
+	*p = x
+	return p
+}
+
+func (x Digest_Algorithm) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Digest_Algorithm) Descriptor() protoreflect.EnumDescriptor {
+	return file_types_proto_enumTypes[0].Descriptor()
+}
+
+func (Digest_Algorithm) Type() protoreflect.EnumType {
+	return &file_types_proto_enumTypes[0]
+}
+
+func (x Digest_Algorithm) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Digest_Algorithm.Descriptor instead.
+func (Digest_Algorithm) EnumDescriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type StoreInfo_State int32
 
 const (
@@ -57,11 +121,11 @@ func (x StoreInfo_State) String() string {
 }
 
 func (StoreInfo_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_types_proto_enumTypes[0].Descriptor()
+	return file_types_proto_enumTypes[1].Descriptor()
 }
 
 func (StoreInfo_State) Type() protoreflect.EnumType {
-	return &file_types_proto_enumTypes[0]
+	return &file_types_proto_enumTypes[1]
 }
 
 func (x StoreInfo_State) Number() protoreflect.EnumNumber {
@@ -70,7 +134,7 @@ func (x StoreInfo_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use StoreInfo_State.Descriptor instead.
 func (StoreInfo_State) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{11, 0}
+	return file_types_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type DiskFault_Kind int32
@@ -118,11 +182,11 @@ func (x DiskFault_Kind) String() string {
 }
 
 func (DiskFault_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_types_proto_enumTypes[1].Descriptor()
+	return file_types_proto_enumTypes[2].Descriptor()
 }
 
 func (DiskFault_Kind) Type() protoreflect.EnumType {
-	return &file_types_proto_enumTypes[1]
+	return &file_types_proto_enumTypes[2]
 }
 
 func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
@@ -131,7 +195,7 @@ func (x DiskFault_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DiskFault_Kind.Descriptor instead.
 func (DiskFault_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14, 0}
+	return file_types_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Failure is an Error as it crosses the network.
@@ -332,6 +396,7 @@ type Attr struct {
 	Generation    uint64                 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`                // rises with every save that changes the contents
 	HasXattrs     bool                   `protobuf:"varint,14,opt,name=has_xattrs,json=hasXattrs,proto3" json:"has_xattrs,omitempty"` // ACLs included
 	Unsaved       bool                   `protobuf:"varint,15,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                      // never from a server: a client has added work that it has not saved
+	Digests       []*Digest              `protobuf:"bytes,160,rep,name=digests,proto3" json:"digests,omitempty"`                      // those known of this generation, if the caller may read it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +536,66 @@ func (x *Attr) GetUnsaved() bool {
 	return false
 }
 
+func (x *Attr) GetDigests() []*Digest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+// Digest is a checksum of the whole of one generation.
+type Digest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Algorithm     Digest_Algorithm       `protobuf:"varint,1,opt,name=algorithm,proto3,enum=twinfs.v1.Digest_Algorithm" json:"algorithm,omitempty"`
+	Sum           []byte                 `protobuf:"bytes,2,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Digest) Reset() {
+	*x = Digest{}
+	mi := &file_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Digest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Digest) ProtoMessage() {}
+
+func (x *Digest) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Digest.ProtoReflect.Descriptor instead.
+func (*Digest) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Digest) GetAlgorithm() Digest_Algorithm {
+	if x != nil {
+		return x.Algorithm
+	}
+	return Digest_NONE
+}
+
+func (x *Digest) GetSum() []byte {
+	if x != nil {
+		return x.Sum
+	}
+	return nil
+}
+
 // BlobID is the unique name of one upload.
 type BlobID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +607,7 @@ type BlobID struct {
 
 func (x *BlobID) Reset() {
 	*x = BlobID{}
-	mi := &file_types_proto_msgTypes[4]
+	mi := &file_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +619,7 @@ func (x *BlobID) String() string {
 func (*BlobID) ProtoMessage() {}
 
 func (x *BlobID) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[4]
+	mi := &file_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +632,7 @@ func (x *BlobID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobID.ProtoReflect.Descriptor instead.
 func (*BlobID) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{4}
+	return file_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BlobID) GetSession() uint64 {
@@ -537,7 +662,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_types_proto_msgTypes[5]
+	mi := &file_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +674,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[5]
+	mi := &file_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +687,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{5}
+	return file_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Copy) GetStore() uint32 {
@@ -594,7 +719,7 @@ type Blob struct {
 
 func (x *Blob) Reset() {
 	*x = Blob{}
-	mi := &file_types_proto_msgTypes[6]
+	mi := &file_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +731,7 @@ func (x *Blob) String() string {
 func (*Blob) ProtoMessage() {}
 
 func (x *Blob) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[6]
+	mi := &file_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +744,7 @@ func (x *Blob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blob.ProtoReflect.Descriptor instead.
 func (*Blob) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{6}
+	return file_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Blob) GetId() *BlobID {
@@ -670,7 +795,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_types_proto_msgTypes[7]
+	mi := &file_types_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +807,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[7]
+	mi := &file_types_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +820,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{7}
+	return file_types_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Extent) GetOffset() uint64 {
@@ -741,7 +866,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_types_proto_msgTypes[8]
+	mi := &file_types_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +878,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[8]
+	mi := &file_types_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +891,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{8}
+	return file_types_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Layout) GetVersion() uint64 {
@@ -826,7 +951,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_types_proto_msgTypes[9]
+	mi := &file_types_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +963,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[9]
+	mi := &file_types_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +976,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{9}
+	return file_types_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Receipt) GetIno() uint64 {
@@ -916,7 +1041,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1053,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[10]
+	mi := &file_types_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1066,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{10}
+	return file_types_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Grant) GetIno() uint64 {
@@ -1031,7 +1156,7 @@ type StoreInfo struct {
 
 func (x *StoreInfo) Reset() {
 	*x = StoreInfo{}
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1168,7 @@ func (x *StoreInfo) String() string {
 func (*StoreInfo) ProtoMessage() {}
 
 func (x *StoreInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[11]
+	mi := &file_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1181,7 @@ func (x *StoreInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreInfo.ProtoReflect.Descriptor instead.
 func (*StoreInfo) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{11}
+	return file_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreInfo) GetId() uint32 {
@@ -1126,7 +1251,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1263,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[12]
+	mi := &file_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1276,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{12}
+	return file_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Position) GetEpoch() uint64 {
@@ -1180,7 +1305,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1317,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[13]
+	mi := &file_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1330,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{13}
+	return file_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetEpoch() uint64 {
@@ -1240,7 +1365,7 @@ type DiskFault struct {
 
 func (x *DiskFault) Reset() {
 	*x = DiskFault{}
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1377,7 @@ func (x *DiskFault) String() string {
 func (*DiskFault) ProtoMessage() {}
 
 func (x *DiskFault) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[14]
+	mi := &file_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1390,7 @@ func (x *DiskFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskFault.ProtoReflect.Descriptor instead.
 func (*DiskFault) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{14}
+	return file_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiskFault) GetKind() DiskFault_Kind {
@@ -1297,7 +1422,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x03 \x03(\rR\x06groups\x12&\n" +
-	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\xe5\x02\n" +
+	"\x0fgroups_left_out\x18\x04 \x01(\bR\rgroupsLeftOut\"\x93\x03\n" +
 	"\x04Attr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\x06R\tsignature\x12\x12\n" +
@@ -1317,7 +1442,23 @@ const file_types_proto_rawDesc = "" +
 	"generation\x12\x1d\n" +
 	"\n" +
 	"has_xattrs\x18\x0e \x01(\bR\thasXattrs\x12\x18\n" +
-	"\aunsaved\x18\x0f \x01(\bR\aunsavedJ\x04\b\x10\x10\x11\":\n" +
+	"\aunsaved\x18\x0f \x01(\bR\aunsaved\x12,\n" +
+	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigestsJ\x04\b\x10\x10\x11\"\xc3\x01\n" +
+	"\x06Digest\x129\n" +
+	"\talgorithm\x18\x01 \x01(\x0e2\x1b.twinfs.v1.Digest.AlgorithmR\talgorithm\x12\x10\n" +
+	"\x03sum\x18\x02 \x01(\fR\x03sum\"l\n" +
+	"\tAlgorithm\x12\b\n" +
+	"\x04NONE\x10\x00\x12\v\n" +
+	"\aADLER32\x10\x01\x12\n" +
+	"\n" +
+	"\x06CRC32C\x10\x02\x12\a\n" +
+	"\x03MD5\x10\x03\x12\b\n" +
+	"\x04SHA1\x10\x04\x12\n" +
+	"\n" +
+	"\x06SHA256\x10\x05\x12\n" +
+	"\n" +
+	"\x06SHA512\x10\x06\x12\x11\n" +
+	"\rMULTIPART_MD5\x10\a\":\n" +
 	"\x06BlobID\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"4\n" +
@@ -1408,41 +1549,45 @@ func file_types_proto_rawDescGZIP() []byte {
 	return file_types_proto_rawDescData
 }
 
-var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_types_proto_goTypes = []any{
-	(StoreInfo_State)(0), // 0: twinfs.v1.StoreInfo.State
-	(DiskFault_Kind)(0),  // 1: twinfs.v1.DiskFault.Kind
-	(*Failure)(nil),      // 2: twinfs.v1.Failure
-	(*Ref)(nil),          // 3: twinfs.v1.Ref
-	(*Caller)(nil),       // 4: twinfs.v1.Caller
-	(*Attr)(nil),         // 5: twinfs.v1.Attr
-	(*BlobID)(nil),       // 6: twinfs.v1.BlobID
-	(*Copy)(nil),         // 7: twinfs.v1.Copy
-	(*Blob)(nil),         // 8: twinfs.v1.Blob
-	(*Extent)(nil),       // 9: twinfs.v1.Extent
-	(*Layout)(nil),       // 10: twinfs.v1.Layout
-	(*Receipt)(nil),      // 11: twinfs.v1.Receipt
-	(*Grant)(nil),        // 12: twinfs.v1.Grant
-	(*StoreInfo)(nil),    // 13: twinfs.v1.StoreInfo
-	(*Position)(nil),     // 14: twinfs.v1.Position
-	(*Record)(nil),       // 15: twinfs.v1.Record
-	(*DiskFault)(nil),    // 16: twinfs.v1.DiskFault
+	(Digest_Algorithm)(0), // 0: twinfs.v1.Digest.Algorithm
+	(StoreInfo_State)(0),  // 1: twinfs.v1.StoreInfo.State
+	(DiskFault_Kind)(0),   // 2: twinfs.v1.DiskFault.Kind
+	(*Failure)(nil),       // 3: twinfs.v1.Failure
+	(*Ref)(nil),           // 4: twinfs.v1.Ref
+	(*Caller)(nil),        // 5: twinfs.v1.Caller
+	(*Attr)(nil),          // 6: twinfs.v1.Attr
+	(*Digest)(nil),        // 7: twinfs.v1.Digest
+	(*BlobID)(nil),        // 8: twinfs.v1.BlobID
+	(*Copy)(nil),          // 9: twinfs.v1.Copy
+	(*Blob)(nil),          // 10: twinfs.v1.Blob
+	(*Extent)(nil),        // 11: twinfs.v1.Extent
+	(*Layout)(nil),        // 12: twinfs.v1.Layout
+	(*Receipt)(nil),       // 13: twinfs.v1.Receipt
+	(*Grant)(nil),         // 14: twinfs.v1.Grant
+	(*StoreInfo)(nil),     // 15: twinfs.v1.StoreInfo
+	(*Position)(nil),      // 16: twinfs.v1.Position
+	(*Record)(nil),        // 17: twinfs.v1.Record
+	(*DiskFault)(nil),     // 18: twinfs.v1.DiskFault
 }
 var file_types_proto_depIdxs = []int32{
-	6, // 0: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
-	7, // 1: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
-	9, // 2: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
-	8, // 3: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
-	6, // 4: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
-	7, // 5: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
-	0, // 6: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
-	1, // 7: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7,  // 0: twinfs.v1.Attr.digests:type_name -> twinfs.v1.Digest
+	0,  // 1: twinfs.v1.Digest.algorithm:type_name -> twinfs.v1.Digest.Algorithm
+	8,  // 2: twinfs.v1.Blob.id:type_name -> twinfs.v1.BlobID
+	9,  // 3: twinfs.v1.Blob.copies:type_name -> twinfs.v1.Copy
+	11, // 4: twinfs.v1.Layout.extents:type_name -> twinfs.v1.Extent
+	10, // 5: twinfs.v1.Layout.blobs:type_name -> twinfs.v1.Blob
+	8,  // 6: twinfs.v1.Receipt.blob:type_name -> twinfs.v1.BlobID
+	9,  // 7: twinfs.v1.Receipt.copy:type_name -> twinfs.v1.Copy
+	1,  // 8: twinfs.v1.StoreInfo.state:type_name -> twinfs.v1.StoreInfo.State
+	2,  // 9: twinfs.v1.DiskFault.kind:type_name -> twinfs.v1.DiskFault.Kind
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1455,8 +1600,8 @@ func file_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   15,
+			NumEnums:      3,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,6 +87,8 @@ func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Pro
 	if latest := i.clocks.Wall().Add(MaxLifetime); id.Expires.After(latest) {
 		id.Expires = latest
 	}
+	_, listed := i.settings.Current().Gateway(peer.Name)
+	id.ViaGateway = peer.Role == auth.RoleGateway && listed
 	steady, lifetime := i.clocks.Steady(), min(id.Term.Lifetime, MaxLifetime)
 	id.Term = auth.Term{Lifetime: lifetime, Clock: steady.Clock, Ends: steady.Now + int64(lifetime)}
 	return i.cred.SignShortLived(id, proof.PublicKey)

@@ -69,3 +69,13 @@ ask again. We had first blamed the shared processors.
 | requests for callbacks queue on a second lock, so that one at a time waits for the table | the caches filled, but there was a failover as the clients left and gave their callbacks back (one run) |
 | surrenders queue there too (chosen) | no failover in three runs |
 | tick the table from another goroutine | not built. It would save the heartbeat, but changes and renewals would still wait behind the crowd |
+
+With 10,000 clients on 16 processors and the grid on the other 16, run in turn: 7, 8 and 8 failovers in 45 s before (1f6fb31), and none after (4ec2b65).
+
+**The goal is still missed.** After about a minute the primary had 14 to 16 of the 20 million callbacks, and used 4.7 to 5.3 cores and 2.9 to 3.2 GiB. All 32 processors
+were busy. Two fifths of the primary's time went on listing the same directory: clients that are waiting for callbacks seem to ask again each time that they use it.
+So the steady state was not seen. The trial of a failover then ended with an error in all three runs, within about 20 s. Its text was not kept, and its cause is not known.
+
+Smaller crowds, once each on a busy machine, filled their caches in 2 to 3 s. With 250 clients the primary used 0.24 cores, and a failover took 2.0 s; with 1,000, 0.45 cores
+and 2.5 s; with none, 0.09 and 1.8 s. At that slope 10,000 would need about 3 cores even with full caches, and a crowd does slow a failover. Starting again after a failover,
+chosen above, repeats all that filling. Revalidating by a stamp on each directory would spare the listings, and is the next thing to try.

@@ -34,3 +34,4 @@ Single runs on a busy machine, ms a file, with the directories' calls shared out
 | `rsync -a` | 5.24 | 81.3 / 146.9 | 60.3 / 108.6 |
 
 **Later.** Changes of attributes no longer wait for the close: see [only-written-bytes-wait](only-written-bytes-wait.md).
+Under a hold [they do again](attributes-wait-for-close.md).

@@ -20,3 +20,5 @@ A holder that is frozen or cut off for over a second loses the hold. Its file is
 
 **Measured,** on a busy machine at 9 ms, one writer of 4 KiB files, p50 from open to close: 10.8 ms at the primary's site, where it had been 23;
 20.1 ms at the other, and 20.0 ms at a centre. 512 writers on one mount filled one directory at 4,300 files a second, where they had managed 82.
+
+**Later.** A hit does end the hold if its file has yet to be saved: see [attributes-wait-for-close](attributes-wait-for-close.md).

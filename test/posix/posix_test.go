@@ -50,6 +50,7 @@ func TestMounts(t *testing.T) {
 	})
 	t.Run("a listing is exact under change", func(t *testing.T) { listingIsExactUnderChange(t, direct.fresh(t)) })
 	t.Run("creating", func(t *testing.T) { runEach(t, direct, creatingTests) })
+	t.Run("attributes", func(t *testing.T) { runEach(t, direct, attributeTests) })
 	t.Run("closing", func(t *testing.T) { runEach(t, direct, closingTests) })
 	t.Run("locks", func(t *testing.T) { runEach(t, direct, lockTests) })
 	t.Run("permissions", func(t *testing.T) { runPermissionTests(t, direct) })

@@ -57,7 +57,7 @@ func (fs *fileSystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)
 	defer c.end()
 	n := fs.nodes.get(in.NodeId)
-	if expected := fs.engine.Deferred(n.ino); expected != nil {
+	if expected := fs.engine.Unseen(n.ino); expected != nil {
 		fs.fillAttr(&out.Attr, n, expected)
 		return fuse.OK
 	}
@@ -119,6 +119,12 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 			return status
 		}
 	}
+	if update.Size == nil {
+		if attr := c.deferAttrs(n, change); attr != nil {
+			fs.fillAttr(&out.Attr, n, attr)
+			return fuse.OK
+		}
+	}
 	// While it truncates, the kernel writes no page back, and would keep this call waiting.
 	if update.Size != nil {
 		defer c.beginResize(n)()
@@ -134,6 +140,26 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		fs.fillAttr(&out.Attr, n, attr)
 	}
 	return fs.status(err)
+}
+
+// deferAttrs leaves a change for the file's close, and returns the result, or else nil. The caller
+// must have the file open. FUSE does not say which descriptor a call came through, so that is
+// known only of the process that made the file, until any copy of its descriptor is closed.
+func (c *call) deferAttrs(n *node, change *wire.AttrChange) *wire.Attr {
+	open := n.open.list()
+	if len(open) != 1 || n.paged.Load() && n.pages.Load() != nil || !c.isProcessOf(open[0].maker.Load()) || c.fs.engine.CheckLocks(n.ino) != nil {
+		return nil
+	}
+	return open[0].DeferAttrs(c, c.callerWithoutGroups(), change)
+}
+
+// isProcessOf reports whether the caller is surely in the same process as a thread.
+func (c *call) isProcessOf(thread uint32) bool {
+	if thread == 0 || c.from.Pid == 0 || thread == c.from.Pid {
+		return thread != 0 && c.from.Pid != 0
+	}
+	process := field(c.fs.threads.Status(thread), "Tgid")
+	return process != "" && process == field(c.fs.threads.Status(c.from.Pid), "Tgid")
 }
 
 // attrChange returns all that the request changes but the size, or nil for a

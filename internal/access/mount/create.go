@@ -95,6 +95,7 @@ func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenO
 	}
 	n.attr.Store(handle.Attr())
 	f := c.fillOpen(out, n, handle, in.Flags)
+	f.maker.Store(made.thread)
 	f.clock.Add(stages.Kernel, inKernel)
 	f.clock.Add(stages.Open, time.Since(made.began)-inKernel)
 	return fuse.OK

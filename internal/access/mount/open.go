@@ -18,8 +18,9 @@ type openFile struct {
 	*files.Handle
 	node     *node
 	writable bool
-	mappable bool // for writing, which needs the right to read too
-	keeps    bool // it reads through the pages that the kernel has kept
+	mappable bool          // for writing, which needs the right to read too
+	keeps    bool          // it reads through the pages that the kernel has kept
+	maker    atomic.Uint32 // the thread whose open made the file, if one did
 
 	atEnd     atomic.Bool   // the last read found nothing
 	locked    atomic.Bool   // a lock has been asked for through it

@@ -9,6 +9,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/client/agent"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -139,9 +140,24 @@ func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name s
 		return status
 	}
 	set.File, set.Name = n.ref(), []byte(name)
+	if mode, ok := modeSetBy(set, fs.engine.Unseen(n.ino)); ok && c.deferAttrs(n, &wire.AttrChange{Mode: &mode}) != nil {
+		return fuse.OK
+	}
 	err := c.saveBeforeChange(n)
 	if err == nil {
 		_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}})
 	}
 	return fs.status(err)
+}
+
+// modeSetBy returns a file's new mode, if that is all that would change. It is how cp sets a mode.
+func modeSetBy(set *wire.SetXattr, file *wire.Attr) (mode uint32, ok bool) {
+	if string(set.Name) != acl.AccessXattr || set.Remove || file == nil || file.HasXattrs {
+		return 0, false
+	}
+	list, err := acl.Parse(set.Value)
+	if err != nil || list == nil || list.Extended() {
+		return 0, false
+	}
+	return file.Mode&0o7000 | list.Mode(), true
 }

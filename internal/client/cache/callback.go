@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -126,6 +127,13 @@ func (c *Cache) settle(now time.Time, verdict *wire.CallbackReply) {
 			cb.state = granted
 		}
 	}
+	for _, cb := range c.asked[verdict.Id] {
+		for claim := range cb.claims {
+			if allGranted(claim.on) {
+				claim.settle()
+			}
+		}
+	}
 	delete(c.asked, verdict.Id)
 }
 
@@ -138,6 +146,7 @@ func (c *Cache) drop(cb *callback) {
 func (cb *callback) end() {
 	cb.state = gone
 	for claim := range cb.claims {
+		claim.settle()
 		claim.lost()
 	}
 }
@@ -162,6 +171,9 @@ type Claim struct {
 	cache *Cache
 	lost  func()
 	on    []*callback // guarded by the cache's lock; nil once it has been released
+
+	settled chan struct{}
+	settle  func() // closes that, once
 }
 
 // Claim asks for the callbacks that a right rests on. The result may be lost from the start.
@@ -170,11 +182,18 @@ func (c *Cache) Claim(now time.Time, d *wire.Dependencies, lost func()) *Claim {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.use(now)
+	for _, s := range d.GetSubjects() {
+		delete(c.unsettled, wire.Subject(s)) // the primary would not offer the right in vain
+	}
 	on, rest := c.rely(now, d)
 	for _, cb := range rest {
 		c.stopUsing(cb)
 	}
-	claim := &Claim{cache: c, lost: lost, on: on}
+	claim := &Claim{cache: c, lost: lost, on: on, settled: make(chan struct{})}
+	claim.settle = sync.OnceFunc(func() { close(claim.settled) })
+	if allGranted(on) {
+		claim.settle()
+	}
 	for _, cb := range on {
 		if cb.claims == nil {
 			cb.claims = map[*Claim]bool{}
@@ -186,6 +205,9 @@ func (c *Cache) Claim(now time.Time, d *wire.Dependencies, lost func()) *Claim {
 	}
 	return claim
 }
+
+// Settled is closed once the primary has granted all the callbacks, or the right is lost.
+func (cl *Claim) Settled() <-chan struct{} { return cl.settled }
 
 // Holds reports whether the right may be used just now.
 func (cl *Claim) Holds(now time.Time) bool {
@@ -214,4 +236,5 @@ func (cl *Claim) Release() {
 		c.claims--
 	}
 	cl.on = nil
+	cl.settle()
 }

@@ -85,11 +85,11 @@ func (v *vnode) show(committed *wire.Attr) *wire.Attr {
 
 func (d *dirtySet) show(a *wire.Attr) {
 	// An estimate, erring high: tools take a file with no blocks for one big hole.
-	for _, buf := range d.buffers {
-		size, _ := buf.length()
-		a.Stored += uint64(size)
-	}
+	a.Stored += uint64(d.buffered())
 	if !d.written.IsZero() {
 		a.Mtime, a.Ctime = d.written.UnixNano(), d.written.UnixNano()
+	}
+	if d.attrs != nil {
+		d.attrs.show(a)
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// deferFor is how long a file that was made under a hold may wait for its first save to
-// commit it. It bounds what a fault can catch uncommitted, and is far longer than the
+// deferFor is how long a file that was made under a hold, or a change to its attributes, may wait
+// for its first save to commit it. It bounds what a fault can catch uncommitted, and is far longer than the
 // life of the small files that gain by it.
 const deferFor = 100 * time.Millisecond
 
@@ -101,7 +101,7 @@ func (c *Creation) tryDeferring(f Flags) {
 	c.expect(example)
 	v := e.vnodes.acquire(c.create.Ino, false)
 	e.vnodes.retain(v) // for the creation itself
-	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true}
+	c.handle = &Handle{vnode: v, access: newAccess(e.router, c.caller, true), flags: f, created: true, made: c}
 	c.handle.access.bind(&wire.Reply{Attr: c.attr, Grant: c.session.Grant()})
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -117,10 +117,10 @@ func (c *Creation) Attr() *wire.Attr { return c.attr }
 // Deferred reports whether the file can be opened before it is committed.
 func (c *Creation) Deferred() bool { return c.handle != nil }
 
-// Done implements metaclient.NewFile.
+// Done implements metaclient.Deferred.
 func (c *Creation) Done() <-chan struct{} { return c.done }
 
-// Send implements metaclient.NewFile. It does not wait for the file's bytes, which
+// Send implements metaclient.Deferred. It does not wait for the file's bytes, which
 // may have to queue for the link.
 func (c *Creation) Send() {
 	c.mu.Lock()
@@ -247,7 +247,11 @@ func (c *Creation) Open(ctx context.Context, f Flags) (*Handle, error) {
 		v.setLease(c.lease)
 	}
 	v.mu.Unlock()
-	return v.join(ctx, c.caller, c.reply, c.asked, f)
+	h, err := v.join(ctx, c.caller, c.reply, c.asked, f)
+	if err == nil {
+		h.made = c
+	}
+	return h, err
 }
 
 // Abandon says that the file will not be opened. It is made all the same.
@@ -256,21 +260,22 @@ func (c *Creation) Abandon() {
 		c.handle.Discard()
 	} else {
 		c.lease.End()
+		c.engine.router.Holds().ForgetUnseen(c.create.Ino)
 	}
 }
 
-// Deferred returns the attributes of a file that no server may know of yet, or else nil.
-func (e *Engine) Deferred(ino uint64) *wire.Attr {
+// Unseen returns the attributes of a new file of which no server knows more than this client, or else nil.
+func (e *Engine) Unseen(ino uint64) *wire.Attr {
 	v := e.vnodes.find(ino)
 	if v == nil {
 		return nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.deferred == nil {
+	if v.deferred == nil && !(v.isAsMade() && e.router.Holds().IsUnseen(ino)) {
 		return nil
 	}
-	return v.base.attr
+	return v.show(v.base.attr)
 }
 
 // commitCreation returns once the vnode's file exists on the servers.

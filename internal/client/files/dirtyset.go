@@ -31,7 +31,8 @@ type dirtySet struct {
 	layers  stack
 	buffers []*writeBuffer
 	writers []*Handle
-	written time.Time // of the last edit
+	written time.Time      // of the last edit
+	attrs   *deferredAttrs // nil unless some have been put off
 
 	lease       *lease // under which it was written; nil in a private vnode
 	beginsLease bool   // its save does
@@ -53,10 +54,14 @@ type dirtySet struct {
 	clock     stages.Clock // of its save
 }
 
+func (v *vnode) newDirtySet() *dirtySet {
+	return &dirtySet{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
+}
+
 // dirtySetFor returns the open dirty set, with the handle noted as one of its writers.
 func (v *vnode) dirtySetFor(h *Handle) *dirtySet {
 	if v.open == nil {
-		v.open = &dirtySet{lease: v.lease, frozen: make(chan struct{}), done: make(chan struct{})}
+		v.open = v.newDirtySet()
 	}
 	if h.last != v.open {
 		h.last = v.open
@@ -71,7 +76,19 @@ func (d *dirtySet) top(appending bool) *layer {
 		d.layers = append(d.layers, newLayer())
 	}
 	d.written = time.Now()
+	if d.attrs != nil {
+		d.attrs.change.Mtime = nil // the edit is later
+	}
 	return d.layers[len(d.layers)-1]
+}
+
+// buffered returns how many bytes have been written.
+func (d *dirtySet) buffered() (bytes int64) {
+	for _, buf := range d.buffers {
+		size, _ := buf.length()
+		bytes += size
+	}
+	return bytes
 }
 
 func (d *dirtySet) full(l limits) bool {
@@ -97,7 +114,10 @@ func (d *dirtySet) finish(err error) {
 	if d.beginsLease && err != nil {
 		d.lease.failToBegin()
 	}
-	d.layers, d.buffers, d.writers, d.lease, d.err = nil, nil, nil, nil, err
+	if d.attrs != nil {
+		d.attrs.timer.Stop()
+	}
+	d.layers, d.buffers, d.writers, d.lease, d.attrs, d.err = nil, nil, nil, nil, nil, err
 	d.state = dirtyFinished
 	close(d.done)
 }
@@ -116,9 +136,16 @@ func (v *vnode) abandon(err error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.failOpen(err)
+	v.forgetUnseen()
 	if l := v.lease; l != nil {
 		l.state = leaseEnded
 		l.End()
+	}
+}
+
+func (v *vnode) forgetUnseen() {
+	if !v.private {
+		v.engine.router.Holds().ForgetUnseen(v.ino)
 	}
 }
 

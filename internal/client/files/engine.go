@@ -22,7 +22,8 @@
 //   - One write call lands in one dirty set, and a dirty set commits whole or not at all.
 //   - A vnode's dirty sets commit in order. When one fails, the next is dropped too,
 //     and every handle that wrote to either stays failed.
-//   - Only written bytes wait for a save. Every other change is committed before
+//   - Only written bytes wait for a save, and under a hold a new file's creation (create.go)
+//     and attributes (deferattrs.go). Every other change is committed before
 //     it returns, and saves the file's written bytes first, so nothing is reordered.
 //   - A shared vnode's unsaved edits are all under its one range lease.
 //   - Memory, spool space and the size of a save are bounded; writers wait.

@@ -42,6 +42,7 @@ type Handle struct {
 	access     *access
 	flags      Flags
 	created    bool
+	made       *Creation // if the file was made for it, by Make
 	readStreak readStreak
 	written    atomic.Int64 // bytes, ever
 
@@ -51,6 +52,7 @@ type Handle struct {
 	failed   error     // why it can never save again
 	reported bool      // a flush has returned that
 	heardOf  []*Handle // the others whose failures its Sync has returned
+	flushed  bool      // some copy of its descriptor has been closed, which may have been the last
 	closed   bool
 	pattern  pattern
 }

@@ -32,6 +32,7 @@ func (h *Handle) flush(ctx context.Context, closing bool) error {
 	v := h.vnode
 	v.mu.Lock()
 	v.forfeitLocks()
+	h.flushed = h.flushed || closing
 	d, err := h.last, h.failed
 	if err == nil && d != nil {
 		if closing && d == v.open && d.lease != nil && len(v.writers) <= 1 {
@@ -233,7 +234,7 @@ func (v *vnode) freeze() *save {
 		v.saverRuns = false
 		return nil
 	}
-	v.saving, v.open, d.state = d, nil, dirtyPreparing
+	v.saving, v.open, v.everSaved, d.state = d, nil, true, dirtyPreparing
 	close(d.frozen)
 	for _, buf := range d.buffers {
 		buf.seal(bufferSealed)
@@ -275,6 +276,7 @@ func (v *vnode) conclude(s *save, reply *wire.Reply, err error) {
 		v.adopt(openReplyOf(reply, 0).askedAt(time.Now())) // the base cannot be newer
 	}
 	s.dirty.finish(err)
+	v.forgetUnseen()
 }
 
 func (s *save) concludeLease(reply *wire.Reply, err error) {
@@ -371,6 +373,7 @@ func (s *save) send(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 		return nil, err
 	}
 	req.GetSave().File, req.GetSave().Grant = s.author.access.ref(), s.author.access.held()
+	s.dirty.attrs.addTo(req.GetSave(), true)
 	return router.Do(ctx, req)
 }
 
@@ -385,6 +388,11 @@ func (s *save) prepareUploads(ctx context.Context, session *metaclient.Session) 
 
 	small := s.hurry(session, t)
 	s.hurried = small != nil
+	if small.GetInline() == nil {
+		if err := s.commitAttrsFirst(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if s.hurried {
 		return []*upload{{result: small}}, nil
 	}
@@ -445,6 +453,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	// Any other vnode can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
 	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease}
+	d.attrs.addTo(body, s.deferred == nil)
 	s.term = v.engine.router.BeginTerm()
 	for _, u := range uploads {
 		body.Uploads = append(body.Uploads, u.result)

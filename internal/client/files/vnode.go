@@ -27,6 +27,7 @@ type vnode struct {
 	doubts    uint64 // how many possibly stale answers it has been given
 	saving    *dirtySet
 	open      *dirtySet
+	everSaved bool // a dirty set has been taken for saving
 	saverRuns bool // a goroutine is saving dirty sets
 	writers   []*Handle
 	locks     lockTable

@@ -118,6 +118,9 @@ func (h *Handle) edit(ctx context.Context, e edit) error {
 	if err := h.awaitShare(ctx); err != nil {
 		return err
 	}
+	if err := h.vnode.keepAttrsInline(ctx, len(e.data)); err != nil {
+		return err
+	}
 	for emptied := false; ; {
 		if err := h.awaitRoom(ctx); err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -63,6 +65,7 @@ type hold struct {
 	// examples are the attributes that servers have given to new files. So the rules for
 	// owners, modes and default ACLs need no copy here.
 	examples map[permissions]*wire.Attr
+	unseen   map[string]*unseenFile // by name
 }
 
 type permissions struct{ mode, umask uint32 }
@@ -88,9 +91,10 @@ func (h *hold) isFree(name []byte) bool {
 	return !taken && wire.PlainName(name) && (h.complete || h.missed == string(name))
 }
 
-// A NewFile is one that the client has shown to its users, and has yet to hear the outcome of.
-type NewFile interface {
-	// Send sends the creation, unless that has been done.
+// A Deferred is a new file, or a change to its attributes, that the client has shown to its
+// users and has yet to hear the outcome of.
+type Deferred interface {
+	// Send sends it, unless that has been done.
 	Send()
 	// Done is closed once it is committed, or has failed.
 	Done() <-chan struct{}
@@ -109,23 +113,25 @@ type Holds struct {
 
 	mu       sync.Mutex
 	dirs     map[uint64]*hold
-	byName   map[uint64]map[string]NewFile // by directory
-	byIno    map[uint64]NewFile
-	deferred map[NewFile]bool
+	byName   map[uint64]map[string]Deferred // by directory
+	byIno    map[uint64]Deferred
+	deferred map[Deferred]bool
+	unseen   map[uint64]*unseenFile // by inode
 }
 
 func newHolds(c *cache.Cache, do doFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)), log *slog.Logger) *Holds {
 	return &Holds{
 		cache: c, do: do, whileQueued: whileQueued, spawn: spawn, log: log,
 		news: wait.NewNotifier(), dirs: map[uint64]*hold{},
-		byName: map[uint64]map[string]NewFile{}, byIno: map[uint64]NewFile{}, deferred: map[NewFile]bool{},
+		byName: map[uint64]map[string]Deferred{}, byIno: map[uint64]Deferred{}, deferred: map[Deferred]bool{},
+		unseen: map[uint64]*unseenFile{},
 	}
 }
 
-func (t *Holds) add(create *wire.Create, f NewFile) {
+func (t *Holds) add(create *wire.Create, f Deferred) {
 	dir := create.Dir.GetIno()
 	if t.byName[dir] == nil {
-		t.byName[dir] = map[string]NewFile{}
+		t.byName[dir] = map[string]Deferred{}
 	}
 	t.byName[dir][string(create.Name)], t.byIno[create.Ino] = f, f
 	t.take(dir, create.Name)
@@ -140,7 +146,7 @@ func (t *Holds) take(dir uint64, name []byte) {
 
 // Defer returns the attributes, but for the number and times, that a plain create would give
 // its file, if that may be answered before it is committed. EndCreate must then follow.
-func (t *Holds) Defer(caller *wire.Caller, create *wire.Create, f NewFile) *wire.Attr {
+func (t *Holds) Defer(caller *wire.Caller, create *wire.Create, f Deferred) *wire.Attr {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	h := t.dirs[create.Dir.GetIno()]
@@ -151,20 +157,21 @@ func (t *Holds) Defer(caller *wire.Caller, create *wire.Create, f NewFile) *wire
 	if example != nil {
 		h.used, t.deferred[f] = time.Now(), true
 		t.add(create, f)
+		t.addUnseen(h, create)
 	}
 	return example
 }
 
 // BeginCreate notes a file that is being made in the usual way, so that a look-up of its name
 // waits for the outcome. EndCreate must follow.
-func (t *Holds) BeginCreate(create *wire.Create, f NewFile) {
+func (t *Holds) BeginCreate(create *wire.Create, f Deferred) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.add(create, f)
 }
 
 // EndCreate says that a new file has its outcome.
-func (t *Holds) EndCreate(create *wire.Create, f NewFile, err error) {
+func (t *Holds) EndCreate(create *wire.Create, f Deferred, err error) {
 	dir := create.Dir.GetIno()
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -211,6 +218,7 @@ func (t *Holds) CreateAndHold(ctx context.Context, session *Session, caller *wir
 	// A change to the directory's mode or ACL since the claim began would have ended it.
 	if err == nil && claim != nil && h.claim == claim && h.caller.EqualVT(caller) {
 		h.examples[permissions{create.Mode, create.Umask}] = reply.Attr
+		t.addUnseen(h, create)
 	}
 	return reply, err
 }
@@ -239,7 +247,7 @@ func (t *Holds) consider(session *Session, caller *wire.Caller, create *wire.Cre
 	}
 	*h = hold{
 		state: holdAsking, used: now, dir: create.Dir, caller: caller, session: session, ended: make(chan struct{}),
-		taken: map[uint64]struct{}{}, complete: true, examples: map[permissions]*wire.Attr{},
+		taken: map[uint64]struct{}{}, complete: true, examples: map[permissions]*wire.Attr{}, unseen: map[string]*unseenFile{},
 	}
 	for req := range pending {
 		if in, name := nameGiven(req); in == dir {
@@ -282,15 +290,20 @@ func (t *Holds) changing(req *wire.Request) {
 	}
 }
 
-// commitNoticed returns once the new files that a request could notice have their outcomes.
+// commitNoticed returns once all that is deferred, and that a request could notice, has its outcome.
 func (t *Holds) commitNoticed(ctx context.Context, req *wire.Request) error {
-	t.mu.Lock()
-	noticed := t.noticedBy(req)
-	t.mu.Unlock()
-	return commit(ctx, noticed)
+	// A file's attributes come first, as their save takes its creation along.
+	creations := t.creationsNoticedBy(req)
+	if err := commit(ctx, t.attrsNoticedBy(req)); err != nil || len(creations) == 0 {
+		return err
+	}
+	if err := commit(ctx, creations); err != nil {
+		return err
+	}
+	return commit(ctx, t.attrsNoticedBy(req)) // of the files that have only now been made
 }
 
-func commit(ctx context.Context, files []NewFile) error {
+func commit(ctx context.Context, files []Deferred) error {
 	for _, f := range files {
 		f.Send()
 	}
@@ -304,37 +317,50 @@ func commit(ctx context.Context, files []NewFile) error {
 	return nil
 }
 
-func (t *Holds) noticedBy(req *wire.Request) (files []NewFile) {
-	if len(t.byIno) == 0 {
+func (t *Holds) creationsNoticedBy(req *wire.Request) (files []Deferred) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.byIno) == 0 || t.byIno[req.GetCreate().GetIno()] != nil { // a creation does not wait for itself
 		return nil
 	}
-	named := func(dir *wire.Ref, name []byte) {
-		if f := t.byName[dir.GetIno()][string(name)]; f != nil {
+	notice := func(f Deferred) {
+		if f != nil {
 			files = append(files, f)
 		}
 	}
-	file := func(ref *wire.Ref) {
-		if f := t.byIno[ref.GetIno()]; f != nil {
-			files = append(files, f)
-		}
-	}
+	visit(req, visitor{
+		name:      func(dir uint64, name []byte) { notice(t.byName[dir][string(name)]) },
+		inode:     func(ino uint64) { notice(t.byIno[ino]) },
+		directory: func(dir uint64) { files = append(files, t.deferredIn(dir)...) },
+		anywhere:  func() { files = slices.AppendSeq(files, maps.Keys(t.deferred)) },
+	})
+	return files
+}
+
+// A visitor is told where a request could notice a new file.
+type visitor struct {
+	name      func(dir uint64, name []byte)
+	inode     func(ino uint64)
+	directory func(ino uint64) // all that is in it, if it is one
+	anywhere  func()
+}
+
+func visit(req *wire.Request, v visitor) {
+	named := func(dir *wire.Ref, name []byte) { v.name(dir.GetIno(), name) }
+	file := func(ref *wire.Ref) { v.inode(ref.GetIno()) }
 	fileOrDirectory := func(ref *wire.Ref) {
 		file(ref)
-		files = append(files, t.deferredIn(ref.GetIno())...)
+		v.directory(ref.GetIno())
 	}
 	switch op := req.Op.(type) {
 	case *wire.Request_Lookup:
 		if names := op.Lookup.GetNames(); len(names) == 1 {
 			named(op.Lookup.Dir, names[0])
-			break
-		}
-		for f := range t.deferred { // there is no telling where it leads
-			files = append(files, f)
+		} else {
+			v.anywhere()
 		}
 	case *wire.Request_Create:
-		if t.byIno[op.Create.GetIno()] == nil {
-			named(op.Create.GetDir(), op.Create.GetName())
-		}
+		named(op.Create.GetDir(), op.Create.GetName())
 	case *wire.Request_Remove:
 		named(op.Remove.GetDir(), op.Remove.GetName())
 	case *wire.Request_Rename:
@@ -364,10 +390,9 @@ func (t *Holds) noticedBy(req *wire.Request) (files []NewFile) {
 	case *wire.Request_TestLock:
 		file(op.TestLock.GetFile())
 	}
-	return files
 }
 
-func (t *Holds) deferredIn(dir uint64) (files []NewFile) {
+func (t *Holds) deferredIn(dir uint64) (files []Deferred) {
 	for _, f := range t.byName[dir] {
 		if t.deferred[f] {
 			files = append(files, f)
@@ -434,7 +459,7 @@ func (t *Holds) watch(ctx context.Context) {
 func (t *Holds) startEnding(h *hold) {
 	h.state = holdEnding
 	h.claim.Release()
-	files := t.deferredIn(h.dir.Ino)
+	files := append(h.deferredAttrs(), t.deferredIn(h.dir.Ino)...)
 	end := &wire.Request{Caller: h.caller, Op: &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: h.dir, Vacate: true}}}
 	t.spawn(func(ctx context.Context) {
 		err := commit(ctx, files)
@@ -446,6 +471,9 @@ func (t *Holds) startEnding(h *hold) {
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		for _, f := range h.unseen {
+			t.forgetUnseen(f)
+		}
 		h.becomeFree()
 	})
 }

@@ -68,6 +68,14 @@ func (h *history) quietSince(now time.Duration, s wire.Subject, record uint64) b
 	return record >= h.forgotten && record >= c.record && now >= c.settlesAt
 }
 
+// settleOwn ends the wait after a client's own change, unless that had to recall another's callback.
+func (h *history) settleOwn(now time.Duration, s wire.Subject, by uint64) {
+	if c, known := h.last(s); known && c.by == by && !c.contested && now < c.settlesAt {
+		c.settlesAt = now
+		h.recent[s], h.recentUpTo = c, max(h.recentUpTo, c.record)
+	}
+}
+
 // alone reports whether only one client has been at work in a directory.
 func (h *history) alone(now time.Duration, dir, by uint64) bool {
 	entries, known := h.last(wire.EntriesSubject(dir))

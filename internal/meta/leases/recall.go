@@ -141,11 +141,17 @@ func (t *Table[C]) Vacate(dir uint64) {
 	t.endRecallsOf(s, func(*recall) bool { return true })
 }
 
-// MayHold reports whether a client should be given a hold on a directory.
+// MayHold reports whether a client should be given a hold on a directory. If so, its own
+// recent changes to the directory will not keep it from the callbacks that the hold rests on.
 func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return h != nil && !h.barred(now) && t.history.alone(now, dir, by)
+	if h == nil || h.barred(now) || !t.history.alone(now, dir, by) {
+		return false
+	}
+	// The hold needs this callback, and unzip sets a directory's mode just before it fills it.
+	t.history.settleOwn(now, wire.InodeSubject(dir), by)
+	return true
 }
 
 func (t *Table[C]) expireRecalls(now time.Duration) {

@@ -70,10 +70,11 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 		return nil, err
 	}
 	n, err := loadInode(c.r, ino)
-	if err == nil {
-		c.rests.onInode(n) // which is written whenever it loses a name
+	if err != nil {
+		return nil, err
 	}
-	return n, err
+	c.rests.onInode(n) // which is written whenever it loses a name
+	return n, c.seeFile(n)
 }
 
 // A place is a name in a directory that the caller may search.

@@ -68,6 +68,9 @@ func (c *call) save(op *wire.Save) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
+	if op.IfCtime != nil && *op.IfCtime != n.ctime {
+		return result{}, wire.Errorf(wire.Overwritten, "another client has changed the file since its attributes were set")
+	}
 	held := c.held(n, op.Grant)
 	// The kernel writes mapped pages back as root, whoever opened the file.
 	privileged := c.who.Root() && (held == 0 || op.Grant.Ino == 0 || op.Grant.Uid == 0)
@@ -148,7 +151,7 @@ func (c *call) setLock(op *wire.SetLock) (result, error) {
 		// It can only touch the session's own locks, even on a file that is gone.
 		return result{}, locks.Set(c.tx, op.GetFile().GetIno(), c.session, c.who.UID, lock)
 	}
-	n, err := c.load(op.File)
+	n, err := c.loadDespiteHold(op.File) // whoever locks has opened the file, and so seen it
 	if err != nil {
 		return result{}, err
 	}

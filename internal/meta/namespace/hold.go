@@ -4,13 +4,15 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 // A session that holds a directory may have files there that no server knows of. The hold is
 // in the directory's inode, so every server can refuse what might notice them: a name found
-// absent, a listing, the directory's times, and any change to the directory itself. The files
-// that are committed are not in doubt, so others can use those without ending the hold.
+// absent, a listing, the directory's times, and any change to the directory itself. It may also have
+// changed the attributes of a file that it has made and has yet to save, so that is refused too. The
+// other files are not in doubt, and anyone can use them without ending the hold.
 
 // maxHeldNames is how many names a new holder is told of, so that it can tell which are free.
 const maxHeldNames = 256
@@ -22,8 +24,8 @@ func (c *call) checkNotHeld(dir *inode) error {
 	return c.refuseAsHeld(dir)
 }
 
-func (c *call) refuseAsHeld(dir *inode) error {
-	c.reply.Attr = &wire.Attr{Ino: dir.ino, Signature: c.env.Seal.Signature(c.holder, dir.ino)}
+func (c *call) refuseAsHeld(n *inode) error {
+	c.reply.Attr = &wire.Attr{Ino: n.ino, Signature: c.env.Seal.Signature(c.holder, n.ino)}
 	return wire.Held
 }
 
@@ -31,6 +33,18 @@ func (c *call) refuseAsHeld(dir *inode) error {
 func (c *call) seeEntries(dir *inode) error {
 	c.rests.on(wire.EntriesSubject(dir.ino))
 	return c.checkNotHeld(dir)
+}
+
+// seeFile comes before any use of an inode that could be a new file.
+func (c *call) seeFile(n *inode) error {
+	if n.kind() != typeFile || n.contents.Generation > 0 || n.links != 1 || c.ignoreHolds {
+		return nil
+	}
+	dir, err := loadInode(c.r, n.parent)
+	if err != nil || dir.heldBy == 0 || dir.heldBy == c.session || !writers.Load(c.r, n.ino).IsLeasedTo(dir.heldBy) {
+		return err
+	}
+	return c.refuseAsHeld(n) // not the directory, which the caller may have no way to reach
 }
 
 // hold gives the session a directory in which it has just made a file, if that is wise.
@@ -64,7 +78,10 @@ func deleteSubject(subjects []uint64, s wire.Subject) []uint64 {
 }
 
 func (c *call) endHold(op *wire.EndHold) error {
-	dir, err := c.load(op.GetDir())
+	dir, err := c.loadDespiteHold(op.GetDir())
+	if err == nil && !dir.isDir() {
+		dir, err = loadInode(c.r, dir.parent)
+	}
 	if err != nil || dir.heldBy == 0 {
 		return err
 	}

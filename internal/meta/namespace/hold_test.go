@@ -17,6 +17,7 @@ type willingTable struct {
 
 func (w *willingTable) Admit(touched []wire.Subject) bool { w.touched = touched; return true }
 func (w *willingTable) MayHold(uint64) bool               { return true }
+func (w *willingTable) Bind(uint64)                       {}
 func (w *willingTable) Vacate(uint64)                     { w.vacated = true }
 
 func newHoldingGrid(t *testing.T) (*grid, *willingTable) {
@@ -49,4 +50,30 @@ func TestADirectoryWithAReservedNameIsNotHeld(t *testing.T) {
 	ada, bob := g.connect(auth.RoleAdmin, "ada"), g.connect(auth.RoleAdmin, "bob")
 	bob.ok(&wire.Reserve{Dir: &wire.Ref{Ino: wire.RootIno}, Name: []byte("kept")})
 	equal(t, "held", ada.createAndHold("/file"), false)
+}
+
+// The holder may have changed such a file's attributes.
+func TestAHoldCoversANewFileUntilItIsSaved(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada, bob := g.connect(auth.RoleAdmin, "ada"), g.connect(auth.RoleAdmin, "bob")
+	equal(t, "held", ada.createAndHold("/empty"), true)
+	lease := func(p string) *wire.Reply {
+		create := ada.createOf(p, typeFile|0o644)
+		create.RangeLease = 7
+		return ada.ok(create)
+	}
+	saved, unsaved := lease("/saved"), lease("/unsaved")
+	ada.ok(ada.appendOf(saved.Attr.Ref(), saved.Grant, "text"))
+	bob.stat("/empty")
+	bob.stat("/saved")
+	ada.stat("/unsaved")
+	refusal, err := bob.do(lookupOf("/unsaved"))
+	failsWith(t, err, wire.Held)
+	bob.refused(wire.Held, &wire.GetAttr{File: refusal.Attr.Ref()})
+
+	// The holder does not answer, and what it had put off comes after another's change.
+	bob.ok(&wire.EndHold{Dir: refusal.Attr.Ref()})
+	bob.ok(bob.chmodOf("/unsaved", 0o600))
+	late := &wire.Save{File: unsaved.Attr.Ref(), Change: &wire.AttrChange{Mode: new(uint32(0o666))}, IfCtime: &unsaved.Attr.Ctime}
+	ada.refused(wire.Overwritten, late)
 }

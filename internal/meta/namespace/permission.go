@@ -127,6 +127,14 @@ func CheckHolds(r kv.Reader, env Env, session uint64, holds []*wire.Hold) {
 }
 
 func (c *call) load(ref *wire.Ref) (*inode, error) {
+	n, err := c.loadDespiteHold(ref)
+	if err != nil {
+		return nil, err
+	}
+	return n, c.seeFile(n)
+}
+
+func (c *call) loadDespiteHold(ref *wire.Ref) (*inode, error) {
 	if err := c.checkSignature(ref); err != nil {
 		return nil, err
 	}

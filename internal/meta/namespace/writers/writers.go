@@ -353,3 +353,8 @@ func Drop(tx kv.Txn, ino uint64) error {
 	f.Remove(func(*Lease) bool { return true })
 	return f.Store(tx)
 }
+
+// IsLeasedTo reports whether a session has a lease on the file.
+func (f *File) IsLeasedTo(session uint64) bool {
+	return slices.ContainsFunc(f.Leases, func(l *Lease) bool { return l.Session == session })
+}

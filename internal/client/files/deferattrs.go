@@ -1,0 +1,158 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Copying tools set a new file's times, owner and mode before they close it. While a hold keeps
+// everyone else from the file, those changes wait for its save, as its bytes do.
+// See journal/attributes-wait-for-close.md.
+
+// deferredAttrs is the change of attributes that a dirty set's save is to make after its edits.
+// It is guarded by vnode.mu.
+type deferredAttrs struct {
+	vnode    *vnode
+	dirty    *dirtySet
+	creation *Creation
+	change   *wire.AttrChange
+	changed  time.Time
+	timer    *time.Timer
+	// committed says that the change went ahead of the bytes, whose save has only to keep the time.
+	committed bool
+}
+
+// Send implements metaclient.Deferred.
+func (a *deferredAttrs) Send() {
+	a.vnode.mu.Lock()
+	defer a.vnode.mu.Unlock()
+	a.vnode.want(a.dirty)
+}
+
+// Done implements metaclient.Deferred.
+func (a *deferredAttrs) Done() <-chan struct{} { return a.dirty.done }
+
+// DeferAttrs makes a change of attributes part of the handle's next save, and returns the result.
+// It returns nil, having done nothing, unless the handle made the file for the same user, is still
+// open, and is all that has used it. The caller must be a process that has the handle.
+func (h *Handle) DeferAttrs(ctx context.Context, caller *wire.Caller, change *wire.AttrChange) *wire.Attr {
+	v, holds := h.vnode, h.vnode.engine.router.Holds()
+	v.mu.Lock()
+	worthWaiting := h.mayDefer(caller, change)
+	v.mu.Unlock()
+	if !worthWaiting || v.engine.router.Writable() != nil {
+		return nil
+	}
+	holds.AwaitHold(ctx, v.ino)
+
+	v.writing.Lock()
+	defer v.writing.Unlock()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if !h.mayDefer(caller, change) {
+		return nil
+	}
+	d := cmp.Or(v.open, v.newDirtySet())
+	a := cmp.Or(d.attrs, &deferredAttrs{vnode: v, dirty: d, creation: h.made, change: new(wire.AttrChange)})
+	if !holds.DeferAttrs(v.ino, a) {
+		return nil
+	}
+	if d.attrs == nil {
+		a.timer = time.AfterFunc(deferFor, a.Send)
+	}
+	v.open, d.attrs = d, a
+	v.dirtySetFor(h)
+	a.change = &wire.AttrChange{
+		Mode: cmp.Or(change.Mode, a.change.Mode), Atime: cmp.Or(change.Atime, a.change.Atime), Mtime: cmp.Or(change.Mtime, a.change.Mtime),
+	}
+	a.changed = time.Now()
+	return v.show(v.base.attr)
+}
+
+// mayDefer holds the conditions other than the hold. The file's bytes must fit inline, so that
+// whoever recalls the hold never waits for the stores.
+func (h *Handle) mayDefer(caller *wire.Caller, change *wire.AttrChange) bool {
+	v := h.vnode
+	switch {
+	case h.made == nil || h.flushed || h.refusal() != nil || !h.flags.Write || caller.GetUid() != h.made.caller.GetUid():
+		return false
+	case !v.isAsMade() || v.lease != h.made.lease || !v.lease.allows(everything):
+		return false
+	case v.open != nil && (v.open.state != dirtyTaking || v.open.buffered() > v.engine.router.InlineLimit()):
+		return false
+	}
+	return ownerMayAlways(v.base.attr, change)
+}
+
+// isAsMade reports whether no save of the file has begun.
+func (v *vnode) isAsMade() bool { return v.base.attr != nil && !v.everSaved }
+
+// ownerMayAlways reports whether no server could refuse a change to the file's owner, or
+// make of it anything but what it says. So the rules for the rest need no copy here.
+func ownerMayAlways(a *wire.Attr, change *wire.AttrChange) bool {
+	sameOwner := (change.Uid == nil || *change.Uid == a.Uid) && (change.Gid == nil || *change.Gid == a.Gid)
+	setID := (a.Mode|change.GetMode())&(syscall.S_ISUID|syscall.S_ISGID) != 0
+	return sameOwner && !setID && !change.AtimeNow && !change.MtimeNow
+}
+
+func (a *deferredAttrs) show(attr *wire.Attr) {
+	if mode := a.change.Mode; mode != nil {
+		attr.Mode = attr.Mode&syscall.S_IFMT | *mode&0o7777
+	}
+	if a.change.Atime != nil {
+		attr.Atime = *a.change.Atime
+	}
+	if a.change.Mtime != nil {
+		attr.Mtime = *a.change.Mtime
+	}
+	if a.changed.After(a.dirty.written) {
+		attr.Ctime = a.changed.UnixNano()
+	}
+}
+
+// keepAttrsInline saves deferred attributes ahead of a write that is too large to go inline with them.
+func (v *vnode) keepAttrsInline(ctx context.Context, written int) error {
+	v.mu.Lock()
+	d := v.open
+	overflows := d != nil && d.attrs != nil && d.buffered()+int64(written) > v.engine.router.InlineLimit()
+	v.mu.Unlock()
+	if !overflows {
+		return nil
+	}
+	return v.sync(ctx)
+}
+
+// addTo puts the change in a save. If the file exists by then, the save is held to its being as it
+// was made: after a hold has lapsed, this change must not undo another client's later one.
+func (a *deferredAttrs) addTo(body *wire.Save, exists bool) {
+	switch {
+	case a == nil:
+	case a.committed:
+		body.Change = &wire.AttrChange{Mtime: a.change.Mtime}
+	case exists:
+		body.Change, body.IfCtime = a.change, new(a.creation.reply.GetAttr().GetCtime())
+	default:
+		body.Change = a.change
+	}
+}
+
+// commitAttrsFirst is for a save whose bytes cannot go inline after all. The stores may take
+// longer than a recall of the hold would wait.
+func (s *save) commitAttrsFirst(ctx context.Context) error {
+	a, access := s.dirty.attrs, s.author.access
+	if a == nil || a.committed || len(s.buffers) == 0 {
+		return nil
+	}
+	if _, err := a.creation.Wait(ctx); err != nil {
+		return err
+	}
+	body := &wire.Save{File: access.ref(), Grant: access.held(), Brief: true, Lease: &wire.RangeLease{Id: s.lease.Id}}
+	a.addTo(body, true)
+	_, err := s.vnode.engine.router.Do(ctx, &wire.Request{Caller: access.caller, Op: &wire.Request_Save{Save: body}})
+	a.committed = err == nil
+	return err
+}

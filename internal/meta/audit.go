@@ -38,9 +38,15 @@ var countersByOp = func() map[reflect.Type]*requestCounters {
 	return all
 }()
 
+// confirmations are the saves that change nothing, and only ask whether a file is still safe.
+var confirmations = &requestCounters{"confirm", monitor.ByOutcome(requests, "confirm")}
+
 // countAndAudit counts an answer, and audits it if it should be.
 func (c call) countAndAudit(failure *wire.Failure) {
 	t, outcome := countersByOp[reflect.TypeOf(c.Op)], monitor.OutcomeOf(failure)
+	if save := c.GetSave(); save != nil && len(save.Edits) == 0 && save.Change == nil {
+		t = confirmations
+	}
 	t.outcomes[outcome].Inc()
 	if outcome == monitor.OK && wire.SaveIn(c.Request) != nil {
 		saveSeconds.Observe(time.Since(c.arrived).Seconds())

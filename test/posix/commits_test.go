@@ -20,28 +20,35 @@ func toolsCommitOnlyWhatTheyMust(t *testing.T, g *gridtest.Grid, mounts twins) {
 	for _, tool := range []struct {
 		name, command string
 		mustCommit    []string
+		atBest        int // for each file, if attributes wait for the close; they do so only briefly
 	}{
-		{"cp", `cp "$1"/[123] .`, []string{"O_EXCL", "close"}},
-		{"cp", `cp --preserve=timestamps "$1"/[123] .`, []string{"O_EXCL", "the bytes", "utimes"}},
-		{"tar", `tar xf "$1/tar"`, []string{"O_EXCL", "the bytes", "utimes", "chown", "chmod"}},
-		{"rsync", `rsync -a "$1"/[123] .`, []string{"O_EXCL", "chmod", "close", "utimes", "chmod", "rename"}},
+		{"cp", `cp "$1"/[123] .`, []string{"O_EXCL", "close"}, 2},
+		{"cp", `cp --preserve=timestamps "$1"/[123] .`, []string{"O_EXCL", "the bytes", "utimes"}, 2},
+		{"tar", `tar xf "$1/tar"`, []string{"O_EXCL", "the bytes", "utimes", "chown", "chmod"}, 2},
+		{"rsync", `rsync -a "$1"/[123] .`, []string{"O_EXCL", "chmod", "close", "utimes", "chmod", "rename"}, 5},
 	} {
 		t.Run(tool.name, func(t *testing.T) {
 			gridtest.Need(t, tool.name)
 			for _, mount := range mounts.both() {
-				dir, err := os.MkdirTemp(mount, "")
-				must(t, err)
-				before := changesAnswered(t, g)
-				shell(t, `cd "$2"; `+tool.command, local, dir)
-				if sent := changesAnswered(t, g) - before - 1; sent > files*len(tool.mustCommit) {
-					t.Errorf("%d changes for %d files in %s; each needs only %v", sent, files, dir, tool.mustCommit)
-				}
+				gridtest.Eventually(t, "a run with the fewest changes", func() error {
+					dir, err := os.MkdirTemp(mount, "")
+					must(t, err)
+					before := changesAnswered(t, g)
+					shell(t, `cd "$2"; `+tool.command, local, dir)
+					sent := changesAnswered(t, g) - before - 1
+					if sent > files*len(tool.mustCommit) {
+						t.Fatalf("%d changes for %d files in %s; each needs only %v", sent, files, dir, tool.mustCommit)
+					}
+					return expect(sent, files*tool.atBest)
+				})
 			}
 		})
 	}
 }
 
-var changeCounts = regexp.MustCompile(`twinfs_requests_total\{kind="(?:create|link|remove|rename|set_attr|set_xattr|save|set_lock)".*\} (\S+)`)
+// A slow machine adds requests that are not changes, and are not counted. A close that comes a second
+// after the save asks whether that is still safe. A save is redirected to the stores if the journal lags.
+var changeCounts = regexp.MustCompile(`twinfs_requests_total\{kind="(?:create|link|remove|rename|set_attr|set_xattr|save|set_lock)",outcome="(?:ok|declined|denied|full|failed)"\} (\S+)`)
 
 // changesAnswered counts the changes to files that the metadata servers have answered, with one
 // of its own. The far site may hear of a commit before the primary has counted it, so that one

@@ -171,12 +171,18 @@ func excusesFlag(a faults.Allowance, c *Call) bool {
 	return refusable(a, c.Site) || slices.Contains(a.Killed, c.Client) || slices.Contains(a.Hung, c.Client)
 }
 
+func outlastedItsLock(a faults.Allowance, c *Call) bool {
+	return a.LocksLast > 0 && time.Duration(c.End-c.Start) > a.LocksLast && slices.Contains(a.Hung, c.Client)
+}
+
 func excusesError(a faults.Allowance, c *Call) bool {
 	switch {
 	case c.orphaned():
 		return slices.Contains(a.Killed, c.Client)
 	case c.Errno == "ENOSPC":
 		return a.NoSpace && c.Op.changes() && c.Op != Remove && c.Op != Unmake
+	case c.Op == Count && c.Errno == "EIO" && outlastedItsLock(a, c):
+		return true
 	case c.Op.changes():
 		return refusable(a, c.Site) && (c.Errno == "EROFS" || c.Errno == "EIO")
 	case c.Op == Mark && c.Errno == "ENOENT":

@@ -58,6 +58,10 @@ var (
 	refusals   = faults.Allowance{SingleSite: true, Refusals: true}
 )
 
+func sleeps(client string) faults.Allowance {
+	return faults.Allowance{Hung: []string{client}, LocksLast: 500 * time.Millisecond}
+}
+
 var eio, erofs, killed = fails("EIO"), fails("EROFS"), fails("ENOTCONN")
 
 var histories = []struct {
@@ -135,6 +139,10 @@ var histories = []struct {
 	{"a count goes back", Exclusion, calls(at(1, 2, Count, 2), at(3, 4, Count, 1))},
 
 	{"an error with no fault", Available, calls(at(1, 2, Save, 7, erofs)).in(refusals)},
+	{"a sleeper loses its lock", sound, calls(at(101, 700, Count, 1, eio)).in(sleeps("c"))},
+	{"a sleeper loses its lock too soon", Available, calls(at(101, 500, Count, 1, eio)).in(sleeps("c"))},
+	{"another loses its lock", Available, calls(at(101, 700, Count, 1, eio)).in(sleeps("d"))},
+	{"a sleeper fails with no lock", Available, calls(at(101, 700, Save, 7, eio)).in(sleeps("c"))},
 	{"an error in a pause", Available, calls(at(101, 102, Save, 7, eio)).in(singleSite)},
 	{"an error at the site that goes on", Available, calls(at(101, 102, Save, 7, eio)).in(faults.Allowance{Refusals: true, Spared: "north"})},
 	{"a read fails where only writes may", Available, calls(at(101, 102, Read, 0, eio)).in(refusals)},

@@ -59,6 +59,8 @@ type Allowance struct {
 	Killed []string `json:"killed,omitempty"`
 	// Hung names the clients that may flag an answer, since their waits ran out as they slept.
 	Hung []string `json:"hung,omitempty"`
+	// LocksLast, if set, lets a hung client's work under a lock fail with EIO once it has taken this long.
+	LocksLast time.Duration `json:"locks_last,omitempty"`
 }
 
 // Episode is a fault, from a healthy grid until it is healthy again. Times are those of

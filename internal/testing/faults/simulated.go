@@ -131,6 +131,7 @@ func soleSiteDisksHang(n *Injector) {
 
 // mountSleeps outlasts the grace period of the files that a mount has just opened.
 func mountSleeps(n *Injector) {
+	n.episode.LocksLast = n.grid.Tuning.SessionTimeout * 13 / 15 // as docs/limits.md has it: 26 s of 30
 	n.pauseClients(n.mount(n.anySite()))
 	n.sleep(n.grid.Tuning.Grace + 10*time.Second)
 }

@@ -2793,7 +2793,8 @@ func (x *Create) GetRangeLease() uint64 {
 
 // EndHold ends the hold on a directory. While a session has one, it may answer plain creates
 // there before they are committed. Whatever could notice that is refused with Held, and the
-// directory in attr. This waits for the holder to commit them.
+// directory in attr. This waits for the holder to commit them. The hold also covers the attributes
+// of files that have yet to be saved, and such a file may stand for its directory.
 type EndHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           *Ref                   `protobuf:"bytes,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -3429,7 +3430,10 @@ type Save struct {
 	// The lease under which the edits were buffered. The save fails unless that still covers
 	// them. With no lease, or a first one, the edits count as made now, so the save waits
 	// for other sessions to save whatever they have buffered for those ranges.
-	Lease         *RangeLease `protobuf:"bytes,120,opt,name=lease,proto3" json:"lease,omitempty"`
+	Lease *RangeLease `protobuf:"bytes,120,opt,name=lease,proto3" json:"lease,omitempty"`
+	// If set, the save fails with Overwritten unless this is still the file's ctime. It is for a
+	// change that was put off under a hold, which may have lapsed.
+	IfCtime       *int64 `protobuf:"varint,130,opt,name=if_ctime,json=ifCtime,proto3,oneof" json:"if_ctime,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3511,6 +3515,13 @@ func (x *Save) GetLease() *RangeLease {
 		return x.Lease
 	}
 	return nil
+}
+
+func (x *Save) GetIfCtime() int64 {
+	if x != nil && x.IfCtime != nil {
+		return *x.IfCtime
+	}
+	return 0
 }
 
 // TakeRanges adds a range, or the right to append, to a range lease. It waits for other
@@ -4587,7 +4598,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vmust_create\x18\x04 \x01(\bR\n" +
 	"mustCreate\x12!\n" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
-	"\x06remove\x18\x06 \x01(\bR\x06remove\"\x98\x02\n" +
+	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xc6\x02\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -4595,7 +4606,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05edits\x18\x04 \x03(\v2\x0f.twinfs.v1.EditR\x05edits\x12-\n" +
 	"\x06change\x18\x05 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12\x14\n" +
 	"\x05brief\x18\x06 \x01(\bR\x05brief\x12+\n" +
-	"\x05lease\x18x \x01(\v2\x15.twinfs.v1.RangeLeaseR\x05lease\"\xcd\x01\n" +
+	"\x05lease\x18x \x01(\v2\x15.twinfs.v1.RangeLeaseR\x05lease\x12\x1f\n" +
+	"\bif_ctime\x18\x82\x01 \x01(\x03H\x00R\aifCtime\x88\x01\x01B\v\n" +
+	"\t_if_ctime\"\xcd\x01\n" +
 	"\n" +
 	"TakeRanges\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
@@ -4945,6 +4958,7 @@ func file_meta_proto_init() {
 		(*Request_AnswerHolder)(nil),
 	}
 	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1232,6 +1232,10 @@ func (m *Save) CloneVT() *Save {
 		}
 		r.Edits = tmpContainer
 	}
+	if rhs := m.IfCtime; rhs != nil {
+		tmpVal := *rhs
+		r.IfCtime = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3717,6 +3721,9 @@ func (this *Save) EqualVT(that *Save) bool {
 		return false
 	}
 	if !this.Lease.EqualVT(that.Lease) {
+		return false
+	}
+	if p, q := this.IfCtime, that.IfCtime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7636,6 +7643,13 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfCtime != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfCtime))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Lease != nil {
 		size, err := m.Lease.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9910,6 +9924,9 @@ func (m *Save) SizeVT() (n int) {
 	if m.Lease != nil {
 		l = m.Lease.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfCtime != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfCtime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18062,6 +18079,26 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfCtime", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfCtime = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

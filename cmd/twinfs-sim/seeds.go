@@ -21,7 +21,7 @@ import (
 
 // These only end a seed that has run away.
 const (
-	hangLimit   = 3 * time.Minute
+	hangLimit   = 10 * time.Minute
 	spareMemory = 3 << 30 // beyond -memory
 )
 

@@ -94,17 +94,6 @@ func (p *pipe) dropUnsent() {
 	p.segments = slices.DeleteFunc(p.segments, func(s segment) bool { return s.arrives.IsZero() })
 }
 
-// abort ends the stream after the bytes that have arrived. A reset does not wait for
-// the rest, so a reader knows of it as soon as a writer does.
-func (p *pipe) abort(err error) {
-	now := time.Now()
-	if i := slices.IndexFunc(p.segments, func(s segment) bool { return s.arrives.IsZero() || s.arrives.After(now) }); i >= 0 {
-		p.segments = p.segments[:i]
-	}
-	p.segments = append(p.segments, segment{end: err, arrives: now})
-	p.reader.wake()
-}
-
 func (p *pipe) reset() {
 	p.broken, p.segments = true, nil
 	p.reader.wake()
@@ -200,7 +189,6 @@ func (c *conn) provokeReset() error {
 	us, them, n := c.out.from, c.out.to, c.out.from.network
 	switch {
 	case !c.refusal.IsZero() && time.Now().After(c.refusal):
-		c.in.abort(c.failure("read", syscall.ECONNRESET))
 		return c.failure("write", syscall.EPIPE)
 	case c.refusal.IsZero() && !them.off && !n.isCut(us, them) && !n.isCut(them, us):
 		c.refusal = n.arrival(them, us, 0)

@@ -143,10 +143,14 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	s.driver.setReplica(nil)
 	s.tasks.Wait()
 	err = s.database.Close()
-	if cause := context.Cause(ctx); cause != context.Canceled {
+	cause := context.Cause(ctx)
+	switch {
+	case cause == context.Canceled:
+		return err
+	case errors.Is(cause, err):
 		return cause
 	}
-	return err
+	return errors.Join(cause, err) // a reader may have met damage first, which only the database can name
 }
 
 // startReplica joins the replication protocol, which may come to make this server primary.

@@ -36,6 +36,7 @@ const (
 type syncState struct {
 	transition transition
 	joinAt     uint64        // if it is joining, the last record that was numbered without it
+	joinBegan  time.Duration // likewise, when commits began to wait for it
 	restUntil  time.Duration // it may not join before this
 }
 
@@ -139,7 +140,7 @@ func (p *primary) reviewTransition(now time.Duration, f *follower, listed, fault
 		}
 	case !awaited && p.mayJoin(now, f):
 		p.waitFor = p.waitFor.With(f.member)
-		f.syncState = syncState{transition: joining, joinAt: p.lastSeq()}
+		f.syncState = syncState{transition: joining, joinAt: p.lastSeq(), joinBegan: now}
 		// Under load it is always a round trip short of the newest commit. It can get level
 		// only now that commits wait for it, so that is no fault. See journal/auditing-one-round-trip.md.
 		f.lacks = false
@@ -191,7 +192,7 @@ func (p *primary) proposeJoin(now time.Duration, inSync, faulty membership.Set) 
 	var ready membership.Set
 	var names []string
 	for member := range (p.waitFor &^ inSync &^ faulty).All() {
-		if p.mayList(p.peers[member], faulty&inSync != 0) {
+		if p.mayList(now, p.peers[member], faulty&inSync != 0) {
 			ready = ready.With(member)
 			names = append(names, p.Names[member])
 		}
@@ -203,7 +204,7 @@ func (p *primary) proposeJoin(now time.Duration, inSync, faulty membership.Set) 
 
 // mayList reports whether a follower can be proposed as in sync. Stuck says that commits are
 // waiting for a faulty server, which cannot be dropped until another takes its place.
-func (p *primary) mayList(f *follower, stuck bool) bool {
+func (p *primary) mayList(now time.Duration, f *follower, stuck bool) bool {
 	commit := p.journal.Committed()
 	switch {
 	case f.transition != joining:
@@ -214,7 +215,17 @@ func (p *primary) mayList(f *follower, stuck bool) bool {
 		return false // it lacks a record that has been, or may yet be, committed
 	}
 	// Saves that were numbered as single-site end before the mode changes, if they can.
-	return commit >= f.joinAt || stuck
+	return commit >= f.joinAt && !p.awaitsNeighboursVote(now, f) || stuck
+}
+
+// awaitsNeighboursVote reports whether a joiner's site cannot take over yet, but soon may. That needs
+// the votes of both its servers, and one that has restarted cannot get its own back once this site
+// is gone. So the site counts as up only after that, unless it is slow to come.
+func (p *primary) awaitsNeighboursVote(now time.Duration, f *follower) bool {
+	neighbour := f.member.Neighbour()
+	votes := p.voter.Heard(now, neighbour) && !p.voter.Gossip(neighbour).GetRecovering()
+	bringsSiteBack := !membership.InSync(p.Membership()).Sites().Has(f.member.Site())
+	return p.phase == serving && bringsSiteBack && !votes && now < f.joinBegan+membership.Lease
 }
 
 // couldSucceed reports whether a joiner knows that it is level. Were it listed

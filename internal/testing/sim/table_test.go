@@ -385,6 +385,24 @@ func TestASiteCanTakeOverFromTheMomentThatItCountsAsUp(t *testing.T) {
 	})
 }
 
+func TestASiteCountsAsUpOnlyOnceBothItsServersCanVote(t *testing.T) {
+	tell(t, func(s story) {
+		s.Kill(S1, S2)
+		s.saves(north, site, northOnly)
+		s.Run(2 * time.Second)
+		s.Mute(Northgate, membership.Set(0).With(S1)) // so S1 hears too few to vote
+		s.Start(S1, S2)
+		listed := func() bool { return membership.InSync(s.Membership()).Has(S2) }
+		s.Until(membership.Lease/2, listed)
+		if !listed() {
+			s.Heal()
+			s.expect(s.Until(site, listed), "S2 to rejoin")
+		}
+		s.Kill(N1, N2)
+		s.saves(south, site, southOnly)
+	})
+}
+
 func TestASiteThatCanOnlyListenKeepsWhatItCanServe(t *testing.T) {
 	tell(t, func(s story) {
 		s.Mute(Southmere, Northgate)

@@ -62,6 +62,7 @@ type peer struct {
 	alive   lifetime        // ends, and is replaced, when the store is given up
 	streams [2]*batchStream // on quick, and on bulk
 	failing bool            // until it answers a ping
+	mute    bool            // it is failing by giving no answer, so each try costs silentTicks
 	stalled bool            // as its last answer to a ping said of its disk
 	pinging [2]bool         // on quick, and on spare
 	closed  bool
@@ -175,8 +176,8 @@ func (p *peer) close() {
 }
 
 type health struct {
-	failing, stalled, backedOff bool
-	load                        int
+	failing, mute, stalled, backedOff bool
+	load                              int
 }
 
 func (c *Client) health(store *wire.StoreInfo) health {
@@ -188,7 +189,7 @@ func (c *Client) health(store *wire.StoreInfo) health {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return health{p.failing, p.stalled, p.backedOff > 0, int(p.load.Load())}
+	return health{p.failing, p.mute, p.stalled, p.backedOff > 0, int(p.load.Load())}
 }
 
 // backOff makes a store the last choice for new copies for a while.
@@ -281,6 +282,7 @@ func (p *peer) tick(slept int) (idle int, settled bool) {
 		p.silent = 0
 	}
 	if p.silent >= silentTicks {
+		p.mute = true
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s does not answer", p.name))
 	}
 	suspect := p.failing || p.stalled
@@ -312,7 +314,7 @@ func (p *peer) ping(alive context.Context, via wire.StoreClient, pinging *bool) 
 	switch {
 	case alive.Err() != nil:
 	case err == nil:
-		p.failing, p.stalled = false, reply.Stalled
+		p.failing, p.mute, p.stalled = false, false, reply.Stalled
 		p.heard.Store(true)
 	case wire.KindOf(err) == wire.Damaged: // the store's own word that its disk hangs
 		p.giveUpLocked(wire.Errorf(wire.Unreachable, "%s: %v", p.name, err))

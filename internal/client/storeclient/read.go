@@ -47,6 +47,9 @@ func (c *Client) ReadAt(ctx context.Context, grant *wire.Grant, ino uint64, blob
 	}
 }
 
+// Site returns the index of the site whose copies are read first.
+func (c *Client) Site() int { return c.site }
+
 // Copy writes a range to w in order, without waiting for a failed store. An error
 // from w is returned as it is.
 func (c *Client) Copy(ctx context.Context, w io.Writer, from Range) error {
@@ -150,7 +153,7 @@ type holder struct {
 
 // holders returns the blob's copies in the order that they should be tried.
 func (r *reading) holders(ctx context.Context) ([]holder, error) {
-	const stalled, far, down, failing = 1 << 19, 1 << 20, 1 << 21, 1 << 22
+	const stalled, far, down, failing, mute = 1 << 19, 1 << 20, 1 << 21, 1 << 22, 1 << 23
 	c := r.client
 	ids := make([]uint32, len(r.Blob.Copies))
 	for i, held := range r.Blob.Copies {
@@ -179,6 +182,9 @@ func (r *reading) holders(ctx context.Context) ([]holder, error) {
 		}
 		if health.failing {
 			h.cost += failing
+		}
+		if health.mute {
+			h.cost += mute
 		}
 		holders = append(holders, h)
 	}

@@ -115,6 +115,7 @@ func (f *File) openAt(at *place) (err error) {
 	default:
 		return flagged(wire.Errorf(wire.NotSupported, "not a regular file"), at.stale)
 	}
+	f.flags.Stale = at.stale
 	if f.handle, err = at.client.engine.Open(f.ctx, at.client.caller, at.ref, f.flags); err != nil {
 		return flagged(files.BeyondReach(err, at.stale), at.stale)
 	}

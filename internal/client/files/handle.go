@@ -72,7 +72,7 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 		ask = e.router.DoAfresh
 	}
 	reply, err := ask(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
-	if errors.Is(err, metaclient.ErrUnknownWhileStale) && !f.Stale && !write {
+	if e.siteLacks(reply, err) && !f.Stale && !write {
 		err = errFoundWhileCurrent
 	}
 	if write && (err == nil || errors.Is(err, wire.StaleRefused)) {
@@ -90,9 +90,17 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	return v.join(ctx, caller, reply, asked, f)
 }
 
+// siteLacks reports whether a stale server's answer to an open shows that the file has not reached this site.
+func (e *Engine) siteLacks(reply *wire.Reply, err error) bool {
+	if err != nil {
+		return errors.Is(err, metaclient.ErrUnknownWhileStale)
+	}
+	return reply.Stale && reply.Layout != nil && !wire.Sites(reply.Layout.Sites).Has(e.contents.blobs.Site())
+}
+
 // errFoundWhileCurrent is ESTALE, so that the caller looks the name up again. The site was cut
-// off between the look-up and the open, and may well have an older file of that name.
-var errFoundWhileCurrent = wire.Errorf(wire.Gone, "the file is newer than any server in reach")
+// off between the look-up and the open, and may have only an older file of that name.
+var errFoundWhileCurrent = wire.Errorf(wire.Gone, "the file was found before its site was cut off")
 
 // Create opens the named file, making it if there is none.
 func (e *Engine) Create(ctx context.Context, caller *wire.Caller, n NewFile, f Flags) (*Handle, error) {

@@ -3,6 +3,8 @@ package gridsim
 import (
 	"context"
 	"errors"
+	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -58,8 +60,9 @@ func (r *run) probe(ctx context.Context, client *adapter.Client) {
 		name = "probe-" + oneOf(r.clients...).Name
 		saved := r.firstSaved[name]
 		began := time.Now()
-		err := timed("a read", func() error { _, err := client.Get(name); return err })
-		if err == nil || saved.IsZero() || saved.After(r.lastFault) {
+		var openedCurrent bool // then it must show the newest generation, or fail
+		err := timed("a read", func() (err error) { openedCurrent, err = readThrough(client, name); return err })
+		if err == nil || openedCurrent || saved.IsZero() || saved.After(r.lastFault) {
 			continue
 		}
 		if stale, _ := client.Files.Stat(name); stale && began.Sub(r.lastFault) > noticeTime {
@@ -67,6 +70,21 @@ func (r *run) probe(ctx context.Context, client *adapter.Client) {
 				"%s cannot read %s, though its site has only been cut off: %v", client.Name, name, err)
 		}
 	}
+}
+
+// readThrough also reports whether the file was opened with no flag.
+func readThrough(c *adapter.Client, name string) (openedCurrent bool, err error) {
+	f, err := c.Files.Open(name, os.O_RDONLY)
+	if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	stale, err := f.Stale()
+	if err != nil {
+		return false, err
+	}
+	_, err = io.Copy(io.Discard, io.NewSectionReader(f, 0, math.MaxInt64))
+	return !stale, err
 }
 
 // judgePauses allows a call its usual few round trips on top of the limit.

@@ -148,7 +148,7 @@ func (j *judge) call(c *Call) {
 	switch {
 	case c.Errno != "":
 		j.Errors[c.Errno]++
-		if c.Audit || !j.allowed(c, func(a faults.Allowance) bool { return excusesError(a, c) }) {
+		if c.Audit || !j.allowed(c, func(a faults.Allowance) bool { return excusesError(a, c) }) && !j.lostToRival(c) {
 			j.broke(Available, "%v", c)
 		}
 	case c.Torn != "":
@@ -161,6 +161,15 @@ func (j *judge) call(c *Call) {
 	if time.Duration(c.End-c.Start) > patience {
 		j.broke(Available, "a call hung: %v", c)
 	}
+}
+
+// lostToRival reports whether a save failed as docs/posix.md says that it must: its mount was
+// frozen, and another client changed the same bytes meanwhile.
+func (j *judge) lostToRival(c *Call) bool {
+	frozen := func(a faults.Allowance) bool { return slices.Contains(a.Hung, c.Client) }
+	return c.Op == Save && c.Errno == "EIO" && j.allowed(c, frozen) && slices.ContainsFunc(j.History.Calls, func(rival *Call) bool {
+		return rival.Path == c.Path && rival.Client != c.Client && rival.confirmed() && !j.before(rival, c) && !j.before(c, rival)
+	})
 }
 
 func refusable(a faults.Allowance, site string) bool {

@@ -99,6 +99,11 @@ func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	})
 }
 
+// closePatience bounds a tidy close, which only shortens the next start, and takes many syncs.
+const closePatience = 15 * time.Second
+
+var errSlowClose = errors.New("the disk is too slow to close the database tidily, so the next start will replay its journal")
+
 // testHookServing lets tests plant bugs in a running server.
 var testHookServing = func(*server) {}
 
@@ -142,7 +147,13 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 
 	s.driver.setReplica(nil)
 	s.tasks.Wait()
+	overdue := time.AfterFunc(closePatience, func() {
+		if stop.Err() != nil { // otherwise the next run needs the files
+			s.database.Abandon(errSlowClose)
+		}
+	})
 	err = s.database.Close()
+	overdue.Stop()
 	cause := context.Cause(ctx)
 	switch {
 	case cause == context.Canceled:

@@ -268,6 +268,9 @@ func (d *DB) Close() error {
 	return failure
 }
 
+// Abandon stops the database as a crash would. A Close that is under way then waits only briefly.
+func (d *DB) Abandon(reason error) { d.lifetime.Stop(reason) }
+
 // finish leaves the next Open little to replay.
 func (d *DB) finish() error {
 	if err := d.writer.finish(); err != nil {

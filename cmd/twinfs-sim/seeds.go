@@ -22,7 +22,7 @@ import (
 // These only end a seed that has run away.
 const (
 	hangLimit   = 10 * time.Minute
-	spareMemory = 3 << 30 // beyond -memory
+	spareMemory = 5 << 30 // beyond -memory
 )
 
 // runChild runs one seed in the working directory. Its trace goes to standard error,

@@ -48,10 +48,7 @@ func (a *app) registryCommand(cmd *cobra.Command, run func(r *registry, args []s
 
 // registryFamily returns a command that only groups others.
 func registryFamily(use, short, example string, members ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{
-		Use: use, Short: short, Example: example, Args: argCount(0, 0),
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	cmd := &cobra.Command{Use: use, Short: short, Example: example}
 	cmd.AddCommand(members...)
 	return cmd
 }

@@ -19,16 +19,21 @@ func catCommand(a *app) *cobra.Command {
 		Args:    argCount(1, -1),
 	}
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		for _, arg := range args {
-			f, err := c.Open(ctx, gridPath(arg))
-			if err != nil {
-				return err
-			}
-			_, err = io.Copy(cmd.OutOrStdout(), f)
-			if f.Close(); err != nil {
-				return err
-			}
-		}
-		return nil
+		return printFiles(ctx, cmd.OutOrStdout(), c, args)
 	})
+}
+
+func printFiles(ctx context.Context, out io.Writer, c *client.Client, paths []string) error {
+	for _, path := range paths {
+		f, err := c.Open(ctx, gridPath(path))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(out, f)
+		f.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +30,7 @@ func cpCommand(a *app) *cobra.Command {
 symbolic links and holes. A path on the grid is written twinfs:/path. If DEST is a
 directory, sources are copied into it. As with cp, new files follow a default ACL
 there, and a file that is replaced keeps its owner and permissions.
+A SOURCE of - is standard input, and a DEST of - is standard output.
 
 With -a, every copy also gets its source's owner, group, ACLs, extended attributes
 and hard links. One that cannot is left out, and the command says what it would lose.
@@ -35,7 +38,7 @@ and hard links. One that cannot is left out, and the command says what it would 
 It is safe to interrupt. A file shows only when it is whole, and the same command
 run again continues each directory that it had made and not finished.`,
 		Example: "  twinfs cp -r results twinfs:/results\n  twinfs cp twinfs:/results/run1.h5 .\n" +
-			"  twinfs cp -a --exclude '*.tmp' --no-preserve=group project twinfs:/ada/",
+			"  twinfs cp -a --exclude '*.tmp' --no-preserve=group project twinfs:/ada/\n  tar cz results | twinfs cp - twinfs:/results.tgz",
 		Args: argCount(2, -1),
 	}
 	t := newTransfer(cmd)
@@ -43,9 +46,24 @@ run again continues each directory that it had made and not finished.`,
 	cmd.Flags().BoolVarP(&t.Archive, "archive", "a", false, "as -r, and keep owners, ACLs, extended attributes, hard links and special files")
 	cmd.Flags().BoolVar(&t.SkipUnchanged, "skip-unchanged", false, "leave each file that already has its source's size and time")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if slices.Contains(args, "-") {
+			return copyStream(ctx, cmd, c, args[:len(args)-1], args[len(args)-1])
+		}
 		t.Recursive = t.Recursive || t.Archive
 		return t.run(ctx, c, args, func(j *treecopy.Job) error { return j.Copy(ctx, args[:len(args)-1], args[len(args)-1]) })
 	})
+}
+
+// copyStream copies from standard input, or to standard output.
+func copyStream(ctx context.Context, cmd *cobra.Command, c *client.Client, sources []string, dest string) error {
+	offGrid := func(source string) bool { return !onGrid(source) }
+	switch {
+	case dest == "-" && !slices.ContainsFunc(sources, offGrid):
+		return printFiles(ctx, cmd.OutOrStdout(), c, sources)
+	case len(sources) == 1 && onGrid(dest):
+		return c.Put(ctx, gridPath(dest), cmd.InOrStdin(), client.PutOptions{})
+	}
+	return errors.New("- needs the grid at the other end; run it as `twinfs cp - twinfs:/FILE` or `twinfs cp twinfs:/FILE... -`")
 }
 
 func syncCommand(a *app) *cobra.Command {

@@ -21,6 +21,9 @@ func duCommand(a *app) *cobra.Command {
 		Example: "  twinfs du /projects/lhc\n  twinfs du --json /home/ada /scratch",
 		Args:    argCount(1, -1),
 	}
+	cmd.Flags().Bool("help", false, "help for du") // which frees -h
+	cmd.Flags().BoolP("human-readable", "h", false, "as always")
+	cmd.Flags().BoolP("summarize", "s", false, "as always")
 	asJSON := cmd.Flags().Bool("json", false, "print each total as a line of JSON")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		var unreadable int64

@@ -1,21 +1,19 @@
 package main
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
+	"iter"
 	"path"
+	"slices"
+	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinfs/twinfs/client"
-	"github.com/twinfs/twinfs/internal/base/human"
 )
 
 func init() { register(groupFiles, lsCommand) }
@@ -24,105 +22,121 @@ func lsCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "ls [PATH...]",
 		Short:   "List directories on the grid",
-		Long:    "List directories on the grid, in order of name, as the entries arrive.",
-		Example: "  twinfs ls -l /results\n  twinfs ls --json /results | jq -r .name",
+		Long:    "List directories on the grid. In order of name, entries are shown as they arrive.",
+		Example: "  twinfs ls -lh /results\n  twinfs ls -aR /results\n  twinfs ls --json /results | jq -r .name",
 	}
-	long := cmd.Flags().BoolP("long", "l", false, "show mode, owner, group, size and time")
-	asJSON := cmd.Flags().Bool("json", false, "print each entry as a line of JSON")
+	var l lister
+	flags := cmd.Flags()
+	flags.Bool("help", false, "help for ls") // which frees -h
+	flags.BoolVarP(&l.long, "long", "l", false, "show mode, links, owner, group, size and time")
+	flags.BoolVarP(&l.humanSizes, "human-readable", "h", false, "show sizes such as 1.5M")
+	flags.BoolVarP(&l.numeric, "numeric-uid-gid", "n", false, "as -l, with numbers for owners")
+	flags.BoolVarP(&l.all, "all", "a", false, "show names that begin with a dot")
+	flags.BoolVarP(&l.all, "almost-all", "A", false, "the same, since . and .. are never shown")
+	flags.BoolVarP(&l.recursive, "recursive", "R", false, "list the directories below too")
+	flags.BoolVarP(&l.itself, "directory", "d", false, "show a directory itself, and not what is in it")
+	flags.BoolVarP(&l.byTime, "newest-first", "t", false, "sort by time")
+	flags.BoolVarP(&l.bySize, "largest-first", "S", false, "sort by size")
+	flags.BoolVarP(&l.reverse, "reverse", "r", false, "reverse the order")
+	flags.BoolP("one-per-line", "1", false, "as always")
+	flags.BoolVar(&l.json, "json", false, "print every entry as a line of JSON")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		if len(args) == 0 {
 			args = []string{"/"}
 		}
-		out := bufio.NewWriter(cmd.OutOrStdout())
-		show := func(name string, info *client.Info) error {
-			if !*asJSON && !*long {
-				_, err := fmt.Fprintln(out, human.Printable(info.Name()))
-				return err
-			}
-			d, err := describeFile(ctx, c, name, info)
-			switch {
-			case err != nil:
-				return err
-			case *asJSON:
-				return writeJSON(out, d)
-			}
-			return d.writeLine(out)
-		}
+		l.printer = a.newPrinter(ctx, cmd, c, l.format)
+		l.headings = (len(args) > 1 || l.recursive) && !l.json
 		for _, arg := range args {
-			if len(args) > 1 && !*asJSON {
-				fmt.Fprintf(out, "%s:\n", arg)
-			}
-			if err := list(ctx, c, gridPath(arg), show); err != nil {
-				return cmp.Or(out.Flush(), err)
-			}
+			l.note(l.list(ctx, gridPath(arg)))
 		}
-		return out.Flush()
+		return l.finish()
 	})
 }
 
+// A lister is one run of ls.
+type lister struct {
+	format
+	*printer
+	all, recursive, itself  bool
+	byTime, bySize, reverse bool
+	headings                bool
+}
+
 // list shows a directory's entries, or anything else by itself.
-func list(ctx context.Context, c *client.Client, name string, show func(string, *client.Info) error) error {
-	if _, err := c.OpenDir(ctx, name); errors.Is(err, syscall.ENOTDIR) || errors.Is(err, fs.ErrNotExist) {
-		info, err := c.Lstat(ctx, name)
-		if err != nil {
+func (l *lister) list(ctx context.Context, name string) error {
+	if !l.itself {
+		dir, err := l.client.OpenDir(ctx, name)
+		if err == nil {
+			return l.listDir(ctx, dir, name)
+		} else if !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		return show(name, info)
-	} else if err != nil {
+	}
+	info, err := l.client.Lstat(ctx, name)
+	if err != nil {
 		return err
 	}
-	for info, err := range c.ReadDir(ctx, name) {
-		if err == nil {
-			err = show(path.Join(name, info.Name()), info)
-		}
+	return l.print(ctx, name, name, info)
+}
+
+func (l *lister) listDir(ctx context.Context, dir *client.Dir, name string) error {
+	if l.headings {
+		l.heading(name)
+	}
+	var below []*client.Info
+	for info, err := range l.sorted(dir.ReadDir(ctx, ".")) {
 		if err != nil {
 			return err
+		}
+		if strings.HasPrefix(info.Name(), ".") && !l.all && !l.json {
+			continue
+		}
+		if err := l.print(ctx, path.Join(name, info.Name()), info.Name(), info); err != nil {
+			return err
+		}
+		if l.recursive && info.IsDir() {
+			below = append(below, info)
+		}
+	}
+	for _, info := range below {
+		sub, err := dir.Entry(info).Dir(ctx)
+		if err == nil {
+			err = l.listDir(ctx, sub, path.Join(name, info.Name()))
+		}
+		l.note(err)
+		if ctx.Err() != nil {
+			break
 		}
 	}
 	return nil
 }
 
-// fileDescription is what ls and stat print.
-type fileDescription struct {
-	Path       string    `json:"path"`
-	Name       string    `json:"name"`
-	Type       string    `json:"type"`
-	Target     string    `json:"target,omitempty"`
-	Size       int64     `json:"size"`
-	Mode       string    `json:"mode"`
-	UID        int       `json:"uid"`
-	GID        int       `json:"gid"`
-	Links      int       `json:"links"`
-	Inode      uint64    `json:"inode"`
-	Modified   time.Time `json:"modified"`
-	Generation uint64    `json:"generation"`
-	Sites      []string  `json:"sites,omitempty"`
-	Stale      bool      `json:"stale"`
-}
-
-func describeFile(ctx context.Context, c *client.Client, name string, info *client.Info) (d fileDescription, err error) {
-	d = fileDescription{
-		Path: name, Name: info.Name(), Type: "special", Size: info.Size(), Mode: info.Mode().String(),
-		UID: info.UID(), GID: info.GID(), Links: info.Links(), Inode: info.Inode(), Modified: info.ModTime(),
-		Generation: info.Generation(), Sites: info.Sites(), Stale: info.Stale(),
+// sorted puts entries, which come in order of name, in the order that was asked for.
+func (l *lister) sorted(entries iter.Seq2[*client.Info, error]) iter.Seq2[*client.Info, error] {
+	if !l.byTime && !l.bySize && !l.reverse {
+		return entries
 	}
-	switch info.Type() {
-	case 0:
-		d.Type = "file"
-	case fs.ModeDir:
-		d.Type = "directory"
-	case fs.ModeSymlink:
-		d.Type = "symlink"
-		d.Target, err = c.Readlink(ctx, name)
+	return func(yield func(*client.Info, error) bool) {
+		var all []*client.Info
+		for info, err := range entries {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			all = append(all, info)
+		}
+		if l.bySize {
+			slices.SortStableFunc(all, func(a, b *client.Info) int { return cmp.Compare(b.Size(), a.Size()) })
+		} else if l.byTime {
+			slices.SortStableFunc(all, func(a, b *client.Info) int { return b.ModTime().Compare(a.ModTime()) })
+		}
+		if l.reverse {
+			slices.Reverse(all)
+		}
+		for _, info := range all {
+			if !yield(info, nil) {
+				return
+			}
+		}
 	}
-	return d, err
-}
-
-func (d fileDescription) writeLine(w io.Writer) error {
-	name := human.Printable(d.Name)
-	if d.Target != "" {
-		name += " -> " + human.Printable(d.Target)
-	}
-	_, err := fmt.Fprintf(w, "%-11s %5d %5d %12d %s %s\n", d.Mode, d.UID, d.GID, d.Size, d.Modified.Format("2006-01-02 15:04"), name)
-	return err
 }

@@ -92,16 +92,16 @@ func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "twinfs",
 		Short:         "A shared file system that keeps every saved file at two sites",
+		Version:       versionLine(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		Example:       "  twinfs up\n  twinfs cp results.h5 twinfs:/\n  twinfs status",
-		Args:          argCount(0, 0),
-		RunE:          func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) (err error) {
 			a.log, err = newLog(cmd.ErrOrStderr(), format, level)
 			return err
 		},
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	flags := root.PersistentFlags()
 	flags.StringVar(&a.configPath, "config", os.Getenv("TWINFS_CONFIG"), "the grid's cluster.toml (or set TWINFS_CONFIG; otherwise the one here, or in /etc/twinfs)")
 	flags.StringVar(&a.site, "site", os.Getenv("TWINFS_SITE"), "the site that this client is at or prefers (or set TWINFS_SITE)")
@@ -124,6 +124,7 @@ func rootCommand() *cobra.Command {
 		root.AddCommand(cmd)
 	}
 	a.addCompletion(root)
+	refuseMistypedCommands(root)
 	return root
 }
 

@@ -112,7 +112,7 @@ func (a *app) ownerNames(ctx context.Context) (ownerNames, error) {
 func namesFrom(ctx context.Context, servers idmap.Asker) (ownerNames, error) {
 	users, usersErr := readTable(ctx, servers, wire.AccountQuery_USERS, "")
 	groups, groupsErr := readTable(ctx, servers, wire.AccountQuery_GROUPS, "")
-	names := ownerNames{"user": {}, "group": {}}
+	names := ownerNames{"user": {0: "root"}, "group": {0: "root"}}
 	for _, user := range users.GetUsers() {
 		names["user"][uint64(user.Uid)] = user.Name
 	}

@@ -24,6 +24,33 @@ func argCount(least, most int) cobra.PositionalArgs {
 	}
 }
 
+// refuseMistypedCommands makes an unknown word a failure wherever a command is expected.
+// Left to itself, cobra prints some help and succeeds.
+func refuseMistypedCommands(root *cobra.Command) {
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		if !cmd.Runnable() {
+			cmd.Args = argCount(0, 0)
+			cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+		for _, child := range cmd.Commands() {
+			visit(child)
+		}
+	}
+	visit(root)
+
+	root.InitDefaultHelpCmd()
+	help, _, _ := root.Find([]string{"help"})
+	help.Example = "  twinfs help cp"
+	help.Args = func(_ *cobra.Command, args []string) error {
+		topic, rest, err := root.Find(args)
+		if len(rest) > 0 {
+			return unknownCommand(topic, rest[0])
+		}
+		return err
+	}
+}
+
 func unknownCommand(parent *cobra.Command, word string) error {
 	parent.SuggestionsMinimumDistance = 2
 	if like := parent.SuggestionsFor(word); len(like) > 0 && len(like) <= 3 {

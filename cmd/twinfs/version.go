@@ -21,15 +21,20 @@ func versionCommand(*app) *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		version, platform := transport.Build(), runtime.GOOS+"/"+runtime.GOARCH
 		if *asJSON {
 			return writeJSON(cmd.OutOrStdout(), map[string]any{
-				"version": version, "go": runtime.Version(), "platform": platform,
+				"version": transport.Build(), "go": runtime.Version(), "platform": platform,
 				"oldest_protocol": wire.OldestProtocol, "newest_protocol": wire.NewestProtocol,
 			})
 		}
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), "twinfs", version, runtime.Version(), platform+",", transport.Protocols())
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), versionLine())
 		return err
 	}
 	return cmd
+}
+
+const platform = runtime.GOOS + "/" + runtime.GOARCH
+
+func versionLine() string {
+	return fmt.Sprintf("twinfs %s %s %s, %s", transport.Build(), runtime.Version(), platform, transport.Protocols())
 }

@@ -164,3 +164,14 @@ func FuzzDecodeStamp(f *testing.F) {
 		}
 	})
 }
+
+func TestParseSize(t *testing.T) {
+	for text, want := range map[string]int64{
+		"0": 0, "010": 10, "512B": 512, "4k": 4 << 10, "64MiB": 64 << 20, "2T": 2 << 40, "1.5 Gi": 3 << 29, "2TB": 2e12,
+		"": -1, "-1": -1, "1.5": -1, "2X": -1, "T": -1, "1e3": -1, "8192P": -1,
+	} {
+		if got, err := ParseSize(text); (err != nil) != (want < 0) || err == nil && got != want {
+			t.Errorf("%q gives %d, %v; want %d", text, got, err, want)
+		}
+	}
+}

@@ -1,10 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"math/big"
 	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -101,20 +103,29 @@ func parseInto(field any, text string) (err error) {
 	return err
 }
 
-// ParseSize reads a number of bytes, with an optional unit from KiB to PiB.
+var sizePattern = regexp.MustCompile(`^(\d+(?:\.\d+)?) ?(?:([KMGTP])(IB?|B)?|B)?$`)
+
+// ParseSize reads a number of bytes, with an optional unit. As in GNU's tools, 2T and
+// 2TiB are powers of 1,024, and 2TB is a power of 1,000.
 func ParseSize(text string) (int64, error) {
-	shift := 0
-	for i, unit := range []string{"KiB", "MiB", "GiB", "TiB", "PiB"} {
-		if number, ok := strings.CutSuffix(text, unit); ok {
-			text, shift = strings.TrimSpace(number), 10*(i+1)
-			break
-		}
+	bad := errors.New(`give a size, such as 4096, "512MiB" or "2T"`)
+	parts := sizePattern.FindStringSubmatch(strings.ToUpper(text))
+	if parts == nil || parts[2] == "" && strings.Contains(parts[1], ".") {
+		return 0, bad
 	}
-	n, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || n < 0 || n > math.MaxInt64>>shift {
-		return 0, errors.New(`give a size, such as 4096 or "512MiB"`)
+	size, _ := new(big.Rat).SetString(parts[1])
+	base := big.NewRat(1024, 1)
+	if parts[3] == "B" {
+		base = big.NewRat(1000, 1)
 	}
-	return n << shift, nil
+	for range strings.Index(" KMGTP", cmp.Or(parts[2], " ")) {
+		size.Mul(size, base)
+	}
+	bytes := new(big.Int).Quo(size.Num(), size.Denom())
+	if !bytes.IsInt64() {
+		return 0, bad
+	}
+	return bytes.Int64(), nil
 }
 
 // overrides returns the values that differ from the defaults, by key.

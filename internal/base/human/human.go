@@ -3,6 +3,7 @@ package human
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -38,6 +39,21 @@ func Bytes[N Integer](n N) string {
 		size /= 1024
 	}
 	return fmt.Sprintf("%.1f %ciB", size, "KMGTPE"[unit])
+}
+
+// ShortBytes writes a size as `ls -h` does, rounded up: "512", "1.5M", "20G".
+func ShortBytes(n int64) string {
+	if n < 1024 {
+		return strconv.FormatInt(n, 10)
+	}
+	size, unit := float64(n)/1024, 0
+	for ; size > 1023; unit++ {
+		size /= 1024
+	}
+	if size <= 9.9 {
+		return fmt.Sprintf("%.1f%c", math.Ceil(size*10)/10, "KMGTPE"[unit])
+	}
+	return fmt.Sprintf("%.0f%c", math.Ceil(size), "KMGTPE"[unit])
 }
 
 // Duration writes a length of time roughly, in its two largest units at most.

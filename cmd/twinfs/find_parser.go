@@ -1,0 +1,221 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+// A fileTest is an expression of find's.
+type fileTest func(path string, info *client.Info) bool
+
+func anyFile(string, *client.Info) bool { return true }
+
+// A findParser reads an expression by recursive descent. It keeps its first error.
+type findParser struct {
+	*finder
+	words []string
+	flags *pflag.FlagSet // the command's own, which may come among the tests
+	err   error
+}
+
+func (f *finder) parse(words []string, flags *pflag.FlagSet) error {
+	f.passes, f.maxDepth = anyFile, math.MaxInt
+	if len(words) == 0 {
+		return nil
+	}
+	p := findParser{finder: f, words: words, flags: flags}
+	f.passes = p.either()
+	if len(p.words) > 0 {
+		p.failf("%q is out of place", p.words[0])
+	}
+	return p.err
+}
+
+func (p *findParser) failf(format string, args ...any) {
+	p.err, p.words = cmp.Or(p.err, fmt.Errorf(format, args...)), nil
+}
+
+func (p *findParser) at(words ...string) bool {
+	return len(p.words) > 0 && slices.Contains(words, p.words[0])
+}
+
+func (p *findParser) next(what string) string {
+	if len(p.words) == 0 {
+		p.failf("%s is missing", what)
+		return ""
+	}
+	word := p.words[0]
+	p.words = p.words[1:]
+	return word
+}
+
+func (p *findParser) either() fileTest {
+	left := p.both()
+	if !p.at("-o", "-or") {
+		return left
+	}
+	p.next("-o")
+	right := p.either()
+	return func(path string, info *client.Info) bool { return left(path, info) || right(path, info) }
+}
+
+func (p *findParser) both() fileTest {
+	left := p.one()
+	if len(p.words) == 0 || p.at("-o", "-or", ")") {
+		return left
+	}
+	if p.at("-a", "-and") {
+		p.next("-a")
+	}
+	right := p.both()
+	return func(path string, info *client.Info) bool { return left(path, info) && right(path, info) }
+}
+
+func (p *findParser) one() fileTest {
+	word := p.next("a test")
+	switch word {
+	case "!", "-not":
+		test := p.one()
+		return func(path string, info *client.Info) bool { return !test(path, info) }
+	case "(":
+		test := p.either()
+		p.next(`")"`)
+		return test
+	}
+	name, value, hasValue := strings.Cut(strings.TrimLeft(word, "-"), "=")
+	if hasValue {
+		p.words = slices.Insert(slices.Clone(p.words), 0, value)
+	}
+	operand := func() string { return p.next("the value of " + word) }
+	if flag := p.flags.Lookup(name); flag != nil && name != "help" && strings.HasPrefix(word, "--") {
+		value = flag.NoOptDefVal
+		if value == "" || hasValue {
+			value = operand()
+		}
+		if err := p.flags.Set(name, value); err != nil {
+			p.failf("%w", err)
+		}
+		return anyFile
+	}
+	test, err := p.primary(name, operand)
+	if err != nil || !strings.HasPrefix(word, "-") {
+		p.failf("%s: %w", word, cmp.Or(err, errNoSuchTest))
+	}
+	return test
+}
+
+var errNoSuchTest = errors.New("there is no such test")
+
+func (p *findParser) primary(name string, operand func() string) (test fileTest, err error) {
+	switch name {
+	case "name":
+		return globTest(operand(), path.Base)
+	case "iname":
+		return globTest(strings.ToLower(operand()), func(name string) string { return strings.ToLower(path.Base(name)) })
+	case "path": // in which * matches a slash too
+		hide := strings.NewReplacer("/", "\x00").Replace
+		return globTest(hide(operand()), hide)
+	case "type":
+		letter := operand()
+		if len(letter) != 1 || !strings.Contains("fdlpsbc", letter) {
+			err = errors.New("give one of f, d, l, p, s, b and c")
+		}
+		return func(_ string, info *client.Info) bool { return typeLetter(info.Mode()) == letter[0] }, err
+	case "size":
+		return sizeTest(operand())
+	case "mtime":
+		return ageTest(operand(), 24*time.Hour)
+	case "mmin":
+		return ageTest(operand(), time.Minute)
+	case "links":
+		return numberTest(operand(), func(info *client.Info) int64 { return int64(info.Links()) })
+	case "user", "group":
+		return p.ownerTest(name, operand()), nil
+	case "single-site":
+		return p.isSingleSite, nil
+	case "mindepth":
+		p.minDepth, err = parseCount(operand())
+	case "maxdepth":
+		p.maxDepth, err = parseCount(operand())
+	case "print", "print0", "ls":
+		p.null, p.long = name == "print0", name == "ls"
+	default:
+		err = errNoSuchTest
+	}
+	return anyFile, err
+}
+
+func parseCount(text string) (int, error) {
+	n, err := strconv.ParseUint(text, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a whole number", text)
+	}
+	return int(n), nil
+}
+
+func globTest(glob string, subject func(path string) string) (fileTest, error) {
+	glob = strings.ReplaceAll(glob, "[!", "[^")
+	_, err := path.Match(glob, "")
+	return func(name string, _ *client.Info) bool {
+		matches, _ := path.Match(glob, subject(name))
+		return matches
+	}, err
+}
+
+// numberTest compares a file's measure with N, +N or -N.
+func numberTest(text string, measure func(*client.Info) int64) (fileTest, error) {
+	want := 0
+	if more, ok := strings.CutPrefix(text, "+"); ok {
+		text, want = more, 1
+	} else if less, ok := strings.CutPrefix(text, "-"); ok {
+		text, want = less, -1
+	}
+	n, err := parseCount(text)
+	return func(_ string, info *client.Info) bool { return cmp.Compare(measure(info), int64(n)) == want }, err
+}
+
+// sizeTest rounds a size up to whole units, as find does.
+func sizeTest(text string) (fileTest, error) {
+	unit := int64(512)
+	for suffix, size := range map[string]int64{"c": 1, "k": 1 << 10, "K": 1 << 10, "M": 1 << 20, "G": 1 << 30, "T": 1 << 40} {
+		if number, ok := strings.CutSuffix(text, suffix); ok {
+			text, unit = number, size
+			break
+		}
+	}
+	return numberTest(text, func(info *client.Info) int64 { return info.Size()/unit + min(info.Size()%unit, 1) })
+}
+
+func ageTest(text string, unit time.Duration) (fileTest, error) {
+	now := time.Now()
+	return numberTest(text, func(info *client.Info) int64 { return int64(now.Sub(info.ModTime()) / unit) })
+}
+
+// ownerTest takes a name or a number.
+func (p *findParser) ownerTest(kind, owner string) fileTest {
+	number, err := parseCount(owner)
+	if err != nil {
+		p.named = append(p.named, [2]string{kind, owner})
+	}
+	return func(_ string, info *client.Info) bool {
+		switch {
+		case err == nil && kind == "user":
+			return info.UID() == number
+		case err == nil:
+			return info.GID() == number
+		}
+		user, group := p.owners(info)
+		return kind == "user" && user == owner || kind == "group" && group == owner
+	}
+}

@@ -130,6 +130,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [salvage-and-restore](salvage-and-restore.md): finding the files that a forced promotion gave up, and why a restore starts a new history.
 - [copying-can-be-run-again](copying-can-be-run-again.md): `twinfs cp` keeps no state, yet resumes.
 - [copies-keep-or-refuse](copies-keep-or-refuse.md): `cp -a` and `sync` lose nothing in silence, and resume only their own work.
+- [third-party-copy](third-party-copy.md): WLCG's pull and push, kept to the operator's hosts; why davix got 400.
 - [who-may-record-a-digest](who-may-record-a-digest.md): checksums live in the inode, go with their generation, and only a gateway's word is taken.
 - [a-put-makes-a-new-file](a-put-makes-a-new-file.md): a PUT replaces the name, and inherits who may use the file.
 

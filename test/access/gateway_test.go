@@ -32,6 +32,8 @@ func TestGateway(t *testing.T) {
 		"deletes a tree of any depth":                        testDeepTree,
 		"keeps to one generation of many extents":            testOneGeneration,
 		"keeps a digest with its generation":                 testKeptDigests,
+		"copies only with the hosts that are allowed":        testThirdPartyCopy,
+		"works with davix and gfal":                          testGridTools,
 		"works with curl":                                    testCurl,
 		"works with rclone":                                  testRclone,
 		"passes litmus":                                      testLitmus,
@@ -166,8 +168,9 @@ func testCopyAndMove(t *testing.T, w *world) {
 		ada.want(403, method+" /tree/sub", "", "Destination: /tree")
 		ada.want(403, method+" /alias/sub/f", "", "Destination: /tree")
 		ada.want(403, method+" /tree", "", "Destination: /alias/sub/inside")
-		ada.want(502, method+" /tree", "", "Destination: https://example.org/tree")
 	}
+	ada.want(502, "MOVE /tree", "", "Destination: https://example.org/tree")
+	ada.want(403, "COPY /tree", "", "Destination: https://example.org/tree")
 	ada.want(201, "COPY /tree", "", "Destination: /twin")
 	ada.want(404, "MOVE /nothing", "", "Destination: /twin")
 	ada.holds("/twin/sub/f", "leaf")

@@ -41,7 +41,7 @@ func openWebCertificate(grid *config.Grid, gateway config.Gateway) (*webCertific
 	_, err := os.Stat(c.certPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		host, _, _ := net.SplitHostPort(gateway.Address)
-		err = c.selfSign(host)
+		err = c.selfSign(gateway.Name, host)
 	}
 	if err = cmp.Or(err, c.read()); err != nil {
 		return nil, fmt.Errorf("the gateway's HTTPS certificate: %w; put one in %s, with its key in %s", err, c.certPath, c.keyPath)
@@ -66,13 +66,14 @@ func (c *webCertificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error)
 }
 
 // selfSign uses ECDSA, since browsers do not accept the grid's Ed25519.
-func (c *webCertificate) selfSign(host string) error {
+// Its subject is the gateway's name: OpenSSL can trust only one certificate for each subject.
+func (c *webCertificate) selfSign(name, host string) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
 	}
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: host},
+		Subject:   pkix.Name{CommonName: name},
 		NotBefore: time.Now().Add(-24 * time.Hour), NotAfter: time.Now().Add(selfSignedLife),
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 	}

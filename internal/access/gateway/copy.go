@@ -33,7 +33,7 @@ func (x *exchange) destination(source string) (to destination, err error) {
 	switch {
 	case err != nil || !path.IsAbs(u.Path):
 		return to, refuse(http.StatusBadRequest, "Destination must be a URL or an absolute path")
-	case u.Host != "" && strings.TrimSuffix(u.Host, ":443") != strings.TrimSuffix(x.Host, ":443"):
+	case x.leadsElsewhere():
 		return to, refuse(http.StatusBadGateway, "Destination must be on this gateway")
 	}
 	if to.path, err = x.resolve(path.Clean(u.Path)); err != nil {
@@ -47,6 +47,12 @@ func (x *exchange) destination(source string) (to destination, err error) {
 		return to, errPrecondition
 	}
 	return to, err
+}
+
+// leadsElsewhere reports whether the Destination is on another server.
+func (x *exchange) leadsElsewhere() bool {
+	u, err := url.Parse(x.Header.Get("Destination"))
+	return err == nil && u.Host != "" && strings.TrimSuffix(u.Host, ":443") != strings.TrimSuffix(x.Host, ":443")
 }
 
 func within(p, top string) bool { return top == "/" || strings.HasPrefix(p+"/", top+"/") }
@@ -88,8 +94,19 @@ func (x *exchange) move() error {
 	return cmp.Or(err, x.made(to.old != nil))
 }
 
-// copy is a plain `twinfs cp -r`, but to the very name, and in place of whatever has it.
 func (x *exchange) copy() error {
+	switch {
+	case x.Header.Get("Source") != "":
+		return x.pull()
+	// Such a client expects markers, and has another token for the Destination, even if that is here.
+	case x.leadsElsewhere(), x.Header.Get("Credential") != "", x.Header.Get("TransferHeaderAuthorization") != "":
+		return x.push()
+	}
+	return x.copyHere()
+}
+
+// copyHere is a plain `twinfs cp -r`, but to the very name, and in place of whatever has it.
+func (x *exchange) copyHere() error {
 	info, version, err := x.source(x.grid.Stat)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@
 //   - A response's body, ETag and digests are all of one generation.
 //   - A condition on a file is checked again by the primary, in the change itself.
 //   - Nothing that a user has stored is ever shown as a page.
+//   - It connects to no server that the operator has not listed.
 //   - Work that can be far larger than its request is limited for each user.
 //
 // No lock is held while waiting, or while taking another.
@@ -85,8 +86,11 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	arrivals := newArrivals(dialer.Cred, certs.Follow(dialer.Grid, o.Log))
-	s := &server{pool: newPool(dialer, o.MaxClients, arrivals), log: o.Log}
+	settings := certs.Follow(dialer.Grid, o.Log)
+	s := &server{
+		pool: newPool(dialer, o.MaxClients, newArrivals(dialer.Cred, settings)), log: o.Log,
+		remotes: &remotes{name: name, settings: settings},
+	}
 	web := &http.Server{
 		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug),
@@ -105,8 +109,9 @@ func Run(ctx context.Context, o Options) error {
 }
 
 type server struct {
-	pool *pool
-	log  *slog.Logger
+	pool    *pool
+	remotes *remotes
+	log     *slog.Logger
 }
 
 func (s *server) serve(ctx context.Context, web *http.Server, listener net.Listener) error {
@@ -138,6 +143,8 @@ type exchange struct {
 	path    string // absolute and clean
 	grid    *client.Client
 	account *account
+	remotes *remotes
+	log     *slog.Logger
 }
 
 var methods = map[string]func(*exchange) error{
@@ -200,7 +207,7 @@ func (s *server) answer(w *response, r *http.Request) (who string, err error) {
 		return "", err
 	}
 	defer s.pool.leave(v)
-	x := &exchange{Request: r, ctx: r.Context(), w: w, path: path.Clean("/" + r.URL.Path), grid: v.client, account: v.account}
+	x := &exchange{Request: r, ctx: r.Context(), w: w, path: path.Clean("/" + r.URL.Path), grid: v.client, account: v.account, remotes: s.remotes, log: s.log}
 	return v.account.name, method(x)
 }
 

@@ -1,23 +1,36 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"encoding/xml"
 	"errors"
+	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/net/webdav"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
 const maxPropertyBody = 16 << 10
 
 // properties leaves WebDAV's XML to the library, which sees only a finished listing.
-// No property can be set, and the library says so for each.
+// No property can be set, and the answer says so for each.
 func (x *exchange) properties() (err error) {
 	depth := x.Header.Get("Depth")
+	body, err := io.ReadAll(io.LimitReader(x.Body, maxPropertyBody+1))
+	if err != nil {
+		return err
+	} else if len(body) > maxPropertyBody {
+		return wire.Errorf(wire.TooLarge, "a request for properties may have %d KiB", maxPropertyBody>>10)
+	}
 	return x.list(x.Method == "PROPFIND" && depth == "1", func(l *listing) error {
 		if x.Method == "PROPFIND" && l.self.IsDir() && depth != "0" && depth != "1" {
 			return refuse(http.StatusForbidden, "send Depth: 0 or Depth: 1")
@@ -26,13 +39,32 @@ func (x *exchange) properties() (err error) {
 			FileSystem: snapshot{top: x.path, listing: l}, LockSystem: webdav.NewMemLS(),
 			Logger: func(_ *http.Request, failure error) { err = failure },
 		}
-		x.URL.Path, x.Body = x.path, http.MaxBytesReader(nil, x.Body, maxPropertyBody)
+		x.URL.Path, x.Body = x.path, io.NopCloser(bytes.NewReader(namesOnly(body)))
 		handler.ServeHTTP(x.w, x.Request)
 		if x.w.status != http.StatusMultiStatus {
 			return nil // it has refused the request in its own words
 		}
 		return err
 	})
+}
+
+// namesOnly empties the properties that a PROPFIND names. Davix sends <resourcetype><collection/></resourcetype>,
+// which other servers take and the library refuses. Any other body is left for the library to judge.
+func namesOnly(body []byte) []byte {
+	var find struct {
+		XMLName xml.Name `xml:"DAV: propfind"`
+		Prop    struct {
+			Names []struct{ XMLName xml.Name } `xml:",any"`
+		} `xml:"DAV: prop"`
+	}
+	if xml.Unmarshal(body, &find) != nil || len(find.Prop.Names) == 0 {
+		return body
+	}
+	plain, err := xml.Marshal(find)
+	if err != nil {
+		return body
+	}
+	return plain
 }
 
 // A snapshot is a listing as a webdav.FileSystem. Finding and patching properties
@@ -81,6 +113,25 @@ type openResource struct {
 }
 
 func (f openResource) Close() error { return nil }
+
+// DeadProps gives the mode as the grids' tools ask for it. They would otherwise show 0777.
+func (f openResource) DeadProps() (map[xml.Name]webdav.Property, error) {
+	name, kind := xml.Name{Space: "LCGDM:", Local: "mode"}, uint32(syscall.S_IFREG)
+	if f.resource.IsDir() {
+		kind = syscall.S_IFDIR
+	}
+	return map[xml.Name]webdav.Property{name: {XMLName: name, InnerXML: fmt.Appendf(nil, "%#o", kind|uint32(f.resource.Mode().Perm()))}}, nil
+}
+
+func (f openResource) Patch(patches []webdav.Proppatch) ([]webdav.Propstat, error) {
+	refused := webdav.Propstat{Status: http.StatusForbidden}
+	for _, patch := range patches {
+		for _, p := range patch.Props {
+			refused.Props = append(refused.Props, webdav.Property{XMLName: p.XMLName})
+		}
+	}
+	return []webdav.Propstat{refused}, nil
+}
 
 func (f openResource) Stat() (fs.FileInfo, error) { return f.resource, nil }
 

@@ -1,13 +1,17 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"net/url"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 )
 
 // Guest names the credential with which a user redeems a token. It can do nothing
@@ -24,7 +28,27 @@ type Gateway struct {
 	// Admins lets administrators' certificates in. Whoever steals the gateway after
 	// one has been shown to it is an administrator.
 	Admins bool `toml:"admins,omitempty"`
+	// CopyHosts are the servers that third-party copies may reach: each is HOST or *.DOMAIN, with
+	// :PORT if only that port is meant. With none, such copies are refused.
+	CopyHosts []string `toml:"copy_hosts,omitempty"`
+	// CopyAuthorities is a folder of .pem or .crt files, such as /etc/grid-security/certificates. Those
+	// servers' certificates may come from them, as well as from the system's authorities.
+	CopyAuthorities string `toml:"copy_authorities,omitempty"`
 }
+
+// CopiesWith reports whether a third-party copy may reach the host of an https address.
+func (w Gateway) CopiesWith(u *url.URL) bool {
+	host, port := strings.ToLower(u.Hostname()), cmp.Or(u.Port(), "443")
+	return slices.ContainsFunc(w.CopyHosts, func(pattern string) bool {
+		allowed := url.URL{Host: strings.ToLower(pattern)}
+		domain, wild := strings.CutPrefix(allowed.Hostname(), "*")
+		// An address, which may end in a zone of any name, is in no domain.
+		_, notAnAddress := netip.ParseAddr(host)
+		return (host == allowed.Hostname() || wild && notAnAddress != nil && strings.HasSuffix(host, domain)) && cmp.Or(allowed.Port(), port) == port
+	})
+}
+
+var copyHostPattern = regexp.MustCompile(`^((\*\.)?[0-9A-Za-z][-.0-9A-Za-z]*|\[[:0-9A-Fa-f]+\])(:[0-9]{1,5})?$`)
 
 // URL returns where the gateway serves the grid's root.
 func (w Gateway) URL() string { return "https://" + w.Address }
@@ -81,6 +105,11 @@ func (g *Grid) checkAccess() error {
 		names[w.Name] = true
 		if err := errors.Join(checkName("the name", w.Name), checkAddress(w.Address)); err != nil {
 			return fmt.Errorf("gateway %q: %w", w.Name, err)
+		}
+		for _, host := range w.CopyHosts {
+			if !copyHostPattern.MatchString(host) {
+				return fmt.Errorf("gateway %q: %q in copy_hosts is not HOST or *.DOMAIN, with or without :PORT", w.Name, host)
+			}
 		}
 	}
 	seen := map[string]bool{}

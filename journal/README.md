@@ -49,6 +49,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [the-far-site-commits](the-far-site-commits.md): a change takes one round trip from either site.
 - [attributes-wait-for-close](attributes-wait-for-close.md): under a hold, the mode and times of a new file go with its save, so `tar` pays two round trips and not five.
 - [directory-holds](directory-holds.md): a mount that is alone in filling a directory commits each file with its first save.
+- [write-behind](write-behind.md): a mount that asks for it answers `mkdir`, `rename` and `unlink` at once, under a delegation.
 - [reading-the-leases-afresh](reading-the-leases-afresh.md): what a second reading of leases, holds and creates found.
 - [creating-outside-the-lock](creating-outside-the-lock.md): MKNOD and OPEN in place of CREATE, for directories that many are filling.
 - [calls-that-must-commit](calls-that-must-commit.md): what `cp`, `tar` and `rsync` wait for, call by call.

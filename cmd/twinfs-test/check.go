@@ -34,8 +34,8 @@ func checkCommand(a *app) *cobra.Command {
 		Long: `Break a grid under load, and check every call against the promises.
 
 It starts a grid of its own, unless --dir names one that is running. Clients work
-at both sites, through mounts, gateways and the Go client, while faults strike one after
-another. The record and the logs of a failure are kept.
+at both sites, through mounts of both kinds, gateways and the Go client, while faults strike
+one after another. The record and the logs of a failure are kept.
 
 The faults are: ` + strings.Join(known, ", ") + ".",
 		Example: "  twinfs-test check --for 5m\n  twinfs-test check --seed 7 --faults site-dies,link-cut",
@@ -72,7 +72,7 @@ func (a *app) runCheck(ctx context.Context, gridDir string, o check.Options, tun
 		if gridDir == "" {
 			gridDir = filepath.Join(dir, "grid")
 			// A short grace period brings deletion into even a short run.
-			flags := []string{"--set=grace=10s"}
+			flags := []string{"--set=grace=10s", "--both-kinds"}
 			for _, setting := range tuning {
 				flags = append(flags, "--set="+setting)
 			}

@@ -33,6 +33,7 @@ type mountFlags struct {
 	metrics string
 	detach  bool
 	protect bool
+	behind  bool
 	place   string
 
 	cacheDir               string
@@ -52,6 +53,7 @@ command is stopped. A mount that was killed is cleared away first.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.stale, "stale", "flag", "what to do with reads that may be out of date: flag or refuse")
+	flags.BoolVar(&f.behind, "write-behind", false, "answer mkdir, rename, unlink and the like at once, and make them safe by the next close or fsync")
 	flags.StringVar(&f.spool, "spool", "", "the `directory` for unsaved data that does not fit in memory (otherwise TMPDIR)")
 	flags.StringVar(&f.cacheDir, "cache-dir", "", "a local `directory` in which to keep contents that have been read, across restarts")
 	flags.Var(&f.cacheSize, "cache-size", "how much to keep in --cache-dir")
@@ -100,7 +102,9 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 		o.Mounted = func() { syscall.Setsid() } // it fails only for a group's leader, which is apart already
 	}
 	o.Name, o.Sites, o.Log = cmp.Or(o.Name, "twinfs:"+dialer.Site), dialer.Grid.Sites, a.log
-	o.Router = metaclient.New(metaclient.Options{Dialer: dialer, RefuseStale: f.stale == "refuse", CacheBytes: mount.MetadataCache, Log: a.log})
+	o.Router = metaclient.New(metaclient.Options{
+		Dialer: dialer, RefuseStale: f.stale == "refuse", CacheBytes: mount.MetadataCache, WriteBehind: f.behind, Log: a.log,
+	})
 	defer o.Router.Close()
 	if err := o.Router.CheckBuild(ctx); err != nil {
 		return err

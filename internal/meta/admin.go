@@ -92,7 +92,7 @@ func (s *server) status(c call) (*wire.Reply, error) {
 		return nil, err
 	}
 	if p := s.driver.primary.Load(); p != nil {
-		p.AddStatus(c.from.Ctx, status)
+		p.AddStatus(c.from.Ctx, c.from.Peer, status)
 	}
 	return &wire.Reply{Status: status}, nil
 }

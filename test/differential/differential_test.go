@@ -72,6 +72,11 @@ func eachBench(t *testing.T, test func(*testing.T, bench)) {
 	t.Run("direct", func(t *testing.T) {
 		test(t, bench{scratch: t.TempDir(), mounts: []string{g.Mount(gridtest.South), g.Mount(gridtest.North), g.Mount(gridtest.South + "-2")}})
 	})
+	t.Run("write-behind", func(t *testing.T) {
+		gridtest.Long(t)
+		south, north := g.AddMount(gridtest.South, "--write-behind"), g.AddMount(gridtest.North, "--write-behind")
+		test(t, bench{scratch: t.TempDir(), mounts: []string{south, north, g.AddMount(gridtest.South, "--write-behind")}})
+	})
 	t.Run("page-cache", func(t *testing.T) {
 		gridtest.Long(t)
 		b := bench{scratch: t.TempDir()}

@@ -130,7 +130,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		defer c.beginResize(n)()
 		err = n.pages.Load().Save(c)
 	} else {
-		err = c.saveBeforeChange(n)
+		err = c.savePagesBeforeChange(n) // the engine sees to the written bytes
 	}
 	if err != nil {
 		return fs.status(err)

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -17,6 +18,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
+	earlier := c.barrier(f.writable)
 	var err error
 	if f.writable {
 		began := time.Now()
@@ -24,6 +26,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = cmp.Or(f.Flush(c), err)
 		fs.timeSave(f, began)
 	}
+	err = cmp.Or(earlier.Wait(c), err)
 	// Closing any descriptor of a file gives up the process's fcntl locks on it.
 	if f.node.lockers.Load() > 0 {
 		err = cmp.Or(err, f.node.pages.Load().Save(c))
@@ -39,11 +42,12 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	defer c.end()
 	f := fs.files.get(in.Fh)
 	defer fs.timeSave(f, time.Now())
+	earlier := c.barrier(true)
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		c.dropOldPages(f)
 	}
-	return fs.status(err)
+	return fs.status(cmp.Or(earlier.Wait(c), err))
 }
 
 // Releasing is told of each Release in the kernel's order, before any later request is read.
@@ -69,13 +73,22 @@ func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 // saveBeforeChange saves all that this mount has written to a file, before its names or
 // attributes change.
 func (c *call) saveBeforeChange(n *node) error {
-	if err := c.guardFile(n.ino); err != nil {
-		return err
-	}
-	if err := c.savePages(n); err != nil {
+	if err := c.savePagesBeforeChange(n); err != nil {
 		return err
 	}
 	return c.fs.engine.SaveBeforeChange(c, n.ino)
+}
+
+func (c *call) savePagesBeforeChange(n *node) error {
+	if err := c.guardFile(n.ino); err != nil {
+		return err
+	}
+	return c.savePages(n)
+}
+
+// barrier is the changes that the call is to make safe, if the mount writes behind.
+func (c *call) barrier(saving bool) metaclient.Barrier {
+	return c.fs.router.Barrier(c.callerWithoutGroups, saving)
 }
 
 // saveBeforeRename saves the file that has a name, or the open files below the directory

@@ -59,8 +59,12 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	}
 }
 
-// FsyncDir has nothing to do: a change to a directory is safe when it returns.
-func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+// FsyncDir has nothing to do unless the mount writes behind.
+func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	c := fs.begin(cancel, &in.InHeader, untilKilled)
+	defer c.end()
+	return fs.status(c.barrier(true).Wait(c))
+}
 
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilCtrlC)

@@ -14,7 +14,8 @@
 //   - No change is made, and no file is opened unflagged, on the strength of a
 //     possibly stale look-up: see stalePath.
 //   - Only written bytes wait for a close. So may, in a directory that the mount holds,
-//     the creation of the file that they are for. Everything else is committed before it returns.
+//     the creation of the file that they are for. Everything else is committed before it returns,
+//     unless the router writes behind; then every close and fsync is a barrier.
 //   - A change is given up only when its caller is dying, so no program sees
 //     EINTR for something that may have happened.
 //
@@ -61,6 +62,8 @@ const (
 
 	// drainTime is how long an unmount waits for the calls in progress.
 	drainTime = 3 * time.Second
+	// lastChangesTime is how long it then waits for what was written behind, which may take a failover.
+	lastChangesTime = 10 * time.Second
 )
 
 // Options configures a mount.
@@ -125,14 +128,15 @@ func Run(ctx context.Context, dir string, o Options) error {
 	defer monitor.Watch(watched{o.Router, &fs.nodes, &fs.saves})()
 	select {
 	case <-served:
-		return nil
 	case <-ctx.Done():
+		err = Detach(dir)
+		if drained := fs.drain(served); !drained {
+			o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
+		}
 	}
-	err = Detach(dir)
-	if !fs.drain(served) {
-		o.Log.Warn("programs still use the mount; their calls will fail", "dir", dir)
-	}
-	return err
+	last, cancel := context.WithTimeout(context.Background(), lastChangesTime)
+	defer cancel()
+	return errors.Join(err, o.Router.Drain(last))
 }
 
 // drain lets the calls in progress on a detached mount finish, and reports

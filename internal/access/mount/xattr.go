@@ -143,11 +143,14 @@ func (fs *fileSystem) setXattr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if mode, ok := modeSetBy(set, fs.engine.Unseen(n.ino)); ok && c.deferAttrs(n, &wire.AttrChange{Mode: &mode}) != nil {
 		return fuse.OK
 	}
-	err := c.saveBeforeChange(n)
-	if err == nil {
-		_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_SetXattr{SetXattr: set}})
+	if err := c.savePagesBeforeChange(n); err != nil {
+		return fs.status(err)
 	}
-	return fs.status(err)
+	caller := c.caller()
+	return fs.status(fs.engine.ChangeAttrs(c, caller, set.File, new(wire.AttrChange), func() error {
+		_, err := fs.router.Do(c, &wire.Request{Caller: caller, Op: &wire.Request_SetXattr{SetXattr: set}})
+		return err
+	}))
 }
 
 // modeSetBy returns a file's new mode, if that is all that would change. It is how cp sets a mode.

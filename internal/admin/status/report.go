@@ -69,6 +69,8 @@ type Report struct {
 	Link             Link    `json:"link"`
 	Events           []Event `json:"events"` // the last membership changes, oldest first
 	Nodes            []Node  `json:"nodes"`
+	// LostChanges are those that mounts have lately written behind, and then could not make.
+	LostChanges []LostChange `json:"lost_changes,omitempty"`
 
 	// Traffic is the primary's totals, or nil if there is no primary.
 	Traffic *wire.Traffic `json:"-"`
@@ -134,6 +136,7 @@ func (s *survey) report() *Report {
 		Why: []string{}, AtRisk: []string{}, ToDo: []string{}, Events: []Event{},
 	}
 	r.Link, r.Conflict = s.link(), s.conflict()
+	r.LostChanges = lostChangesOf(best)
 	r.Gateways = map[string]string{}
 	for _, w := range s.grid.Gateways {
 		r.Gateways[w.Name] = w.URL()

@@ -33,6 +33,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	section("Why", r.Why...)
 	section("At risk", r.AtRisk...)
 	section("To do", r.ToDo...)
+	section("Lost", r.describeLost()...)
 	if r.CatchUp.Files > 0 {
 		section("Copying", r.CatchUp.String())
 	}

@@ -29,7 +29,7 @@ func (c *Cache) Widen(now time.Time, req *wire.Request) (wider, listing *wire.Re
 		}
 		return req, nil
 	}
-	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Op: req.Op, ToCache: true}
+	wider = &wire.Request{Caller: req.Caller, Session: req.Session, Delegated: req.Delegated, Op: req.Op, ToCache: true}
 	dir, entries := directory{k.who, k.ino}, wire.EntriesSubject(k.ino)
 	switch cb := c.bySubject[entries]; {
 	case k.question == readDir && (len(c.livePages(dir)) >= maxPages || cb == nil && c.isUnsettled(now, entries)):
@@ -111,6 +111,11 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 		c.changingInode(now, op.SetAttr.GetFile().GetIno())
 	case *wire.Request_SetXattr:
 		c.changingInode(now, op.SetXattr.GetFile().GetIno())
+	case *wire.Request_Delegate:
+		for _, dir := range op.Delegate.GetDirs() {
+			c.changingSubject(now, wire.InodeSubject(dir.GetIno()))
+			c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
+		}
 	case *wire.Request_Save:
 		c.changingInode(now, op.Save.GetFile().GetIno())
 	}

@@ -87,7 +87,10 @@ func (d *dirtySet) show(a *wire.Attr) {
 	// An estimate, erring high: tools take a file with no blocks for one big hole.
 	a.Stored += uint64(d.buffered())
 	if !d.written.IsZero() {
-		a.Mtime, a.Ctime = d.written.UnixNano(), d.written.UnixNano()
+		a.Ctime = max(a.Ctime, d.written.UnixNano())
+	}
+	if !d.written.IsZero() && !d.keepsMtime {
+		a.Mtime = d.written.UnixNano()
 	}
 	if d.attrs != nil {
 		d.attrs.show(a)

@@ -28,11 +28,12 @@ const (
 // A dirtySet is the work that one save will commit. It is guarded by vnode.mu, and no
 // longer edited once it is vnode.saving.
 type dirtySet struct {
-	layers  stack
-	buffers []*writeBuffer
-	writers []*Handle
-	written time.Time      // of the last edit
-	attrs   *deferredAttrs // nil unless some have been put off
+	layers     stack
+	buffers    []*writeBuffer
+	writers    []*Handle
+	written    time.Time      // of the last edit
+	keepsMtime bool           // that has been set since
+	attrs      *deferredAttrs // nil unless some have been put off
 
 	lease       *lease // under which it was written; nil in a private vnode
 	beginsLease bool   // its save does
@@ -75,7 +76,7 @@ func (d *dirtySet) top(appending bool) *layer {
 	if n := len(d.layers); n == 0 || !appending && len(d.layers[n-1].appends) > 0 {
 		d.layers = append(d.layers, newLayer())
 	}
-	d.written = time.Now()
+	d.written, d.keepsMtime = time.Now(), false
 	if d.attrs != nil {
 		d.attrs.change.Mtime = nil // the edit is later
 	}

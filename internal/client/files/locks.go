@@ -168,6 +168,9 @@ func (h *Handle) Lock(ctx context.Context, r LockRequest) error {
 	}
 	for pause := firstLockPoll; ; pause = min(2*pause, lastLockPoll) {
 		err := h.tryLock(ctx, l)
+		if errors.Is(err, wire.Held) {
+			continue // the holder has made way
+		}
 		if errors.Is(err, wire.SessionExpired) && held == nil && pause < lastLockPoll {
 			continue // nothing was lost with it
 		}
@@ -288,6 +291,9 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 		delete(v.locks.byOwner, owner)
 	}
 	v.mu.Unlock()
+	if errors.Is(err, wire.Held) {
+		return cmp.Or(v.engine.router.MakeWay(ctx, h.lockRequest(epoch, l), reply), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -298,9 +304,12 @@ func (h *Handle) tryLock(ctx context.Context, l *wire.Lock) error {
 }
 
 func (h *Handle) startSetLock(ctx context.Context, epoch metaclient.LockEpoch, l *wire.Lock) *metaclient.Call {
+	return h.vnode.engine.router.Start(ctx, h.lockRequest(epoch, l))
+}
+
+func (h *Handle) lockRequest(epoch metaclient.LockEpoch, l *wire.Lock) *wire.Request {
 	set := &wire.SetLock{File: h.access.ref(), Lock: l, Grant: h.access.held()}
-	req := &wire.Request{Session: epoch.Session.ID(), LockEpoch: epoch.Number, Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
-	return h.vnode.engine.router.Start(ctx, req)
+	return &wire.Request{Session: epoch.Session.ID(), LockEpoch: epoch.Number, Caller: h.access.caller, Op: &wire.Request_SetLock{SetLock: set}}
 }
 
 // TestLock returns a lock that conflicts with l, or nil.

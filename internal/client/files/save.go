@@ -452,7 +452,7 @@ func (s *save) request(session *metaclient.Session, uploads []*upload) (*wire.Re
 	d.state = dirtySent
 	// Any other vnode can fetch the layout when it comes to read.
 	pinned := v.private && s.author.flags.Read
-	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease}
+	body := &wire.Save{Edits: s.edits, Brief: !pinned, Lease: s.lease, KeepMtime: d.keepsMtime}
 	d.attrs.addTo(body, s.deferred == nil)
 	s.term = v.engine.router.BeginTerm()
 	for _, u := range uploads {

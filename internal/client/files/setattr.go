@@ -27,12 +27,12 @@ func (e *Engine) SetAttr(ctx context.Context, caller *wire.Caller, file *wire.Re
 			return attr, err
 		}
 	}
-	// A save sets the file's times and may clear its set-ID bits, so it must not come after.
-	if err := e.SaveBeforeChange(ctx, file.GetIno()); err != nil {
-		return nil, err
-	}
-	set := &wire.SetAttr{File: file, Change: change}
-	reply, err := e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
+	var reply *wire.Reply
+	err := e.ChangeAttrs(ctx, caller, file, change, func() (err error) {
+		set := &wire.SetAttr{File: file, Change: change}
+		reply, err = e.router.Do(ctx, &wire.Request{Caller: caller, Op: &wire.Request_SetAttr{SetAttr: set}})
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

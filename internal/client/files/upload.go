@@ -29,7 +29,7 @@ type uploader struct {
 type target struct {
 	ino    uint64
 	access *access
-	user   uint32 // whose upload it is, while there is no access to tell
+	user   uint32 // whose upload it is, if its grant is the session's
 }
 
 // upload is one attempt to put a buffer on the stores. The fields after done are

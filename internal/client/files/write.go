@@ -190,7 +190,7 @@ func (v *vnode) target(h *Handle) target {
 	if v.creation != nil || v.deferred != nil {
 		return target{ino: v.ino, user: h.access.caller.GetUid()}
 	}
-	return target{ino: v.ino, access: h.access}
+	return target{ino: v.ino, access: h.access, user: h.user()}
 }
 
 // bufferFor returns a buffer of the dirty set's with room for n more bytes.

@@ -60,6 +60,15 @@ func (c *Call) Wait(ctx context.Context) (*wire.Reply, error) {
 	return c.reply, c.err
 }
 
+func (c *Call) ended() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // explain shares out the time of a change that has ended.
 func (c *Call) explain(clock *stages.Clock) {
 	sequenced := min(time.Duration(c.reply.GetSequencedIn()), c.took)
@@ -85,7 +94,8 @@ func (c *Call) mayHaveHappened() bool {
 func (c *Call) attempt() *wire.Request {
 	return &wire.Request{
 		Id: c.id, Session: c.session, Secret: c.dispatcher.sessions.secrets[c.session], LockEpoch: c.lockEpoch, Retry: c.inDoubt,
-		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds, Op: c.req.Op,
+		Caller: c.req.Caller, Expect: c.req.Expect, ToCache: c.req.ToCache, IgnoreHolds: c.req.IgnoreHolds,
+		Delegated: c.req.Delegated, Op: c.req.Op,
 	}
 }
 

@@ -107,7 +107,7 @@ type Holds struct {
 	// whileQueued calls f with the changes that have no outcome yet, and lets no other be queued
 	// meanwhile. It does nothing if the client has no primary that could give a hold.
 	whileQueued func(f func(pending iter.Seq[*wire.Request]))
-	spawn       func(func(context.Context)) // runs work that ends with the Router
+	spawn       func(func(context.Context)) bool // runs work that ends with the Router
 	log         *slog.Logger
 	news        wait.Notifier
 
@@ -119,7 +119,7 @@ type Holds struct {
 	unseen   map[uint64]*unseenFile // by inode
 }
 
-func newHolds(c *cache.Cache, do doFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)), log *slog.Logger) *Holds {
+func newHolds(c *cache.Cache, do doFunc, whileQueued func(func(iter.Seq[*wire.Request])), spawn func(func(context.Context)) bool, log *slog.Logger) *Holds {
 	return &Holds{
 		cache: c, do: do, whileQueued: whileQueued, spawn: spawn, log: log,
 		news: wait.NewNotifier(), dirs: map[uint64]*hold{},
@@ -506,22 +506,3 @@ func (t *Holds) endOwn(ctx context.Context, dir uint64) (some bool) {
 
 // maxHoldsEnded bounds the directories that one request may find held, one after another.
 const maxHoldsEnded = 8
-
-// endRefusing has the holder of the directory in a refusal commit its files.
-func (t *Holds) endRefusing(ctx context.Context, caller *wire.Caller, refusal *wire.Reply) error {
-	own := t.endOwn(ctx, refusal.GetAttr().GetIno())
-	if own {
-		return nil // if ctx has ended, the next attempt says so
-	}
-	end := &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: refusal.GetAttr().Ref()}}
-	_, err := t.do(ctx, &wire.Request{Caller: caller, Op: end})
-	switch {
-	case err == nil, errors.Is(err, wire.Gone):
-		return nil
-	case ctx.Err() != nil:
-		return gaveUp(ctx)
-	case errors.Is(err, wire.Unknown): // of no concern to the caller, whose own request did nothing
-		return wire.Errorf(wire.ReadOnly, "%v", err)
-	}
-	return err
-}

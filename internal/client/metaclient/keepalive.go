@@ -25,6 +25,7 @@ type sessionKeeper struct {
 	sessions *sessions
 	open     func(context.Context) (*Session, error)
 	do       doFunc
+	lost     func() []*wire.LostChange
 	log      *slog.Logger
 	reported atomic.Pointer[report] // nil unless the last KeepAlive was answered
 
@@ -53,6 +54,7 @@ type report struct {
 	at      time.Time
 	session *Session
 	holds   []*wire.Hold // in order of inode
+	lost    []*wire.LostChange
 }
 
 func (k *sessionKeeper) keepAlive(ctx context.Context, idleRenewal time.Duration) {
@@ -78,6 +80,8 @@ func (k *sessionKeeper) renewalDue(idleRenewal time.Duration) bool {
 	switch {
 	case s == nil:
 		return len(holds) > 0
+	case last != nil && !slices.Equal(k.lost(), last.lost):
+		return true
 	case last == nil || last.session != s || !slices.EqualFunc(holds, last.holds, (*wire.Hold).EqualVT):
 		return true
 	case len(holds) == 0:
@@ -89,8 +93,8 @@ func (k *sessionKeeper) renewalDue(idleRenewal time.Duration) bool {
 // renew sends a KeepAlive, which refreshes the session's grant or finds that it
 // has ended.
 func (k *sessionKeeper) renew(ctx context.Context, s *Session) error {
-	said := &report{at: time.Now(), session: s, holds: k.listOpenFiles()}
-	keep := &wire.KeepAlive{Holds: said.holds}
+	said := &report{at: time.Now(), session: s, holds: k.listOpenFiles(), lost: k.lost()}
+	keep := &wire.KeepAlive{Holds: said.holds, Lost: said.lost}
 	reply, err := k.do(ctx, &wire.Request{Session: s.id, Op: &wire.Request_KeepAlive{KeepAlive: keep}})
 	if err != nil {
 		k.reported.Store(nil) // it may have arrived

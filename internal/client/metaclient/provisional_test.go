@@ -20,15 +20,6 @@ func (g *grid) answerProvisionally(t *testing.T, r *Router, record *wire.Positio
 	return call
 }
 
-func hasEnded(c *Call) bool {
-	select {
-	case <-c.done:
-		return true
-	default:
-		return false
-	}
-}
-
 func TestAProvisionalReplyIsFinalOnceItsRecordIsCommitted(t *testing.T) {
 	for name, c := range map[string]struct {
 		committed *wire.Position
@@ -43,7 +34,7 @@ func TestAProvisionalReplyIsFinalOnceItsRecordIsCommitted(t *testing.T) {
 			scripted(t, Options{}, func(t *testing.T, g *grid, r *Router) {
 				call := g.answerProvisionally(t, r, &wire.Position{Epoch: 1, Seq: 7})
 				g.say(&wire.Replies{Committed: c.committed}, south1)
-				if hasEnded(call) != c.final {
+				if call.ended() != c.final {
 					t.Errorf("the change has ended: %v", !c.final)
 				}
 			})
@@ -59,7 +50,7 @@ func TestACommitFromBeforeARestoreConfirmsNothing(t *testing.T) {
 		g.kill(all...)
 		g.each(all, func(s *scriptedServer) { s.down = false })
 		time.Sleep(time.Minute)
-		if hasEnded(g.answerProvisionally(t, r, &wire.Position{Epoch: 1, Seq: 7})) {
+		if g.answerProvisionally(t, r, &wire.Position{Epoch: 1, Seq: 7}).ended() {
 			t.Error("a change was confirmed before any server had committed it")
 		}
 	})

@@ -13,14 +13,17 @@ import (
 // maxListings bounds those that are being fetched unasked.
 const maxListings = 8
 
-// A reader answers reads: from a hold if it can, else from the cache, else from a server.
+// A reader answers reads: from a shadow or a hold if it can, else from the cache, else from a server.
 type reader struct {
-	holds       *Holds
+	holds  *Holds
+	behind *writeBehind
+	// makeWay ends the hold or the delegation for which a request was refused.
+	makeWay     func(ctx context.Context, req *wire.Request, refusal *wire.Reply) error
 	cache       *cache.Cache // nil if the client keeps none
 	refuseStale bool
 	// ask sends a read once. With current, it waits for an answer that is not stale.
 	ask      func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
-	spawn    func(func(context.Context))
+	spawn    func(func(context.Context)) bool
 	listings chan struct{} // has an element for each that is being fetched
 }
 
@@ -33,7 +36,7 @@ func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wi
 	if err := r.holds.commitNoticed(ctx, req); err != nil {
 		return nil, err
 	}
-	reply, err := r.readThroughCache(ctx, req, current)
+	reply, err := r.query(ctx, req, current, r.cache != nil)
 	if missed != nil && errors.Is(err, wire.NotFound) && !reply.GetStale() {
 		missed()
 	}
@@ -41,9 +44,6 @@ func (r *reader) read(ctx context.Context, req *wire.Request, current bool) (*wi
 }
 
 func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
-	if r.cache == nil {
-		return r.query(ctx, req, current)
-	}
 	asked := leaseclock.Now()
 	if reply := r.cache.Answer(asked, req); reply != nil {
 		return reply, reply.Failure.Err()
@@ -52,7 +52,7 @@ func (r *reader) readThroughCache(ctx context.Context, req *wire.Request, curren
 	if listing != nil {
 		r.fetchListing(asked, listing)
 	}
-	reply, err := r.query(ctx, req, current)
+	reply, err := r.ask(ctx, req, current)
 	r.cache.Fill(asked, req, reply)
 	return reply, err
 }
@@ -71,21 +71,36 @@ func (r *reader) fetchListing(asked time.Time, req *wire.Request) {
 	})
 }
 
-// query sends a read, and ends the holds that are in its way.
-func (r *reader) query(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error) {
+// query ends the holds and delegations that are in a read's way. If that cannot be done, the answer is flagged.
+func (r *reader) query(ctx context.Context, req *wire.Request, current, cached bool) (*wire.Reply, error) {
 	for ended := 0; ; ended++ {
-		reply, err := r.ask(ctx, req, current)
-		if !errors.Is(err, wire.Held) || ended == maxHoldsEnded {
-			return reply, err
+		way, err := r.behind.route(ctx, req)
+		if err == nil {
+			var reply *wire.Reply
+			reply, err = r.follow(ctx, way, current, cached)
+			if !errors.Is(err, wire.Held) || ended == maxHoldsEnded {
+				return reply, err
+			}
+			err = r.makeWay(ctx, req, reply)
 		}
-		switch err := r.holds.endRefusing(ctx, req.Caller, reply); {
+		switch {
 		case err == nil:
 		case current || !errors.Is(err, wire.ReadOnly):
 			return nil, err
 		case r.refuseStale:
-			return nil, wire.Errorf(wire.StaleRefused, "another client holds the directory: %v", err)
+			return nil, wire.Errorf(wire.StaleRefused, "a client holds the directory: %v", err)
 		default:
-			req = &wire.Request{Caller: req.Caller, Session: req.Session, Op: req.Op, IgnoreHolds: true}
+			return r.ask(ctx, &wire.Request{Caller: req.Caller, Session: req.Session, Op: req.Op, IgnoreHolds: true}, false)
 		}
 	}
+}
+
+func (r *reader) follow(ctx context.Context, way route, current, cached bool) (*wire.Reply, error) {
+	switch {
+	case way.answer != nil:
+		return way.answer, way.answer.Failure.Err()
+	case way.uncached || !cached:
+		return r.ask(ctx, way.req, current)
+	}
+	return r.readThroughCache(ctx, way.req, current)
 }

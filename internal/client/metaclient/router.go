@@ -9,6 +9,7 @@
 //
 //	reader         answers reads from a hold, the cache or a server
 //	Holds          the directories in which the client may create files by itself
+//	writeBehind    if it is asked for: those in which it may answer any change by itself
 //	rangeLeases    the ranges in which it may buffer writes
 //	sessionKeeper  keep-alives, and inode numbers
 //	lockQuestions  lets go of closed files' locks when the primary asks
@@ -61,6 +62,8 @@ type Options struct {
 	Dialer      *transport.Dialer // its Site is the site that reads prefer
 	RefuseStale bool              // fail reads that cannot be shown to be current
 	CacheBytes  int64             // of answers that are kept under leases; with none, every read asks a server
+	// WriteBehind lets changes be answered before they are committed, until the next Barrier. It needs a cache.
+	WriteBehind bool
 	Log         *slog.Logger
 
 	idleRenewal time.Duration // between the KeepAlives of a session that holds nothing
@@ -73,6 +76,7 @@ type Router struct {
 	cache      *cache.Cache
 	reader     *reader
 	holds      *Holds
+	behind     *writeBehind // nil unless it writes behind
 	ranges     *rangeLeases
 	keeper     *sessionKeeper
 	questions  *lockQuestions
@@ -87,13 +91,15 @@ type workers struct {
 	group  sync.WaitGroup
 }
 
-// spawn runs work until stop. After that it runs none.
-func (w *workers) spawn(work func(context.Context)) {
+// spawn runs work until stop. After that it runs none, and reports false.
+func (w *workers) spawn(work func(context.Context)) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.ctx.Err() == nil {
-		w.group.Go(func() { work(w.ctx) })
+	if w.ctx.Err() != nil {
+		return false
 	}
+	w.group.Go(func() { work(w.ctx) })
+	return true
 }
 
 func (w *workers) stop() {
@@ -130,12 +136,19 @@ func start(o Options, conns []*conn) *Router {
 	r.ranges = newRangeLeases(r.cache, &leases.grantor)
 	leases.cache, leases.ranges = r.cache, r.ranges
 	r.holds = newHolds(r.cache, r.Do, func(f func(iter.Seq[*wire.Request])) {
-		if caches && leases.grantor.Load() != nil {
+		if caches && !o.WriteBehind && leases.grantor.Load() != nil {
 			d.whileQueued(f)
 		}
 	}, w.spawn, o.Log)
-	r.reader = &reader{holds: r.holds, refuseStale: o.RefuseStale, ask: d.query, spawn: w.spawn, listings: make(chan struct{}, maxListings)}
-	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, log: o.Log}
+	if o.WriteBehind && caches {
+		r.behind = &writeBehind{
+			start: d.start, query: d.query, session: d.session, sites: r.Sites, cache: r.cache, spawn: w.spawn, log: o.Log,
+			users: map[uint32]*user{}, atWork: map[*user]bool{},
+		}
+	}
+	r.reader = &reader{holds: r.holds, behind: r.behind, makeWay: r.MakeWay,
+		refuseStale: o.RefuseStale, ask: d.query, spawn: w.spawn, listings: make(chan struct{}, maxListings)}
+	r.keeper = &sessionKeeper{sessions: &d.sessions, open: d.session, do: r.Do, lost: r.behind.lostLately, log: o.Log}
 	r.questions = &lockQuestions{ask: d.askServer, asked: wait.NewNotifier()}
 	d.onLockQuestion, d.onChange = r.questions.receive, func(*wire.Request) {}
 	if caches {
@@ -160,6 +173,7 @@ func start(o Options, conns []*conn) *Router {
 func (r *Router) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closeLimit)
 	defer cancel()
+	_ = r.Drain(ctx) // what is left is logged
 	r.holds.endOwn(ctx, 0)
 	for _, ending := range r.ranges.sendEnds(ctx, r.Start) {
 		_, _ = ending.Wait(ctx) // at worst the next writer waits for a recall to run out
@@ -187,13 +201,13 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	}
 	mayMoveOn, holdsEnded, waited := req.Session == 0, 0, time.Duration(0)
 	for {
-		reply, err := r.Start(ctx, req).Wait(ctx)
+		reply, err := r.attempt(ctx, req)
 		switch {
 		case mayMoveOn && (errors.Is(err, wire.SessionExpired) || errors.Is(err, wire.LocksExpired)):
 			mayMoveOn = false
 		case errors.Is(err, wire.Held) && holdsEnded < maxHoldsEnded:
 			holdsEnded++
-			if err := r.holds.endRefusing(ctx, req.Caller, reply); err != nil {
+			if err := r.MakeWay(ctx, req, reply); err != nil {
 				return nil, err
 			}
 		case errors.Is(err, wire.Reserved) && waited < reservedLimit:
@@ -207,9 +221,53 @@ func (r *Router) Do(ctx context.Context, req *wire.Request) (*wire.Reply, error)
 	}
 }
 
+func (r *Router) attempt(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	if r.behind != nil && req.Class() == wire.Change {
+		return r.behind.change(ctx, req)
+	}
+	return r.dispatcher.start(ctx, req).Wait(ctx)
+}
+
+// MakeWay has the holder of a directory, for which a request was refused with Held, commit its work
+// there and let go. Do does so by itself.
+func (r *Router) MakeWay(ctx context.Context, req *wire.Request, refusal *wire.Reply) error {
+	end := &wire.Request{Caller: req.Caller}
+	if recall := refusal.GetRecall(); recall != nil {
+		if own, err := r.behind.makeWay(ctx, req, recall); own {
+			return err
+		}
+		end.Op = &wire.Request_EndDelegation{EndDelegation: recall}
+	} else {
+		if own := r.holds.endOwn(ctx, refusal.GetAttr().GetIno()); own {
+			return nil // if ctx has ended, the next attempt says so
+		}
+		end.Op = &wire.Request_EndHold{EndHold: &wire.EndHold{Dir: refusal.GetAttr().Ref()}}
+	}
+	switch _, err := r.Do(ctx, end); {
+	case err == nil, errors.Is(err, wire.Gone):
+		return nil
+	case ctx.Err() != nil:
+		return gaveUp(ctx)
+	case errors.Is(err, wire.Unknown): // of no concern to the caller, whose own request did nothing
+		return wire.Errorf(wire.ReadOnly, "%v", err)
+	default:
+		return err
+	}
+}
+
 // Start queues a request. One caller's changes reach the primary in the order that they were
-// started. It blocks only to open a session, or while too many are in flight.
+// started. It blocks only to open a session, while too many are in flight, or
+// to keep a lock or an unlock behind the changes that have been answered.
 func (r *Router) Start(ctx context.Context, req *wire.Request) *Call {
+	if r.behind != nil && req.GetSetLock() != nil {
+		ordered, err := r.behind.beforeLock(ctx, req)
+		if err != nil {
+			c := r.dispatcher.newCall(req)
+			c.complete(nil, err)
+			return c
+		}
+		req = ordered
+	}
 	return r.dispatcher.start(ctx, req)
 }
 
@@ -224,7 +282,7 @@ func (r *Router) DoAfresh(ctx context.Context, read *wire.Request) (*wire.Reply,
 	if err := r.holds.commitNoticed(ctx, read); err != nil {
 		return nil, err
 	}
-	return r.reader.query(ctx, read, false)
+	return r.reader.query(ctx, read, false, false)
 }
 
 // Ask sends a request to the named server, whatever its role.

@@ -14,6 +14,8 @@ const (
 	// promptAnswer is how soon a recall must be answered. A client that always took nearly a
 	// lease would otherwise cost as much as one that never answers.
 	promptAnswer = wire.CacheLease * 3 / 4
+	// maxDisturbed is how many other clients at work a delegation may cost their cached paths.
+	maxDisturbed = 2
 	// maxLateAccounts bounds Stats.Late.
 	maxLateAccounts = 100
 )
@@ -152,6 +154,22 @@ func (t *Table[C]) MayHold(now time.Duration, h *Holder, dir, by uint64) bool {
 	// The hold needs this callback, and unzip sets a directory's mode just before it fills it.
 	t.history.settleOwn(now, wire.InodeSubject(dir), by)
 	return true
+}
+
+// MayDelegate is MayHold for a delegation, which also recalls every path through the directory.
+func (t *Table[C]) MayDelegate(now time.Duration, h *Holder, dir, by uint64) bool {
+	if !t.MayHold(now, h, dir, by) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	users := 0
+	for _, id := range t.callbacks.holdersOf(wire.InodeSubject(dir)) {
+		if other := t.holders[id]; other != h && now < other.leaseEnd {
+			users++
+		}
+	}
+	return users <= maxDisturbed
 }
 
 func (t *Table[C]) expireRecalls(now time.Duration) {

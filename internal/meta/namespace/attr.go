@@ -166,7 +166,7 @@ func (c *call) setMode(n *inode, mode uint32) {
 func (c *call) chooseTime(old int64, given *int64, now bool) int64 {
 	switch {
 	case now:
-		return c.env.Now
+		return c.now
 	case given != nil:
 		return *given
 	}

@@ -21,7 +21,9 @@ type Callbacks interface {
 	Admit(touched []wire.Subject) bool
 	// MayHold reports whether the client seems to be alone in filling a directory.
 	MayHold(dir uint64) bool
-	// Vacate says that a directory's holder has ended the hold.
+	// MayDelegate is MayHold, if few other clients would have their paths through it recalled.
+	MayDelegate(dir uint64) bool
+	// Vacate says that the holder of a directory, or of a delegation, has ended that.
 	Vacate(dir uint64)
 
 	// Bind says that the client hears the recalls of a session's range leases.
@@ -104,6 +106,8 @@ func (c *call) mayCache(req *wire.Request) bool {
 	switch op := req.GetOp().(type) {
 	case *wire.Request_Create:
 		return op.Create.GetHold()
+	case *wire.Request_Delegate:
+		return true
 	case *wire.Request_Lookup:
 		return req.ToCache && len(op.Lookup.GetNames()) <= maxCachedPath
 	case *wire.Request_GetAttr:
@@ -136,7 +140,7 @@ func (c *call) recallFirst(before kv.Reader) error {
 	if c.env.Callbacks == nil {
 		return nil
 	}
-	touched := make([]wire.Subject, 0, 4)
+	touched := append(make([]wire.Subject, 0, 4), c.alsoTouched...)
 	for key, value := range c.tx.Writes {
 		switch {
 		case accounts.Owns(key):

@@ -49,6 +49,9 @@ func (c *call) create(op *wire.Create) (result, error) {
 			res.rights = mayRead | mayWrite
 		}
 	}
+	if n.isDir() && c.behind && c.surelyPermits(n, mayRead) {
+		res.show, res.rights = res.show|showGrant, mayRead // for the holder to answer opens with
+	}
 	if op.Save != nil {
 		if err := c.applySave(n, op.Save, true, c.who.Root()); err != nil {
 			return result{}, err
@@ -115,7 +118,7 @@ func (c *call) createExisting(n *inode, op *wire.Create) (result, error) {
 }
 
 func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error) {
-	now := c.env.Now
+	now := c.now
 	n := &inode{
 		ino: op.Ino, mode: kind | op.Mode&permMask, uid: c.who.UID, gid: c.who.GID,
 		atime: now, mtime: now, ctime: now, project: dir.project,
@@ -125,6 +128,9 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	case typeDir:
 		n.mode = n.mode&^(setuid|setgid) | dir.mode&setgid
 		n.defaults = dir.defaults
+		if c.behind {
+			n.delegation = c.delegation
+		}
 	case typeSymlink:
 		if err := checkTarget(op.Target); err != nil {
 			return nil, err
@@ -172,6 +178,9 @@ func checkTarget(target []byte) error {
 // checkUnused makes sure that an inode number is the session's, and has never
 // been used.
 func (c *call) checkUnused(ino uint64) error {
+	if c.shadow != nil {
+		return nil
+	}
 	if !numbers(c.r, c.session, ino) {
 		return wire.Errorf(wire.Unauthorized, "inode %d is not session %d's to number", ino, c.session)
 	}

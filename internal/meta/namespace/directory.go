@@ -59,7 +59,7 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 		return nil, wire.NotFound
 	case string(name) == "..":
 		c.rests.on(wire.InodeSubject(dir.parent))
-		return loadInode(c.r, dir.parent)
+		return c.loadCurrent(dir.parent)
 	}
 	value, ok := c.r.Get(entryKey(dir.ino, name))
 	if !ok {
@@ -74,6 +74,7 @@ func (c *call) search(dir *inode, name []byte) (*inode, error) {
 		return nil, err
 	}
 	c.rests.onInode(n) // which is written whenever it loses a name
+	c.passDelegated(n)
 	return n, c.seeFile(n)
 }
 
@@ -90,6 +91,9 @@ func (c *call) find(ref *wire.Ref, name []byte) (place, error) {
 		return place{}, err
 	}
 	file, err := c.search(dir, name)
+	if err == nil && file != nil && file.isDir() {
+		err = c.checkNotDelegated(file)
+	}
 	return place{dir, name, file}, err
 }
 
@@ -101,8 +105,13 @@ func (c *call) lookup(op *wire.Lookup) error {
 	if err != nil {
 		return err
 	}
-	for _, name := range op.Names {
+	for i, name := range op.Names {
 		dir := n
+		if i > 0 {
+			if err := c.checkNotDelegated(dir); err != nil {
+				return err
+			}
+		}
 		if n, err = c.search(dir, name); err != nil {
 			return err
 		}
@@ -191,7 +200,7 @@ func (c *call) count(p place, delta int) error {
 	if p.file.isDir() {
 		a.subdirs += uint64(delta)
 	}
-	a.time, a.revision = c.env.Now, p.dir.revision
+	a.time, a.revision = c.now, p.dir.revision
 	a.store(c.tx, p.dir.ino)
 	return nil
 }

@@ -120,7 +120,10 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		if n.isOrphan() && !n.inUse && n.contents.Stored > stored {
 			n.setOrphan(c.tx, true)
 		}
-		n.mtime, n.ctime = c.env.Now, c.env.Now
+		n.ctime = c.env.Now
+		if !op.KeepMtime || !c.owns(n) {
+			n.mtime = c.env.Now
+		}
 		if !privileged {
 			n.mode = c.unprivileged(n)
 		}

@@ -53,13 +53,14 @@ type inode struct {
 	hasXattrs  bool
 	reclaiming bool // its contents are partly dropped, so it counts as gone
 
-	contents catalog.Contents // of a regular file
-	digests  digests          // likewise
-	target   []byte           // of a symbolic link
-	rdev     uint32           // of a device
-	defaults acl.List         // of a directory
-	revision uint64           // of a directory: see activity
-	heldBy   uint64           // of a directory: the session that has a hold on it, or zero
+	contents   catalog.Contents // of a regular file
+	digests    digests          // likewise
+	target     []byte           // of a symbolic link
+	rdev       uint32           // of a device
+	defaults   acl.List         // of a directory
+	revision   uint64           // of a directory: see activity
+	heldBy     uint64           // of a directory: the session that has a hold on it, or zero
+	delegation uint64           // of a directory: the last that it was added to, which may have ended
 }
 
 // Flags say which optional fields a stored inode has. A new field takes the next
@@ -75,6 +76,7 @@ const (
 	isInUse
 	isHeld
 	hasDigests
+	wasDelegated
 	endOfFlags
 )
 
@@ -93,7 +95,7 @@ func (n *inode) encode() []byte {
 	flags := flag(hasLinks, n.links != 1) | flag(hasAccess, n.access != nil) | flag(hasDefaults, n.defaults != nil) |
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
-	flags |= flag(hasDigests, n.currentDigests() != nil)
+	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -118,6 +120,9 @@ func (n *inode) encode() []byte {
 	}
 	if flags&hasDigests != 0 {
 		w = appendDigests(w, n.currentDigests())
+	}
+	if n.delegation != 0 {
+		w = w.Ino(n.delegation)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -165,6 +170,9 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	}
 	if flags&hasDigests != 0 {
 		n.digests.known = readDigests(&r)
+	}
+	if flags&wasDelegated != 0 {
+		n.delegation = r.Ino()
 	}
 	switch n.kind() {
 	case typeFile:
@@ -220,7 +228,7 @@ func (c *call) touch(n *inode) error {
 		n.mtime, _ = a.times(n)
 		n.revision++
 	}
-	n.ctime = c.env.Now
+	n.ctime = c.now
 	return nil
 }
 
@@ -248,12 +256,14 @@ func loadActivity(get func([]byte) ([]byte, bool), dir uint64) (activity, error)
 	return a, r.Close("directory")
 }
 
-func (a activity) store(tx kv.Txn, dir uint64) {
+func (a activity) store(tx kv.Txn, dir uint64) { tx.Put(key(activityTable, dir, nil), a.encode()) }
+
+func (a activity) encode() []byte {
 	w := codec.NewWriter(24).Uint(a.entries).Uint(a.subdirs).Int(a.time).Uint(a.revision)
 	for _, r := range a.reserved {
 		w = w.Bytes(r.name).Uint(r.session).Int(r.made)
 	}
-	tx.Put(key(activityTable, dir, nil), w)
+	return w
 }
 
 func (a activity) times(dir *inode) (mtime, ctime int64) {
@@ -267,7 +277,7 @@ func (a activity) times(dir *inode) (mtime, ctime int64) {
 // with get, which is Get, or Peek where the times may lag.
 func (c *call) attr(n *inode, get func([]byte) ([]byte, bool)) (*wire.Attr, error) {
 	attr := &wire.Attr{
-		Ino: n.ino, Signature: c.env.Seal.Signature(c.holder, n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
+		Ino: n.ino, Signature: c.signature(n.ino), Mode: n.mode, Uid: n.uid, Gid: n.gid,
 		Nlink: n.links, Rdev: n.rdev, Atime: n.atime, Mtime: n.mtime, Ctime: n.ctime,
 		Size: n.contents.Size, Stored: n.contents.Stored, Generation: n.contents.Generation,
 		HasXattrs: n.hasXattrs || n.access != nil || n.defaults != nil, Digests: c.visibleDigests(n),

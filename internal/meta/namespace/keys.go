@@ -15,14 +15,15 @@ const (
 	trashTable    = 'b' // project, time of deletion, ino: an inode in the trash
 	adoptionTable = 'w' // project, directory: the last of its entries to have been adopted
 
-	counterTable  = 'c' // the last number of a session, or of a range of inodes
-	skipTable     = 'g' // the session number to which SkipNumbers last jumped
-	sessionTable  = 's' // session: its holder
-	rangeTable    = 'v' // range of inodes: the session that took it, unless that has the same number
-	holderTable   = 'h' // holder: how many sessions it has
-	lowWaterTable = 'f' // session: the highest low-water mark that it has shown
-	outcomeTable  = 'o' // session, bucket: outcomes of changes
-	retiredTable  = 'r' // session, ino of the first bit: which of a live session's inodes were reclaimed
+	counterTable    = 'c' // the last number of a session, or of a range of inodes
+	skipTable       = 'g' // the session number to which SkipNumbers last jumped
+	sessionTable    = 's' // session: its holder
+	rangeTable      = 'v' // range of inodes: the session that took it, unless that has the same number
+	holderTable     = 'h' // holder: how many sessions it has
+	lowWaterTable   = 'f' // session: the highest low-water mark that it has shown
+	outcomeTable    = 'o' // session, bucket: outcomes of changes
+	retiredTable    = 'r' // session, ino of the first bit: which of a live session's inodes were reclaimed
+	delegationTable = 'e' // session: how many delegations it has; session, id: empty; session, id, 0: its count of changes
 )
 
 func key(table byte, id uint64, tail []byte) []byte {

@@ -24,7 +24,7 @@ func (c *call) readDir(op *wire.ReadDir) error {
 		return err
 	case !dir.isDir():
 		return wire.NotDirectory
-	case len(op.After) > MaxName:
+	case len(op.After) > MaxName && !op.Stored:
 		return wire.NameTooLong
 	case c.permits(dir, mayRead):
 	case c.held(dir, op.Held)&mayRead != 0:
@@ -34,6 +34,9 @@ func (c *call) readDir(op *wire.ReadDir) error {
 	}
 	if err := c.seeEntries(dir); err != nil {
 		return err
+	}
+	if op.Stored {
+		return c.listStored(dir, op)
 	}
 	l := listing{call: c, op: op, searchable: c.permits(dir, mayExec), room: listingLayouts}
 	if !l.searchable {
@@ -74,14 +77,16 @@ func (l *listing) describe(entry *wire.Entry, value []byte) error {
 		entry.Attr = &wire.Attr{Ino: ino, Mode: kind}
 		return nil
 	case !l.op.Attrs:
-		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Signature: l.env.Seal.Signature(l.holder, ino)}
+		entry.Attr = &wire.Attr{Ino: ino, Mode: kind, Signature: l.signature(ino)}
 		return nil
 	}
 	n, err := loadInode(l.r, ino)
 	if err != nil {
 		return err
 	}
-	l.rests.entryOn(n)
+	if !l.isDelegated(n) { // whose holder's changes must find no callback in their way
+		l.rests.entryOn(n)
+	}
 	entry.Attr, err = l.attr(n, l.r.Peek)
 	if err != nil || !l.op.Open || l.env.Peer.Scopes != nil {
 		return err

@@ -114,6 +114,12 @@ type call struct {
 	guessed   bool // some decision turned on groups that the caller left out
 	unlocking bool // the session is in the state SessionUnlocking
 
+	now         int64          // the time that it gives to inodes
+	shadow      *Shadow        // nil unless the rules are being run by a delegation's holder
+	delegation  uint64         // that it is made under, or zero
+	behind      bool           // its caller has been answered already
+	alsoTouched []wire.Subject // beyond what the keys that it writes show
+
 	ignoreHolds bool
 	vacating    bool          // a directory's holder is giving it back
 	rests       *dependencies // nil unless the answer is to be cached
@@ -130,6 +136,10 @@ func begin(r kv.Reader, env Env, req *wire.Request) (*call, error) {
 		}
 	}
 	c.ignoreHolds = req.GetIgnoreHolds() && req.Class() == wire.Read
+	c.now = env.Now
+	if id := req.GetDelegated().GetId(); id != 0 && numbers(r, c.session, id) {
+		c.delegation = id
+	}
 	if c.mayCache(req) {
 		c.rests = new(dependencies)
 		r = accountReads{r, c.rests}
@@ -144,7 +154,7 @@ func (c *call) finish(req *wire.Request, err error) *wire.Reply {
 	if err != nil {
 		reply = &wire.Reply{Failure: wire.FailureOf(err), LockEpoch: c.reply.LockEpoch}
 		if kind := wire.KindOf(err); kind == wire.NeedsRepair || kind == wire.Held {
-			reply.Attr = c.reply.Attr
+			reply.Attr, reply.Recall = c.reply.Attr, c.reply.Recall
 		}
 	}
 	reply.Id, reply.Stale = req.GetId(), c.ignoreHolds
@@ -212,6 +222,10 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return c.reserve(op.Reserve)
 	case *wire.Request_EndHold:
 		return result{}, c.endHold(op.EndHold)
+	case *wire.Request_Delegate:
+		return result{}, c.delegate(op.Delegate)
+	case *wire.Request_EndDelegation:
+		return result{}, c.endDelegation(op.EndDelegation)
 	case *wire.Request_Link:
 		return c.link(op.Link)
 	case *wire.Request_Remove:
@@ -231,6 +245,7 @@ func (c *call) change(req *wire.Request) (result, error) {
 	case *wire.Request_SetLock:
 		return c.setLock(op.SetLock)
 	case *wire.Request_QuotaChange:
+		c.alsoTouched = append(c.alsoTouched, limitsSubject)
 		return result{}, c.quotaChange(op.QuotaChange)
 	case *wire.Request_TrashChange:
 		return c.trashChange(op.TrashChange)

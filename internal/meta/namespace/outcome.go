@@ -146,7 +146,7 @@ func mayRunAgain(req *wire.Request, failure wire.Kind) bool {
 // attempt makes a change and its reply.
 func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 	err = c.atomically(tx, func() error {
-		res, err := c.change(req)
+		res, err := c.changeInOrder(req)
 		if err := c.unlessGuessed(err); err != nil {
 			return err
 		}

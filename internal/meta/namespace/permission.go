@@ -94,15 +94,28 @@ func (c *call) unprivileged(n *inode) uint32 {
 	return n.mode &^ setuid
 }
 
+func (c *call) signature(ino uint64) uint64 {
+	if c.shadow != nil {
+		return c.shadow.signature(ino)
+	}
+	return c.env.Seal.Signature(c.holder, ino)
+}
+
+// ownSignature is good for every inode that a session numbered, even once that has ended. It
+// borrows the first number of the session's range, which no inode has.
+func (c *call) ownSignature(session uint64) uint64 { return c.signature(wire.FirstIno(session)) }
+
 // checkSignature makes sure that the peer came by the inode's number honestly.
 func (c *call) checkSignature(ref *wire.Ref) error {
 	ino := ref.GetIno()
 	switch {
 	case ino == 0:
 		return wire.Errorf(wire.Invalid, "the request names no inode")
-	case ino == wire.RootIno, ref.Signature == c.env.Seal.Signature(c.holder, ino):
+	case ino == wire.RootIno, c.shadow != nil, ref.Signature == c.signature(ino):
 		return nil
 	case numbers(c.r, c.session, ino) && (c.tx != nil || c.checkSession() == nil):
+		return nil
+	case ref.Signature == c.ownSignature(sessionOf(c.r, ino)):
 		return nil
 	}
 	return wire.Errorf(wire.Unauthorized, "inode %d was not reached by a look-up", ino)
@@ -138,7 +151,7 @@ func (c *call) loadDespiteHold(ref *wire.Ref) (*inode, error) {
 	if err := c.checkSignature(ref); err != nil {
 		return nil, err
 	}
-	n, err := loadInode(c.r, ref.Ino)
+	n, err := c.loadCurrent(ref.Ino)
 	if err == nil {
 		c.rests.onInode(n)
 	}

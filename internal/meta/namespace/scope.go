@@ -89,10 +89,35 @@ func (c *call) scopeRights(ino uint64) rights {
 // checkScope comes before a request's own rules, so that a refusal says nothing
 // of what exists.
 func (c *call) checkScope(req *wire.Request) error {
-	if c.env.Peer.Scopes == nil || c.inScope(req) {
+	if c.env.Peer.Scopes == nil || req.GetEndDelegation() != nil {
 		return nil
 	}
-	return errOutOfScope
+	// A delegation's holder may have renamed any directory on the way up.
+	climbed, judge := &inodeReads{Reader: c.r}, *c
+	judge.r = climbed
+	allowed := judge.inScope(req)
+	for _, ino := range climbed.inos {
+		if _, err := c.loadCurrent(ino); err == wire.Held {
+			return err
+		}
+	}
+	if !allowed {
+		return errOutOfScope
+	}
+	return nil
+}
+
+// inodeReads notes the inodes that are read.
+type inodeReads struct {
+	kv.Reader
+	inos []uint64
+}
+
+func (r *inodeReads) Get(key []byte) ([]byte, bool) {
+	if key[0] == inodeTable {
+		r.inos = append(r.inos, idOf(key))
+	}
+	return r.Reader.Get(key)
 }
 
 // inScope refuses any operation that it does not know.

@@ -277,7 +277,8 @@ func EndSession(tx kv.Txn, id uint64) (done bool, err error) {
 		return false, err
 	}
 	done = done && sweep(tx, key(outcomeTable, id, nil), key(outcomeTable, id+1, nil)) &&
-		sweep(tx, key(retiredTable, id, nil), key(retiredTable, id+1, nil))
+		sweep(tx, key(retiredTable, id, nil), key(retiredTable, id+1, nil)) &&
+		sweep(tx, key(delegationTable, id, nil), key(delegationTable, id+1, nil))
 	if !done {
 		s.state = SessionEnded
 		s.store(tx, id)

@@ -93,6 +93,11 @@ func (c *jobCallbacks) MayHold(dir uint64) bool {
 	return h != nil && h.table == c.leases && h.table.MayHold(c.now(), h.Holder, dir, c.job.from.Number)
 }
 
+func (c *jobCallbacks) MayDelegate(dir uint64) bool {
+	h := c.job.from.leaseholder.Load()
+	return h != nil && h.table == c.leases && h.table.MayDelegate(c.now(), h.Holder, dir, c.job.from.Number)
+}
+
 func (c *jobCallbacks) Vacate(dir uint64) { c.leases.Vacate(dir) }
 
 func (c *jobCallbacks) Bind(session uint64) {

@@ -100,8 +100,10 @@ const maxRepairs = 4
 
 // submit queues a client's change, and answers it once that is safe.
 func (p *Primary) submit(c Call, repairs int) {
-	// A retry goes through, as it may have happened already.
-	if p.lease.replica.Standing().Full && !c.Retry && takesSpace(c.Request) {
+	// A retry goes through, as it may have happened already. So does a change that was written
+	// behind, whose caller has been answered.
+	full := p.lease.replica.Standing().Full
+	if full && !c.Retry && !c.Delegated.GetBehind() && takesSpace(c.Request) {
 		c.refuse(wire.Errorf(wire.NoSpace, "a metadata server's disk is nearly full"))
 		return
 	}
@@ -117,6 +119,7 @@ func (p *Primary) submit(c Call, repairs int) {
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.From.Peer, !p.admission.Take(c.Request)
 			reply, sites = p.rules.Change(tx, env, c.Request), env.Sites
+			reply.Vacate = reply.Vacate || full && c.Delegated != nil
 			reply.SequencedIn, reply.AwaitedReceipts = int64(time.Since(c.Arrived)), int64(c.awaitedReceipts)
 			if c.GetSetLock() != nil && reply.Failure == nil {
 				p.sessions.Heard(c.Session) // so that a lock is good for the whole of session_timeout
@@ -155,7 +158,7 @@ func (c Call) answerProvisionally(reply *wire.Reply, sites wire.Sites, record *w
 }
 
 func takesSpace(req *wire.Request) bool {
-	return req.GetCreate() != nil || req.GetLink() != nil || len(req.GetSave().GetUploads()) > 0 ||
+	return req.GetCreate() != nil || req.GetLink() != nil || req.GetDelegate() != nil || len(req.GetSave().GetUploads()) > 0 ||
 		len(req.GetSetXattr().GetValue()) > 0
 }
 

@@ -101,6 +101,7 @@ type Primary struct {
 	// storeStreams has, by name, the context of the stream on which each store last
 	// showed that its disk is the one that the catalog describes.
 	storeStreams sync.Map
+	lost         lostChanges
 }
 
 // New returns the primary of an epoch whose first record is committed. It ends with ctx, or at Stop.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
@@ -28,8 +29,8 @@ const rollCall = 300 * time.Millisecond
 func (p *Primary) AwaitStores() { time.Sleep(rollCall - time.Since(p.began)) }
 
 // AddStatus adds what only a primary knows.
-func (p *Primary) AddStatus(ctx context.Context, status *wire.Status) {
-	status.LinkUse = p.link.uses()
+func (p *Primary) AddStatus(ctx context.Context, peer auth.Identity, status *wire.Status) {
+	status.LinkUse, status.LostChanges = p.link.uses(), p.lost.shownTo(peer)
 	// Before the backlog, which a store's return can add to.
 	for name, stream := range p.storeStreams.Range {
 		if stream.(context.Context).Err() != nil {

@@ -43,6 +43,7 @@ func (p *Primary) KeepAlive(c Call) (reply *wire.Reply, err error) {
 		return reply, nil
 	}
 	c.From.session.Store(c.Session)
+	p.lost.note(c.From.Peer, c.Session, c.GetKeepAlive().GetLost())
 	if tooMany {
 		// It is a sign of life all the same, and the last list stands.
 		p.sessions.Excuse(c.Session)()

@@ -55,6 +55,7 @@ const (
 	Held           // another client holds the directory, and nothing was changed; send EndHold
 	Recalling      // never leaves the primary: the change has been put aside until callbacks are released
 	Overwritten    // the save's range lease has lapsed, and another client has changed the range since
+	OutOfOrder     // a change that this one follows has not been made, and nothing was changed
 )
 
 var kinds = [...]struct {
@@ -100,6 +101,7 @@ var kinds = [...]struct {
 	LocksExpired:   {"locks expired", syscall.EIO},
 	Held:           {"another client holds the directory", syscall.EBUSY},
 	Overwritten:    {"another client changed the same bytes while this one was out of reach", syscall.EIO},
+	OutOfOrder:     {"an earlier change has not been made", syscall.EIO},
 	Recalling:      {"the change waits for a recall", syscall.EIO},
 }
 

@@ -572,10 +572,11 @@ type Request struct {
 	Expect     *Expect `protobuf:"bytes,9,opt,name=expect,proto3" json:"expect,omitempty"` // for a change
 	// For a change: the session's lock epoch, as the client knew it when it last checked that it
 	// had lost no lock. The change fails with LocksExpired if the epoch has moved on.
-	LockEpoch   uint64 `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
-	ToCache     bool   `protobuf:"varint,100,opt,name=to_cache,json=toCache,proto3" json:"to_cache,omitempty"`             // for a read: the reply is to have its dependencies, if it can be cached
-	Provisional bool   `protobuf:"varint,103,opt,name=provisional,proto3" json:"provisional,omitempty"`                    // for a change: the client can use a provisional reply
-	IgnoreHolds bool   `protobuf:"varint,101,opt,name=ignore_holds,json=ignoreHolds,proto3" json:"ignore_holds,omitempty"` // for a read: the reply is flagged as stale, and never Held
+	LockEpoch   uint64     `protobuf:"varint,111,opt,name=lock_epoch,json=lockEpoch,proto3" json:"lock_epoch,omitempty"`
+	ToCache     bool       `protobuf:"varint,100,opt,name=to_cache,json=toCache,proto3" json:"to_cache,omitempty"`             // for a read: the reply is to have its dependencies, if it can be cached
+	Provisional bool       `protobuf:"varint,103,opt,name=provisional,proto3" json:"provisional,omitempty"`                    // for a change: the client can use a provisional reply
+	IgnoreHolds bool       `protobuf:"varint,101,opt,name=ignore_holds,json=ignoreHolds,proto3" json:"ignore_holds,omitempty"` // for a read: the reply is flagged as stale, and never Held
+	Delegated   *Delegated `protobuf:"bytes,160,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
 	//	*Request_Lookup
@@ -607,6 +608,8 @@ type Request struct {
 	//	*Request_TrashChange
 	//	*Request_Reserve
 	//	*Request_EndHold
+	//	*Request_Delegate
+	//	*Request_EndDelegation
 	//	*Request_TakeRanges
 	//	*Request_EndRangeLeases
 	//	*Request_KeepAlive
@@ -734,6 +737,13 @@ func (x *Request) GetIgnoreHolds() bool {
 		return x.IgnoreHolds
 	}
 	return false
+}
+
+func (x *Request) GetDelegated() *Delegated {
+	if x != nil {
+		return x.Delegated
+	}
+	return nil
 }
 
 func (x *Request) GetOp() isRequest_Op {
@@ -1004,6 +1014,24 @@ func (x *Request) GetEndHold() *EndHold {
 	return nil
 }
 
+func (x *Request) GetDelegate() *Delegate {
+	if x != nil {
+		if x, ok := x.Op.(*Request_Delegate); ok {
+			return x.Delegate
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetEndDelegation() *EndDelegation {
+	if x != nil {
+		if x, ok := x.Op.(*Request_EndDelegation); ok {
+			return x.EndDelegation
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetTakeRanges() *TakeRanges {
 	if x != nil {
 		if x, ok := x.Op.(*Request_TakeRanges); ok {
@@ -1216,6 +1244,14 @@ type Request_EndHold struct {
 	EndHold *EndHold `protobuf:"bytes,102,opt,name=end_hold,json=endHold,proto3,oneof"`
 }
 
+type Request_Delegate struct {
+	Delegate *Delegate `protobuf:"bytes,161,opt,name=delegate,proto3,oneof"`
+}
+
+type Request_EndDelegation struct {
+	EndDelegation *EndDelegation `protobuf:"bytes,162,opt,name=end_delegation,json=endDelegation,proto3,oneof"`
+}
+
 type Request_TakeRanges struct {
 	TakeRanges *TakeRanges `protobuf:"bytes,120,opt,name=take_ranges,json=takeRanges,proto3,oneof"`
 }
@@ -1315,6 +1351,10 @@ func (*Request_TrashChange) isRequest_Op() {}
 func (*Request_Reserve) isRequest_Op() {}
 
 func (*Request_EndHold) isRequest_Op() {}
+
+func (*Request_Delegate) isRequest_Op() {}
+
+func (*Request_EndDelegation) isRequest_Op() {}
 
 func (*Request_TakeRanges) isRequest_Op() {}
 
@@ -1440,7 +1480,11 @@ type Reply struct {
 	Made            *Made                  `protobuf:"bytes,20,opt,name=made,proto3" json:"made,omitempty"`
 	SequencedIn     int64                  `protobuf:"varint,140,opt,name=sequenced_in,json=sequencedIn,proto3" json:"sequenced_in,omitempty"`             // for a change: the nanoseconds from its arrival until it had been run
 	AwaitedReceipts int64                  `protobuf:"varint,141,opt,name=awaited_receipts,json=awaitedReceipts,proto3" json:"awaited_receipts,omitempty"` // the part of those for which it waited for the stores
-	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"`                                           // for a change that names a range lease, if that is live
+	Delegation      *Delegation            `protobuf:"bytes,160,opt,name=delegation,proto3" json:"delegation,omitempty"`
+	Recall          *EndDelegation         `protobuf:"bytes,161,opt,name=recall,proto3" json:"recall,omitempty"`  // with Held, if a delegation is in the way: what to send
+	Vacate          bool                   `protobuf:"varint,162,opt,name=vacate,proto3" json:"vacate,omitempty"` // for a change under a delegation: a limit is near, so the holder is to end it
+	StoredEntries   []*StoredEntry         `protobuf:"bytes,163,rep,name=stored_entries,json=storedEntries,proto3" json:"stored_entries,omitempty"`
+	Leased          *LeasedRanges          `protobuf:"bytes,120,opt,name=leased,proto3" json:"leased,omitempty"` // for a change that names a range lease, if that is live
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1690,6 +1734,34 @@ func (x *Reply) GetAwaitedReceipts() int64 {
 		return x.AwaitedReceipts
 	}
 	return 0
+}
+
+func (x *Reply) GetDelegation() *Delegation {
+	if x != nil {
+		return x.Delegation
+	}
+	return nil
+}
+
+func (x *Reply) GetRecall() *EndDelegation {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+func (x *Reply) GetVacate() bool {
+	if x != nil {
+		return x.Vacate
+	}
+	return false
+}
+
+func (x *Reply) GetStoredEntries() []*StoredEntry {
+	if x != nil {
+		return x.StoredEntries
+	}
+	return nil
 }
 
 func (x *Reply) GetLeased() *LeasedRanges {
@@ -1946,6 +2018,7 @@ type ReadDir struct {
 	// With attrs: each entry also has what an Open for reading or a ReadLink would give, as far
 	// as the caller may and the reply has room.
 	Open          bool `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`
+	Stored        bool `protobuf:"varint,160,opt,name=stored,proto3" json:"stored,omitempty"` // for the holder of dir's delegation: the reply has stored_entries, which begin at after
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2018,6 +2091,13 @@ func (x *ReadDir) GetHeld() *Grant {
 func (x *ReadDir) GetOpen() bool {
 	if x != nil {
 		return x.Open
+	}
+	return false
+}
+
+func (x *ReadDir) GetStored() bool {
+	if x != nil {
+		return x.Stored
 	}
 	return false
 }
@@ -2491,7 +2571,8 @@ func (*CloseSession) Descriptor() ([]byte, []int) {
 type KeepAlive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every file that the client has had open for more than a moment.
-	Holds         []*Hold `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds         []*Hold       `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	Lost          []*LostChange `protobuf:"bytes,160,rep,name=lost,proto3" json:"lost,omitempty"` // the latest, for the status
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2529,6 +2610,13 @@ func (*KeepAlive) Descriptor() ([]byte, []int) {
 func (x *KeepAlive) GetHolds() []*Hold {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *KeepAlive) GetLost() []*LostChange {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -3434,6 +3522,7 @@ type Save struct {
 	// If set, the save fails with Overwritten unless this is still the file's ctime. It is for a
 	// change that was put off under a hold, which may have lapsed.
 	IfCtime       *int64 `protobuf:"varint,130,opt,name=if_ctime,json=ifCtime,proto3,oneof" json:"if_ctime,omitempty"`
+	KeepMtime     bool   `protobuf:"varint,160,opt,name=keep_mtime,json=keepMtime,proto3" json:"keep_mtime,omitempty"` // the file's owner has set that since the edits were buffered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3522,6 +3611,13 @@ func (x *Save) GetIfCtime() int64 {
 		return *x.IfCtime
 	}
 	return 0
+}
+
+func (x *Save) GetKeepMtime() bool {
+	if x != nil {
+		return x.KeepMtime
+	}
+	return false
 }
 
 // TakeRanges adds a range, or the right to append, to a range lease. It waits for other
@@ -4311,7 +4407,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\xfb\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\xfb\x01\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -4348,7 +4444,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xa2\x13\n" +
+	"\aPRIMARY\x10\x03\"\xcf\x14\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -4363,7 +4459,8 @@ const file_meta_proto_rawDesc = "" +
 	"lock_epoch\x18o \x01(\x04R\tlockEpoch\x12\x19\n" +
 	"\bto_cache\x18d \x01(\bR\atoCache\x12 \n" +
 	"\vprovisional\x18g \x01(\bR\vprovisional\x12!\n" +
-	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x12+\n" +
+	"\fignore_holds\x18e \x01(\bR\vignoreHolds\x123\n" +
+	"\tdelegated\x18\xa0\x01 \x01(\v2\x14.twinfs.v1.DelegatedR\tdelegated\x12+\n" +
 	"\x06lookup\x18\n" +
 	" \x01(\v2\x11.twinfs.v1.LookupH\x00R\x06lookup\x12/\n" +
 	"\bget_attr\x18\v \x01(\v2\x12.twinfs.v1.GetAttrH\x00R\agetAttr\x12+\n" +
@@ -4398,7 +4495,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fquota_change\x187 \x01(\v2\x16.twinfs.v1.QuotaChangeH\x00R\vquotaChange\x12;\n" +
 	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x12.\n" +
 	"\areserve\x189 \x01(\v2\x12.twinfs.v1.ReserveH\x00R\areserve\x12/\n" +
-	"\bend_hold\x18f \x01(\v2\x12.twinfs.v1.EndHoldH\x00R\aendHold\x128\n" +
+	"\bend_hold\x18f \x01(\v2\x12.twinfs.v1.EndHoldH\x00R\aendHold\x122\n" +
+	"\bdelegate\x18\xa1\x01 \x01(\v2\x13.twinfs.v1.DelegateH\x00R\bdelegate\x12B\n" +
+	"\x0eend_delegation\x18\xa2\x01 \x01(\v2\x18.twinfs.v1.EndDelegationH\x00R\rendDelegation\x128\n" +
 	"\vtake_ranges\x18x \x01(\v2\x15.twinfs.v1.TakeRangesH\x00R\n" +
 	"takeRanges\x12E\n" +
 	"\x10end_range_leases\x18y \x01(\v2\x19.twinfs.v1.EndRangeLeasesH\x00R\x0eendRangeLeases\x125\n" +
@@ -4422,7 +4521,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xa7\t\n" +
+	"generation\"\xeb\n" +
+	"\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4458,7 +4558,13 @@ const file_meta_proto_rawDesc = "" +
 	"cached_for\x18e \x01(\x03R\tcachedFor\x12#\n" +
 	"\x04made\x18\x14 \x01(\v2\x0f.twinfs.v1.MadeR\x04made\x12\"\n" +
 	"\fsequenced_in\x18\x8c\x01 \x01(\x03R\vsequencedIn\x12*\n" +
-	"\x10awaited_receipts\x18\x8d\x01 \x01(\x03R\x0fawaitedReceipts\x12/\n" +
+	"\x10awaited_receipts\x18\x8d\x01 \x01(\x03R\x0fawaitedReceipts\x126\n" +
+	"\n" +
+	"delegation\x18\xa0\x01 \x01(\v2\x15.twinfs.v1.DelegationR\n" +
+	"delegation\x121\n" +
+	"\x06recall\x18\xa1\x01 \x01(\v2\x18.twinfs.v1.EndDelegationR\x06recall\x12\x17\n" +
+	"\x06vacate\x18\xa2\x01 \x01(\bR\x06vacate\x12>\n" +
+	"\x0estored_entries\x18\xa3\x01 \x03(\v2\x16.twinfs.v1.StoredEntryR\rstoredEntries\x12/\n" +
 	"\x06leased\x18x \x01(\v2\x17.twinfs.v1.LeasedRangesR\x06leasedJ\x04\b\x13\x10\x14J\x04\b\x1e\x10\x1f\":\n" +
 	"\x04Made\x12\x1e\n" +
 	"\n" +
@@ -4476,14 +4582,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Access\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12\x12\n" +
 	"\x04mask\x18\x02 \x01(\rR\x04mask\x122\n" +
-	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\xa7\x01\n" +
+	"\tnew_owner\x18\x1f \x01(\v2\x15.twinfs.v1.AttrChangeR\bnewOwner\"\xc0\x01\n" +
 	"\aReadDir\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
 	"\x05attrs\x18\x04 \x01(\bR\x05attrs\x12$\n" +
 	"\x04held\x18\x05 \x01(\v2\x10.twinfs.v1.GrantR\x04held\x12\x12\n" +
-	"\x04open\x18\x06 \x01(\bR\x04open\"\xab\x01\n" +
+	"\x04open\x18\x06 \x01(\bR\x04open\x12\x17\n" +
+	"\x06stored\x18\xa0\x01 \x01(\bR\x06stored\"\xab\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\x04attr\x18\x02 \x01(\v2\x0f.twinfs.v1.AttrR\x04attr\x12)\n" +
@@ -4510,9 +4617,10 @@ const file_meta_proto_rawDesc = "" +
 	"\vOpenSession\"\f\n" +
 	"\n" +
 	"TakeInodes\"\x0e\n" +
-	"\fCloseSession\"2\n" +
+	"\fCloseSession\"^\n" +
 	"\tKeepAlive\x12%\n" +
-	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\"x\n" +
+	"\x05holds\x18\x01 \x03(\v2\x0f.twinfs.v1.HoldR\x05holds\x12*\n" +
+	"\x04lost\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\x04lost\"x\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
@@ -4598,7 +4706,7 @@ const file_meta_proto_rawDesc = "" +
 	"\vmust_create\x18\x04 \x01(\bR\n" +
 	"mustCreate\x12!\n" +
 	"\fmust_replace\x18\x05 \x01(\bR\vmustReplace\x12\x16\n" +
-	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xc6\x02\n" +
+	"\x06remove\x18\x06 \x01(\bR\x06remove\"\xe6\x02\n" +
 	"\x04Save\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12&\n" +
 	"\x05grant\x18\x02 \x01(\v2\x10.twinfs.v1.GrantR\x05grant\x12+\n" +
@@ -4607,7 +4715,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06change\x18\x05 \x01(\v2\x15.twinfs.v1.AttrChangeR\x06change\x12\x14\n" +
 	"\x05brief\x18\x06 \x01(\bR\x05brief\x12+\n" +
 	"\x05lease\x18x \x01(\v2\x15.twinfs.v1.RangeLeaseR\x05lease\x12\x1f\n" +
-	"\bif_ctime\x18\x82\x01 \x01(\x03H\x00R\aifCtime\x88\x01\x01B\v\n" +
+	"\bif_ctime\x18\x82\x01 \x01(\x03H\x00R\aifCtime\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"keep_mtime\x18\xa0\x01 \x01(\bR\tkeepMtimeB\v\n" +
 	"\t_if_ctime\"\xcd\x01\n" +
 	"\n" +
 	"TakeRanges\x12\"\n" +
@@ -4749,30 +4859,36 @@ var file_meta_proto_goTypes = []any{
 	(*Receipt)(nil),         // 52: twinfs.v1.Receipt
 	(*LeaseReply)(nil),      // 53: twinfs.v1.LeaseReply
 	(*Caller)(nil),          // 54: twinfs.v1.Caller
-	(*AccountQuery)(nil),    // 55: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 56: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 57: twinfs.v1.TrashQuery
-	(*AccountChange)(nil),   // 58: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 59: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 60: twinfs.v1.TrashChange
-	(*Upkeep)(nil),          // 61: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 62: twinfs.v1.Ref
-	(*Failure)(nil),         // 63: twinfs.v1.Failure
-	(*Attr)(nil),            // 64: twinfs.v1.Attr
-	(*Layout)(nil),          // 65: twinfs.v1.Layout
-	(*Grant)(nil),           // 66: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 67: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 68: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 69: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 70: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 71: twinfs.v1.TrashPage
-	(*Status)(nil),          // 72: twinfs.v1.Status
-	(*Dependencies)(nil),    // 73: twinfs.v1.Dependencies
-	(*LeasedRanges)(nil),    // 74: twinfs.v1.LeasedRanges
-	(*Digest)(nil),          // 75: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 76: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 77: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 78: twinfs.v1.BlobID
+	(*Delegated)(nil),       // 55: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 56: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 57: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 58: twinfs.v1.TrashQuery
+	(*AccountChange)(nil),   // 59: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 60: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 61: twinfs.v1.TrashChange
+	(*Delegate)(nil),        // 62: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 63: twinfs.v1.EndDelegation
+	(*Upkeep)(nil),          // 64: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 65: twinfs.v1.Ref
+	(*Failure)(nil),         // 66: twinfs.v1.Failure
+	(*Attr)(nil),            // 67: twinfs.v1.Attr
+	(*Layout)(nil),          // 68: twinfs.v1.Layout
+	(*Grant)(nil),           // 69: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 70: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 71: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 72: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 73: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 74: twinfs.v1.TrashPage
+	(*Status)(nil),          // 75: twinfs.v1.Status
+	(*Dependencies)(nil),    // 76: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 77: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 78: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 79: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 80: twinfs.v1.LostChange
+	(*Digest)(nil),          // 81: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 82: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 83: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 84: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -4788,121 +4904,128 @@ var file_meta_proto_depIdxs = []int32{
 	51,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
 	54,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	11,  // 13: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
-	12,  // 14: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
-	13,  // 15: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
-	14,  // 16: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
-	16,  // 17: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
-	17,  // 18: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
-	18,  // 19: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
-	19,  // 20: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	42,  // 21: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
-	20,  // 22: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	55,  // 23: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	56,  // 24: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	57,  // 25: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	21,  // 26: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23,  // 27: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22,  // 28: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26,  // 29: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29,  // 30: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	30,  // 31: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	31,  // 32: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	33,  // 33: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	35,  // 34: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	36,  // 35: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	43,  // 36: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	58,  // 37: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	59,  // 38: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	60,  // 39: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	28,  // 40: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	27,  // 41: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	37,  // 42: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	38,  // 43: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	24,  // 44: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	61,  // 45: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	46,  // 46: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	47,  // 47: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	44,  // 48: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	48,  // 49: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	49,  // 50: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	45,  // 51: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	62,  // 52: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	63,  // 53: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	64,  // 54: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	65,  // 55: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	66,  // 56: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 57: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	41,  // 58: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	67,  // 59: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	68,  // 60: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	69,  // 61: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	70,  // 62: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	71,  // 63: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	72,  // 64: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	73,  // 65: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	51,  // 66: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	10,  // 67: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	74,  // 68: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	62,  // 69: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	62,  // 70: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	62,  // 71: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	32,  // 72: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	62,  // 73: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	66,  // 74: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	64,  // 75: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	65,  // 76: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	66,  // 77: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	62,  // 78: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	62,  // 79: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	66,  // 80: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	62,  // 81: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	62,  // 82: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 83: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	62,  // 84: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	36,  // 85: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 86: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32,  // 87: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	35,  // 88: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	75,  // 89: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	62,  // 90: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	62,  // 91: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	62,  // 92: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	62,  // 93: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	62,  // 94: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	62,  // 95: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	62,  // 96: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	62,  // 97: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32,  // 98: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	34,  // 99: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	75,  // 100: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	62,  // 101: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	62,  // 102: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	66,  // 103: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	39,  // 104: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	40,  // 105: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32,  // 106: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	76,  // 107: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	62,  // 108: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	66,  // 109: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	76,  // 110: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	77,  // 111: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	78,  // 112: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	52,  // 113: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 114: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 115: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	62,  // 116: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	41,  // 117: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	62,  // 118: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	41,  // 119: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	66,  // 120: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 121: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 122: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	122, // [122:123] is the sub-list for method output_type
-	121, // [121:122] is the sub-list for method input_type
-	121, // [121:121] is the sub-list for extension type_name
-	121, // [121:121] is the sub-list for extension extendee
-	0,   // [0:121] is the sub-list for field type_name
+	55,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
+	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
+	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
+	14,  // 17: twinfs.v1.Request.read_dir:type_name -> twinfs.v1.ReadDir
+	16,  // 18: twinfs.v1.Request.read_link:type_name -> twinfs.v1.ReadLink
+	17,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
+	18,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
+	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
+	42,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
+	56,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	57,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	58,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	21,  // 27: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23,  // 28: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22,  // 29: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26,  // 30: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29,  // 31: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	30,  // 32: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	31,  // 33: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	33,  // 34: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	35,  // 35: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	36,  // 36: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	43,  // 37: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	59,  // 38: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	60,  // 39: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	61,  // 40: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	28,  // 41: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	27,  // 42: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	62,  // 43: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	63,  // 44: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	37,  // 45: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	38,  // 46: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	24,  // 47: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	64,  // 48: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	46,  // 49: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	47,  // 50: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	44,  // 51: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	48,  // 52: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	49,  // 53: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	45,  // 54: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	65,  // 55: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	66,  // 56: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	67,  // 57: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	68,  // 58: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	69,  // 59: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 60: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	41,  // 61: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	70,  // 62: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	71,  // 63: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	72,  // 64: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	73,  // 65: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	74,  // 66: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	75,  // 67: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	76,  // 68: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	51,  // 69: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	10,  // 70: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	77,  // 71: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	63,  // 72: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	78,  // 73: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	79,  // 74: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	65,  // 75: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	65,  // 76: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	65,  // 77: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	32,  // 78: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	65,  // 79: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	69,  // 80: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	67,  // 81: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	68,  // 82: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	69,  // 83: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	65,  // 84: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	65,  // 85: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	69,  // 86: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	65,  // 87: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	65,  // 88: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 89: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	80,  // 90: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	65,  // 91: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	36,  // 92: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 93: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	32,  // 94: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	35,  // 95: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	81,  // 96: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	65,  // 97: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	65,  // 98: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	65,  // 99: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	65,  // 100: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	65,  // 101: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	65,  // 102: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	65,  // 103: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	65,  // 104: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	32,  // 105: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	34,  // 106: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	81,  // 107: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	65,  // 108: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	65,  // 109: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	69,  // 110: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	39,  // 111: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	40,  // 112: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	32,  // 113: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	82,  // 114: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	65,  // 115: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	69,  // 116: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	82,  // 117: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	83,  // 118: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	84,  // 119: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	52,  // 120: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 121: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 122: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	65,  // 123: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	41,  // 124: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	65,  // 125: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	41,  // 126: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	69,  // 127: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 128: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 129: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	129, // [129:130] is the sub-list for method output_type
+	128, // [128:129] is the sub-list for method input_type
+	128, // [128:128] is the sub-list for extension type_name
+	128, // [128:128] is the sub-list for extension extendee
+	0,   // [0:128] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4912,6 +5035,7 @@ func file_meta_proto_init() {
 	}
 	file_types_proto_init()
 	file_accounts_proto_init()
+	file_delegation_proto_init()
 	file_leases_proto_init()
 	file_quota_proto_init()
 	file_upkeep_proto_init()
@@ -4946,6 +5070,8 @@ func file_meta_proto_init() {
 		(*Request_TrashChange)(nil),
 		(*Request_Reserve)(nil),
 		(*Request_EndHold)(nil),
+		(*Request_Delegate)(nil),
+		(*Request_EndDelegation)(nil),
 		(*Request_TakeRanges)(nil),
 		(*Request_EndRangeLeases)(nil),
 		(*Request_KeepAlive)(nil),

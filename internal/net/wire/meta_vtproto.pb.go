@@ -141,6 +141,7 @@ func (m *Request) CloneVT() *Request {
 	r.ToCache = m.ToCache
 	r.Provisional = m.Provisional
 	r.IgnoreHolds = m.IgnoreHolds
+	r.Delegated = m.Delegated.CloneVT()
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isRequest_Op }).CloneVT()
 	}
@@ -416,6 +417,24 @@ func (m *Request_EndHold) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_Delegate) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_Delegate)(nil)
+	}
+	r := new(Request_Delegate)
+	r.Delegate = m.Delegate.CloneVT()
+	return r
+}
+
+func (m *Request_EndDelegation) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_EndDelegation)(nil)
+	}
+	r := new(Request_EndDelegation)
+	r.EndDelegation = m.EndDelegation.CloneVT()
+	return r
+}
+
 func (m *Request_TakeRanges) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_TakeRanges)(nil)
@@ -562,6 +581,9 @@ func (m *Reply) CloneVT() *Reply {
 	r.Made = m.Made.CloneVT()
 	r.SequencedIn = m.SequencedIn
 	r.AwaitedReceipts = m.AwaitedReceipts
+	r.Delegation = m.Delegation.CloneVT()
+	r.Recall = m.Recall.CloneVT()
+	r.Vacate = m.Vacate
 	r.Leased = m.Leased.CloneVT()
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -590,6 +612,13 @@ func (m *Reply) CloneVT() *Reply {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Stores = tmpContainer
+	}
+	if rhs := m.StoredEntries; rhs != nil {
+		tmpContainer := make([]*StoredEntry, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.StoredEntries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -694,6 +723,7 @@ func (m *ReadDir) CloneVT() *ReadDir {
 	r.Attrs = m.Attrs
 	r.Held = m.Held.CloneVT()
 	r.Open = m.Open
+	r.Stored = m.Stored
 	if rhs := m.After; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -893,6 +923,13 @@ func (m *KeepAlive) CloneVT() *KeepAlive {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Holds = tmpContainer
+	}
+	if rhs := m.Lost; rhs != nil {
+		tmpContainer := make([]*LostChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Lost = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1218,6 +1255,7 @@ func (m *Save) CloneVT() *Save {
 	r.Change = m.Change.CloneVT()
 	r.Brief = m.Brief
 	r.Lease = m.Lease.CloneVT()
+	r.KeepMtime = m.KeepMtime
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*Upload, len(rhs))
 		for k, v := range rhs {
@@ -1756,6 +1794,9 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.LockEpoch != that.LockEpoch {
+		return false
+	}
+	if !this.Delegated.EqualVT(that.Delegated) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2743,6 +2784,56 @@ func (this *Request_EndRangeLeases) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_Delegate) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_Delegate)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Delegate, that.Delegate; p != q {
+		if p == nil {
+			p = &Delegate{}
+		}
+		if q == nil {
+			q = &Delegate{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_EndDelegation) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_EndDelegation)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.EndDelegation, that.EndDelegation; p != q {
+		if p == nil {
+			p = &EndDelegation{}
+		}
+		if q == nil {
+			q = &EndDelegation{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Expect) EqualVT(that *Expect) bool {
 	if this == that {
 		return true
@@ -2907,6 +2998,32 @@ func (this *Reply) EqualVT(that *Reply) bool {
 	if this.AwaitedReceipts != that.AwaitedReceipts {
 		return false
 	}
+	if !this.Delegation.EqualVT(that.Delegation) {
+		return false
+	}
+	if !this.Recall.EqualVT(that.Recall) {
+		return false
+	}
+	if this.Vacate != that.Vacate {
+		return false
+	}
+	if len(this.StoredEntries) != len(that.StoredEntries) {
+		return false
+	}
+	for i, vx := range this.StoredEntries {
+		vy := that.StoredEntries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &StoredEntry{}
+			}
+			if q == nil {
+				q = &StoredEntry{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3039,6 +3156,9 @@ func (this *ReadDir) EqualVT(that *ReadDir) bool {
 		return false
 	}
 	if this.Open != that.Open {
+		return false
+	}
+	if this.Stored != that.Stored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3260,6 +3380,23 @@ func (this *KeepAlive) EqualVT(that *KeepAlive) bool {
 			}
 			if q == nil {
 				q = &Hold{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.Lost) != len(that.Lost) {
+		return false
+	}
+	for i, vx := range this.Lost {
+		vy := that.Lost[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LostChange{}
+			}
+			if q == nil {
+				q = &LostChange{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3724,6 +3861,9 @@ func (this *Save) EqualVT(that *Save) bool {
 		return false
 	}
 	if p, q := this.IfCtime, that.IfCtime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.KeepMtime != that.KeepMtime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4442,6 +4582,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Delegated != nil {
+		size, err := m.Delegated.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.LockEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockEpoch))
@@ -5579,6 +5731,60 @@ func (m *Request_EndRangeLeases) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_Delegate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_Delegate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Delegate != nil {
+		size, err := m.Delegate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_EndDelegation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_EndDelegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EndDelegation != nil {
+		size, err := m.EndDelegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x92
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Expect) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5668,6 +5874,56 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.StoredEntries) > 0 {
+		for iNdEx := len(m.StoredEntries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.StoredEntries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if m.Vacate {
+		i--
+		if m.Vacate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Recall != nil {
+		size, err := m.Recall.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.Delegation != nil {
+		size, err := m.Delegation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.AwaitedReceipts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedReceipts))
@@ -6226,6 +6482,18 @@ func (m *ReadDir) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stored {
+		i--
+		if m.Stored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Open {
 		i--
 		if m.Open {
@@ -6749,6 +7017,20 @@ func (m *KeepAlive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Lost) > 0 {
+		for iNdEx := len(m.Lost) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Lost[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Holds) > 0 {
 		for iNdEx := len(m.Holds) - 1; iNdEx >= 0; iNdEx-- {
@@ -7642,6 +7924,18 @@ func (m *Save) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepMtime {
+		i--
+		if m.KeepMtime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IfCtime != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfCtime))
@@ -8595,6 +8889,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.LockEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LockEpoch))
 	}
+	if m.Delegated != nil {
+		l = m.Delegated.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9145,6 +9443,34 @@ func (m *Request_EndRangeLeases) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_Delegate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Delegate != nil {
+		l = m.Delegate.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_EndDelegation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EndDelegation != nil {
+		l = m.EndDelegation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Expect) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9295,6 +9621,23 @@ func (m *Reply) SizeVT() (n int) {
 	if m.AwaitedReceipts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedReceipts))
 	}
+	if m.Delegation != nil {
+		l = m.Delegation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recall != nil {
+		l = m.Recall.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Vacate {
+		n += 3
+	}
+	if len(m.StoredEntries) > 0 {
+		for _, e := range m.StoredEntries {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9402,6 +9745,9 @@ func (m *ReadDir) SizeVT() (n int) {
 	}
 	if m.Open {
 		n += 2
+	}
+	if m.Stored {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9566,6 +9912,12 @@ func (m *KeepAlive) SizeVT() (n int) {
 		for _, e := range m.Holds {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Lost) > 0 {
+		for _, e := range m.Lost {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -9927,6 +10279,9 @@ func (m *Save) SizeVT() (n int) {
 	}
 	if m.IfCtime != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfCtime))
+	}
+	if m.KeepMtime {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12898,6 +13253,124 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_EndRangeLeases{EndRangeLeases: v}
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegated", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Delegated == nil {
+				m.Delegated = &Delegated{}
+			}
+			if err := m.Delegated.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_Delegate); ok {
+				if err := oneof.Delegate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Delegate{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_Delegate{Delegate: v}
+			}
+			iNdEx = postIndex
+		case 162:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndDelegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_EndDelegation); ok {
+				if err := oneof.EndDelegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EndDelegation{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_EndDelegation{EndDelegation: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13998,6 +14471,132 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Delegation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Delegation == nil {
+				m.Delegation = &Delegation{}
+			}
+			if err := m.Delegation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recall", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recall == nil {
+				m.Recall = &EndDelegation{}
+			}
+			if err := m.Recall.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Vacate = bool(v != 0)
+		case 163:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredEntries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoredEntries = append(m.StoredEntries, &StoredEntry{})
+			if err := m.StoredEntries[len(m.StoredEntries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14691,6 +15290,26 @@ func (m *ReadDir) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Open = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15711,6 +16330,40 @@ func (m *KeepAlive) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Holds = append(m.Holds, &Hold{})
 			if err := m.Holds[len(m.Holds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Lost = append(m.Lost, &LostChange{})
+			if err := m.Lost[len(m.Lost)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -18099,6 +18752,26 @@ func (m *Save) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfCtime = &v
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepMtime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepMtime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

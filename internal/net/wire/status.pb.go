@@ -99,6 +99,7 @@ type Status struct {
 	LinkUse          []*LinkUse             `protobuf:"bytes,31,rep,name=link_use,json=linkUse,proto3" json:"link_use,omitempty"` // from the primary: each coordinator that is at work
 	Build            string                 `protobuf:"bytes,70,opt,name=build,proto3" json:"build,omitempty"`                    // this server's
 	Peers            []*PeerBuild           `protobuf:"bytes,71,rep,name=peers,proto3" json:"peers,omitempty"`
+	LostChanges      []*LostChange          `protobuf:"bytes,160,rep,name=lost_changes,json=lostChanges,proto3" json:"lost_changes,omitempty"` // from the primary: as mounts have lately told it
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -311,6 +312,13 @@ func (x *Status) GetBuild() string {
 func (x *Status) GetPeers() []*PeerBuild {
 	if x != nil {
 		return x.Peers
+	}
+	return nil
+}
+
+func (x *Status) GetLostChanges() []*LostChange {
+	if x != nil {
+		return x.LostChanges
 	}
 	return nil
 }
@@ -686,8 +694,8 @@ var File_status_proto protoreflect.FileDescriptor
 
 const file_status_proto_rawDesc = "" +
 	"\n" +
-	"\fstatus.proto\x12\ttwinfs.v1\x1a\n" +
-	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\x8a\t\n" +
+	"\fstatus.proto\x12\ttwinfs.v1\x1a\x10delegation.proto\x1a\n" +
+	"link.proto\x1a\vtypes.proto\x1a\fupkeep.proto\"\xc5\t\n" +
 	"\x06Status\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -719,7 +727,8 @@ const file_status_proto_rawDesc = "" +
 	"linkPolicy\x12-\n" +
 	"\blink_use\x18\x1f \x03(\v2\x12.twinfs.v1.LinkUseR\alinkUse\x12\x14\n" +
 	"\x05build\x18F \x01(\tR\x05build\x12*\n" +
-	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x1aS\n" +
+	"\x05peers\x18G \x03(\v2\x14.twinfs.v1.PeerBuildR\x05peers\x129\n" +
+	"\flost_changes\x18\xa0\x01 \x03(\v2\x15.twinfs.v1.LostChangeR\vlostChanges\x1aS\n" +
 	"\x0fDiskFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
 	"\x05value\x18\x02 \x01(\v2\x14.twinfs.v1.DiskFaultR\x05value:\x028\x01\x1aP\n" +
@@ -793,8 +802,9 @@ var file_status_proto_goTypes = []any{
 	(*Position)(nil),    // 11: twinfs.v1.Position
 	(*LinkPolicy)(nil),  // 12: twinfs.v1.LinkPolicy
 	(*LinkUse)(nil),     // 13: twinfs.v1.LinkUse
-	(*DiskFault)(nil),   // 14: twinfs.v1.DiskFault
-	(*DiskCare)(nil),    // 15: twinfs.v1.DiskCare
+	(*LostChange)(nil),  // 14: twinfs.v1.LostChange
+	(*DiskFault)(nil),   // 15: twinfs.v1.DiskFault
+	(*DiskCare)(nil),    // 16: twinfs.v1.DiskCare
 }
 var file_status_proto_depIdxs = []int32{
 	5,  // 0: twinfs.v1.Status.voters:type_name -> twinfs.v1.VoterStatus
@@ -808,16 +818,17 @@ var file_status_proto_depIdxs = []int32{
 	12, // 8: twinfs.v1.Status.link_policy:type_name -> twinfs.v1.LinkPolicy
 	13, // 9: twinfs.v1.Status.link_use:type_name -> twinfs.v1.LinkUse
 	2,  // 10: twinfs.v1.Status.peers:type_name -> twinfs.v1.PeerBuild
-	0,  // 11: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
-	4,  // 12: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
-	11, // 13: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
-	14, // 14: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
-	15, // 15: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 11: twinfs.v1.Status.lost_changes:type_name -> twinfs.v1.LostChange
+	0,  // 12: twinfs.v1.PeerBuild.fit:type_name -> twinfs.v1.PeerBuild.Fit
+	4,  // 13: twinfs.v1.Traffic.saves_within:type_name -> twinfs.v1.Bucket
+	11, // 14: twinfs.v1.VoterStatus.last:type_name -> twinfs.v1.Position
+	15, // 15: twinfs.v1.Status.DiskFaultsEntry.value:type_name -> twinfs.v1.DiskFault
+	16, // 16: twinfs.v1.Status.DiskCareEntry.value:type_name -> twinfs.v1.DiskCare
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_status_proto_init() }
@@ -825,6 +836,7 @@ func file_status_proto_init() {
 	if File_status_proto != nil {
 		return
 	}
+	file_delegation_proto_init()
 	file_link_proto_init()
 	file_types_proto_init()
 	file_upkeep_proto_init()

@@ -102,6 +102,13 @@ func (m *Status) CloneVT() *Status {
 		}
 		r.Peers = tmpContainer
 	}
+	if rhs := m.LostChanges; rhs != nil {
+		tmpContainer := make([]*LostChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostChanges = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -426,6 +433,23 @@ func (this *Status) EqualVT(that *Status) bool {
 			}
 		}
 	}
+	if len(this.LostChanges) != len(that.LostChanges) {
+		return false
+	}
+	for i, vx := range this.LostChanges {
+		vy := that.LostChanges[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LostChange{}
+			}
+			if q == nil {
+				q = &LostChange{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -634,6 +658,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostChanges) > 0 {
+		for iNdEx := len(m.LostChanges) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.Peers) > 0 {
 		for iNdEx := len(m.Peers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1406,6 +1444,12 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if len(m.Peers) > 0 {
 		for _, e := range m.Peers {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LostChanges) > 0 {
+		for _, e := range m.LostChanges {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2512,6 +2556,40 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Peers = append(m.Peers, &PeerBuild{})
 			if err := m.Peers[len(m.Peers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostChanges = append(m.LostChanges, &LostChange{})
+			if err := m.LostChanges[len(m.LostChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

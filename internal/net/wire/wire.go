@@ -121,7 +121,8 @@ func (r *Request) Class() Class {
 		*Request_ListStores, *Request_AccountQuery, *Request_QuotaQuery, *Request_TrashQuery:
 		return Read
 	case *Request_OpenSession, *Request_CloseSession, *Request_TakeInodes,
-		*Request_Create, *Request_Reserve, *Request_EndHold, *Request_Link, *Request_TakeRanges, *Request_EndRangeLeases,
+		*Request_Create, *Request_Reserve, *Request_EndHold, *Request_Delegate, *Request_EndDelegation,
+		*Request_Link, *Request_TakeRanges, *Request_EndRangeLeases,
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
 		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change

@@ -25,9 +25,10 @@ const (
 
 // A Client is one mount, Go client or gateway, at one site. It is safe for concurrent use.
 type Client struct {
-	Name string // for a mount or a gateway, that of its process
-	Site string
-	Kind Kind
+	Name         string // for a mount or a gateway, that of its process
+	Site         string
+	Kind         Kind
+	WritesBehind bool // it is a mount with --write-behind
 	Objects
 	Files    Files    // nil for a gateway
 	Syscalls Syscalls // nil but for a mount

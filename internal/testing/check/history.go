@@ -138,6 +138,7 @@ type History struct {
 	SearchSteps int
 
 	Calls    []*Call
+	Rounds   []*Round
 	Episodes []faults.Episode
 	Windows  []faults.Window
 	Failures []string // what was seen to go wrong, other than by a call
@@ -148,6 +149,7 @@ type entry struct {
 	Version int             `json:"version,omitempty"`
 	Call    *Call           `json:"call,omitempty"`
 	Begun   *Call           `json:"begun,omitempty"` // a change, which its recorder may not live to finish
+	Round   *Round          `json:"round,omitempty"`
 	Episode *faults.Episode `json:"episode,omitempty"`
 	Window  *faults.Window  `json:"window,omitempty"`
 	Failure string          `json:"failure,omitempty"`
@@ -157,6 +159,8 @@ func (h *History) add(e entry) {
 	switch {
 	case e.Call != nil:
 		h.Calls = append(h.Calls, e.Call)
+	case e.Round != nil:
+		h.Rounds = append(h.Rounds, e.Round)
 	case e.Episode != nil:
 		h.Episodes = append(h.Episodes, *e.Episode)
 	case e.Window != nil:

@@ -26,6 +26,7 @@ const (
 	OneWriter Promise = "at most one site takes writes"
 	Marked    Promise = "single-site files are marked, and no others"
 	Exclusion Promise = "a lock has one holder"
+	Suffix    Promise = "a mount that writes behind loses only its last changes, only in a fault of its own, and says so"
 	Available Promise = "only the allowed errors and flags are given"
 	Recovers  Promise = "the grid does what each fault calls for, and recovers"
 )
@@ -45,6 +46,9 @@ type Verdict struct {
 	Flagged   int            `json:"flagged"`
 	Errors    map[string]int `json:"errors"` // by errno
 	Faults    int            `json:"faults"`
+	// Behind counts the calls through mounts that write behind, and LostBehind the changes that those lost.
+	Behind     int `json:"behind,omitempty"`
+	LostBehind int `json:"lost_behind,omitempty"`
 }
 
 type judge struct {
@@ -65,6 +69,9 @@ func Judge(h *History, skew time.Duration) *Verdict {
 		if c.Op != Mark {
 			byPath[c.Path] = append(byPath[c.Path], c)
 		}
+	}
+	for _, r := range h.Rounds {
+		j.round(r)
 	}
 	for _, w := range h.Windows {
 		j.window(w)
@@ -246,6 +253,9 @@ func (v *Verdict) WriteText(w io.Writer) {
 	fmt.Fprintf(w, "%d calls: %d changes confirmed, %d answers flagged", v.Calls, v.Confirmed, v.Flagged)
 	for _, errno := range slices.Sorted(maps.Keys(v.Errors)) {
 		fmt.Fprintf(w, ", %d %s", v.Errors[errno], errno)
+	}
+	if v.Behind > 0 {
+		fmt.Fprintf(w, "; %d more calls through mounts that write behind, which lost %d changes", v.Behind, v.LostBehind)
 	}
 	fmt.Fprintf(w, "; %d faults; %d violations\n", v.Faults, len(v.Violations))
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // RunLab is Run on the grid that `twinfs up` is running in dir. It works through each
-// site's first mount, its gateway, and a Go client.
+// site's first mount, the one that writes behind if it has that too, its gateway, and a Go client.
 func RunLab(ctx context.Context, dir string, o Options, recorder *Recorder) error {
 	grid, err := config.Load(filepath.Join(dir, config.FileName))
 	if err != nil {
@@ -84,8 +84,12 @@ func (l *labClients) connect(cluster faults.Cluster) (clients []*adapter.Client,
 		return slices.ContainsFunc(state.Processes, func(p lab.ProcessState) bool { return p.Name == name && p.State == "running" })
 	}
 	for _, site := range l.grid.Sites {
-		if running(site + "-mount") {
-			clients = append(clients, adapter.Mount(site+"-mount", site, adapter.Local(filepath.Join(l.grid.Dir, "mnt", site, l.folder))))
+		for _, p := range state.Processes {
+			if (p.Name == site+"-mount" || p.Name == site+lab.BehindSuffix) && running(p.Name) {
+				mount := adapter.Mount(p.Name, site, adapter.Local(filepath.Join(p.MountPoint, l.folder)))
+				mount.WritesBehind = p.WritesBehind
+				clients = append(clients, mount)
+			}
 		}
 		library, err := l.dial(site+"-client", site)
 		if err != nil {

@@ -34,11 +34,11 @@ const (
 	patience = faults.Patience
 )
 
-var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks", "gates", "put"}
+var sharedDirs = []string{".", "new", "over", "moved", "swapped", "slots", "names", "logs", "locks", "gates", "put", behindDir}
 
 // Load is the work of some clients, which all have the same folder.
 type Load struct {
-	Clients  []*adapter.Client // the first must be a mount or a Go client
+	Clients  []*adapter.Client // the first that is strict must be a mount or a Go client
 	Workers  int               // on each of those; a third as many replace whole files
 	Seed     uint64
 	Recorder *Recorder
@@ -57,13 +57,14 @@ type Load struct {
 // Start makes the folders and starts the workers. The function that it returns
 // stops them, once their calls have ended.
 func (l *Load) Start(ctx context.Context) (stop func(), err error) {
+	strict := slices.DeleteFunc(slices.Clone(l.Clients), func(c *adapter.Client) bool { return c.WritesBehind })
 	for _, dir := range sharedDirs {
-		if err := l.Clients[0].Mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := strict[0].Mkdir(dir); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 	}
 	var workers []*worker
-	for _, c := range l.Clients {
+	for _, c := range strict {
 		k := newCaller(c, l.Recorder)
 		l.callers = append(l.callers, k)
 		for i := 0; i < l.Workers && c.Files != nil; i++ {
@@ -98,6 +99,13 @@ func (l *Load) Start(ctx context.Context) (stop func(), err error) {
 	}
 	for _, w := range workers {
 		running.Go(func() { w.run(ctx) })
+	}
+	strict = slices.DeleteFunc(strict, func(c *adapter.Client) bool { return c.Files == nil })
+	for i, c := range l.Clients {
+		if c.WritesBehind {
+			w := &behindWorker{Client: c, load: l, strict: strict, random: rand.New(rand.NewPCG(l.Seed, uint64(i)))}
+			running.Go(func() { w.run(ctx) })
+		}
 	}
 	return func() { cancel(); running.Wait() }, nil
 }
@@ -240,7 +248,9 @@ func (w *worker) value() uint64 { return 2 + w.random.Uint64N(1<<52) }
 // size is as likely to be under 1 KiB as over 16 KiB.
 func (w *worker) size() int { return w.limit(blockBytes + w.random.IntN(128<<w.random.IntN(12))) }
 
-func (w *worker) limit(size int) int { return min(size, cmp.Or(w.load.LargestFile, size)) }
+func (w *worker) limit(size int) int { return w.load.limit(size) }
+
+func (l *Load) limit(size int) int { return min(size, cmp.Or(l.LargestFile, size)) }
 
 func (w *worker) newName() string {
 	w.made++

@@ -66,6 +66,9 @@ func Run(ctx context.Context, target Target, o Options, recorder *Recorder) erro
 	r.inflictAll(o)
 	r.readEachSiteAlone(stop)
 	for _, c := range target.Clients {
+		if c.WritesBehind {
+			continue // the load has read back what it did
+		}
 		r.Await(c.Name+" to write again", func() error { return c.Mkdir(c.Name) })
 		r.audit(c)
 	}

@@ -20,12 +20,13 @@ func (n *Injector) clientsWhere(chosen func(*adapter.Client) bool) []*adapter.Cl
 	return slices.DeleteFunc(slices.Clone(n.killable), func(c *adapter.Client) bool { return !chosen(c) })
 }
 
+// mount returns a site's mount, and the one that writes behind if it has that too.
 func (n *Injector) mount(site string) []*adapter.Client {
-	return n.clientsWhere(func(c *adapter.Client) bool { return c.Name == site+"-mount" })
+	return n.clientsWhere(func(c *adapter.Client) bool { return c.Site == site && c.Kind == adapter.KindMount })
 }
 
 func (n *Injector) mountAndGateway(site string) []*adapter.Client {
-	return n.clientsWhere(func(c *adapter.Client) bool { return c.Name == site+"-mount" || c.Name == site+"-gateway" })
+	return n.clientsWhere(func(c *adapter.Client) bool { return c.Site == site })
 }
 
 func (n *Injector) pauseClients(clients []*adapter.Client) {

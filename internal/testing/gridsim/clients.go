@@ -22,7 +22,7 @@ import (
 )
 
 // addMount adds a machine whose program is `twinfs mount`, run by the administrator.
-func (c *cluster) addMount(name, site string) *machine {
+func (c *cluster) addMount(name, site string, writeBehind bool) *machine {
 	m := c.addMachine(name, site, nil)
 	m.mounts = true
 	m.program = func(ctx context.Context, l *incarnation) error {
@@ -36,8 +36,9 @@ func (c *cluster) addMount(name, site string) *machine {
 			return err
 		}
 		o := mount.Options{Sites: grid.Sites, Root: "/", AllowOther: true, Log: m.log, PageCache: c.world.PageCache}
-		o.Router = metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: c.world.MetadataCache, Log: m.log})
+		o.Router = metaclient.New(metaclient.Options{Dialer: dialer, CacheBytes: c.world.MetadataCache, WriteBehind: writeBehind, Log: m.log})
 		defer o.Router.Close()
+		l.router = o.Router
 		if err := o.Router.CheckBuild(ctx); err != nil {
 			return err
 		}
@@ -114,22 +115,23 @@ func (f spoolFile) Discard(offset, length int64) {
 func (spoolFile) Close() error { return nil }
 
 // syscalls is a folder of a simulated mount, as an adapter.Syscalls. Each call is made by a
-// thread of root's. Threads are reused, as those of a Go program are.
+// thread of one user's, root unless uid is set. Threads are reused, as those of a Go program are.
 type syscalls struct {
 	machine *machine
 	dir     string
+	uid     uint32
 	idle    map[*kernel.Kernel][]*kernel.Thread
 }
 
 func newSyscalls(m *machine, dir string) *syscalls {
-	return &syscalls{m, dir, map[*kernel.Kernel][]*kernel.Thread{}}
+	return &syscalls{machine: m, dir: dir, idle: map[*kernel.Kernel][]*kernel.Thread{}}
 }
 
 func (s *syscalls) path(name string) string { return path.Join(s.dir, name) }
 
 func (s *syscalls) on(k *kernel.Kernel, call func(*kernel.Thread) error) error {
 	if len(s.idle[k]) == 0 {
-		s.idle[k] = append(s.idle[k], k.NewThread(0, 0))
+		s.idle[k] = append(s.idle[k], k.NewThread(s.uid, s.uid))
 	}
 	t := s.idle[k][len(s.idle[k])-1]
 	s.idle[k] = s.idle[k][:len(s.idle[k])-1]
@@ -185,7 +187,7 @@ func (s *syscalls) Stat(name string) error { return s.StatAs(0, name) }
 func (s *syscalls) StatAs(uid int, name string) error {
 	return s.do(func(t *kernel.Thread) error {
 		t.UID, t.GID = uint32(uid), uint32(uid)
-		defer func() { t.UID, t.GID = 0, 0 }()
+		defer func() { t.UID, t.GID = s.uid, s.uid }()
 		_, err := t.Lstat(s.path(name))
 		return err
 	})

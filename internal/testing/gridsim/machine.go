@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/twinfs/twinfs/internal/base/config"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/cluster/witness"
 	"github.com/twinfs/twinfs/internal/meta"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -46,7 +47,8 @@ type machine struct {
 type incarnation struct {
 	process *sched.Process
 	host    *transport.Host
-	kernel  *kernel.Kernel // nil unless it is a mount
+	kernel  *kernel.Kernel     // nil unless it is a mount
+	router  *metaclient.Router // of a mount, once it has one
 	cancel  context.CancelFunc
 
 	paused, over bool

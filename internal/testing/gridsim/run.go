@@ -27,6 +27,7 @@ import (
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/invariant"
+	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/check"
@@ -80,7 +81,8 @@ const checkDir, sideDir = "check", "side"
 type run struct {
 	*cluster
 	router   *metaclient.Router // is never cut off
-	mounts   []*machine
+	mounts   []*machine         // the strict ones
+	behind   *machine           // a mount that writes behind
 	library  *client.Client
 	clients  []*adapter.Client // of sideDir
 	canaries *canaries
@@ -122,7 +124,7 @@ func simulate(ctx context.Context, o Options, t *trace) (calls int, err error) {
 	return len(history.Calls), err
 }
 
-// boot starts the servers, and a mount and a Go client at each site.
+// boot starts the servers, and a mount and a Go client at each site, and a mount that writes behind at one.
 func (r *run) boot(ctx context.Context) (check.Target, error) {
 	r.canaries = &canaries{run: r}
 	r.beforeHarm, r.afterHarm = func() { r.canaries.checkKept() }, r.canaries.excuseLosses
@@ -144,7 +146,7 @@ func (r *run) boot(ctx context.Context) (check.Target, error) {
 		return target, err
 	}
 	for _, site := range r.grid.Sites {
-		m := r.addMount(site+"-mount", site)
+		m := r.addMount(site+"-mount", site, false)
 		if err := r.Do(ctx, lab.Start, m.Name); err != nil {
 			return target, err
 		}
@@ -155,8 +157,15 @@ func (r *run) boot(ctx context.Context) (check.Target, error) {
 		}
 		target.Clients = append(target.Clients, adapter.Mount(m.Name, site, newSyscalls(m, checkDir)), library)
 	}
+	// The program on this one is the only one of its user's, whose losses it must be told of.
+	site := oneOf(r.grid.Sites[:]...)
+	r.behind = r.addMount(site+lab.BehindSuffix, site, true)
+	calls := newSyscalls(r.behind, checkDir)
+	calls.uid = behindUID
+	behind := adapter.Mount(r.behind.Name, site, calls)
+	behind.WritesBehind, target.Clients = true, append(target.Clients, behind)
 	go r.takeBackups()
-	return target, nil
+	return target, r.Do(ctx, lab.Start, r.behind.Name)
 }
 
 // startSideWork starts all that goes on beside package check's load.
@@ -183,9 +192,31 @@ func (r *run) startSideWork(ctx context.Context) error {
 	for _, m := range r.mounts {
 		r.side.Go(func() { r.wanderOn(ctx, m) })
 	}
+	r.side.Go(func() { r.wanderOn(ctx, r.behind) })
+	r.side.Go(func() { r.watchLosses(ctx) })
 	r.side.Go(func() { r.wanderWith(ctx, r.library) })
 	r.side.Go(func() { oneOf(r.administer, func(ctx context.Context) { r.lie(ctx, liar) })(ctx) })
 	return nil
+}
+
+const behindUID = 1003
+
+// watchLosses judges the wanderers on the mount that writes behind: whatever they call, no server may
+// refuse what that has answered, unless it has been frozen or cut off.
+func (r *run) watchLosses(ctx context.Context) {
+	const noticedWithin = 5 * time.Second
+	m, known := r.behind, map[*metaclient.Router]uint64{}
+	for wait.Sleep(ctx, time.Second) {
+		router := m.incarnation.router
+		if router == nil || m.state() != "running" {
+			continue
+		}
+		if lost := router.WriteBehindStats().Lost; lost > known[router] {
+			apart := func(e faults.Episode) bool { return e.Refusals || slices.Contains(e.Hung, m.Name) }
+			r.suspect(time.Now().Add(-noticedWithin), apart, "%s lost %d changes, though it was within reach", m.Name, lost-known[router])
+			known[router] = lost
+		}
+	}
 }
 
 func (r *run) endSideWork(ctx context.Context) error {

@@ -78,7 +78,8 @@ type ProcessState struct {
 	// Metrics is the URL under which it serves /metrics, /healthz, /readyz and /debug/pprof/.
 	Metrics string `json:"metrics"`
 	// MountPoint is set if it is a mount.
-	MountPoint string `json:"mount_point,omitempty"`
+	MountPoint   string `json:"mount_point,omitempty"`
+	WritesBehind bool   `json:"writes_behind,omitempty"`
 	// Disk is what the lab has done to its disk: failed, filled, read-only or hung.
 	Disk string `json:"disk,omitempty"`
 }

@@ -53,6 +53,8 @@ const (
 	Centre = "centre"
 	// PlaceFlag tells `twinfs mount` that it is there.
 	PlaceFlag = "lab-place"
+	// BehindSuffix follows a site's name in that of the mount which Options.BothKinds adds, and of its folder.
+	BehindSuffix = "-behind"
 
 	// stopPatience is how long a process has to end in good order.
 	stopPatience = 8 * time.Second
@@ -60,12 +62,14 @@ const (
 
 // Options say what grid to run.
 type Options struct {
-	Dir     string
-	Link    link.Conditions
-	Stores  int      // at each site; zero keeps what the grid has
-	Mounts  int      // at each site
-	Centres int      // mounts at Centre
-	Tuning  []string // KEY=VALUE; kept in the grid's configuration
+	Dir         string
+	Link        link.Conditions
+	Stores      int      // at each site; zero keeps what the grid has
+	Mounts      int      // at each site
+	Centres     int      // mounts at Centre
+	Tuning      []string // KEY=VALUE; kept in the grid's configuration
+	WriteBehind bool     // is passed on to every mount
+	BothKinds   bool     // each site has one more mount, which writes behind
 	// Out gets the lines that a person watches.
 	Out io.Writer
 	// Ready is called once, when everything is serving.
@@ -189,29 +193,39 @@ func (l *lab) addMounts(o Options, reserved *ports.Set) error {
 	var errs []error
 	for _, site := range l.grid.Sites {
 		for i := range o.Mounts {
-			errs = append(errs, l.addMount(site, i, reserved, "--site", site))
+			errs = append(errs, l.addMount(site, i, o.WriteBehind, reserved, "--site", site))
+		}
+		if o.BothKinds {
+			errs = append(errs, l.addMountAt(site, site+BehindSuffix, site+BehindSuffix, true, reserved, "--site", site))
 		}
 	}
 	for i := range o.Centres { // they prefer each site in turn
-		errs = append(errs, l.addMount(Centre, i, reserved, "--site", l.grid.Sites[i%2], "--"+PlaceFlag, Centre))
+		errs = append(errs, l.addMount(Centre, i, o.WriteBehind, reserved, "--site", l.grid.Sites[i%2], "--"+PlaceFlag, Centre))
 	}
 	return cmp.Or(errs...)
 }
 
 // addMount adds the mount that has the given index among those at its place.
-func (l *lab) addMount(place string, index int, reserved *ports.Set, flags ...string) error {
+func (l *lab) addMount(place string, index int, behind bool, reserved *ports.Set, flags ...string) error {
 	name, folder := place+"-mount", place
 	if index > 0 {
 		name, folder = name+strconv.Itoa(index+1), folder+"-"+strconv.Itoa(index+1)
 	}
+	return l.addMountAt(place, name, folder, behind, reserved, flags...)
+}
+
+func (l *lab) addMountAt(place, name, folder string, behind bool, reserved *ports.Set, flags ...string) error {
 	point := filepath.Join(l.grid.Dir, mountsDir, folder)
 	metrics, err := reserved.Any()
 	if err != nil {
 		return err
 	}
 	args := append([]string{"mount", point, "--credential", config.Admin, "--metrics", metrics}, flags...)
+	if behind {
+		args = append(args, "--write-behind")
+	}
 	p := l.newProcess(name, place, args...)
-	p.mountPoint, p.metrics = point, metrics
+	p.mountPoint, p.metrics, p.writesBehind = point, metrics, behind
 	l.mounts = append(l.mounts, p)
 	return nil
 }

@@ -29,15 +29,16 @@ const (
 
 // process is a server, a mount or a gateway, through all its starts.
 type process struct {
-	name, site string
-	node       config.Node     // of a server
-	disk       *faultfs.Switch // likewise
-	mountPoint string          // of a mount
-	web        string          // of a gateway: its address
-	metrics    string          // its HTTP address
-	args       []string
-	logPath    string
-	crashed    func(error) // told of an exit that nobody asked for
+	name, site   string
+	node         config.Node     // of a server
+	disk         *faultfs.Switch // likewise
+	mountPoint   string          // of a mount
+	writesBehind bool
+	web          string // of a gateway: its address
+	metrics      string // its HTTP address
+	args         []string
+	logPath      string
+	crashed      func(error) // told of an exit that nobody asked for
 
 	mu          sync.Mutex
 	incarnation *incarnation // the latest, or nil
@@ -87,7 +88,7 @@ func (p *process) alive() *incarnation {
 func (p *process) state() ProcessState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics, MountPoint: p.mountPoint}
+	s := ProcessState{Name: p.name, Site: p.site, State: "stopped", Metrics: "http://" + p.metrics, MountPoint: p.mountPoint, WritesBehind: p.writesBehind}
 	if p.isServer() {
 		s.Disk = p.disk.String()
 	}

@@ -11,6 +11,8 @@ type Txn struct {
 	*kv.Draft
 	// Lenient lets the transaction pass any limit.
 	Lenient bool
+	// Overdraft is by how many files it may pass a limit.
+	Overdraft int64
 
 	entries []entry
 	usual   [3]entry // room for one inode's subjects
@@ -33,7 +35,7 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 		return err
 	}
 	for i := range b.entries {
-		if err := b.entries[i].balance(tx, b.Lenient); err != nil {
+		if err := b.entries[i].balance(tx, b.Lenient, b.Overdraft); err != nil {
 			return err
 		}
 	}
@@ -81,7 +83,7 @@ func (b *Txn) Adjust(s Subject, adjust func(*Account)) {
 	}
 }
 
-func (e *entry) balance(r kv.Reader, lenient bool) (err error) {
+func (e *entry) balance(r kv.Reader, lenient bool, overdraft int64) (err error) {
 	if e.change == (Usage{}) && e.adjust == nil {
 		return nil
 	}
@@ -90,7 +92,9 @@ func (e *entry) balance(r kv.Reader, lenient bool) (err error) {
 		return err
 	}
 	if !lenient {
-		err = e.after.admit(e.Subject, e.change)
+		drawn := e.after
+		drawn.Files -= overdraft
+		err = drawn.admit(e.Subject, e.change)
 	}
 	e.after.add(e.change, +1)
 	if e.adjust != nil {

@@ -1,0 +1,564 @@
+package metaclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/ranges"
+	"github.com/twinfs/twinfs/internal/client/cache"
+	"github.com/twinfs/twinfs/internal/meta/namespace"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A client that writes behind answers changes from a shadow of the directories that are delegated to
+// it, and sends them on afterwards. Each of its users has at most one delegation, and to each other
+// they are like strangers. Every request takes one of three ways:
+//
+//   - The shadow answers it, while the lease holds and the primary keeps up.
+//   - It is about something in the shadow, but needs a server, as a save or an open does. It
+//     names the delegation, and follows the changes that it could notice.
+//   - It does not name the delegation. If it meets that all the same the server refuses it, and the
+//     delegation is ended. So a mistake in choosing this way costs only time.
+//
+// No change of a user's is made before all that they were answered earlier. So what is lost, if
+// anything, is their last changes. See journal/write-behind.md.
+
+const (
+	// maxShadowed bounds the inodes in all shadows, at about 400 bytes each.
+	maxShadowed = 1 << 18
+)
+
+// writeBehind is the delegations of a client's users. A nil one writes nothing behind. Its lock comes
+// before the cache's, and is not held while calling the dispatcher.
+type writeBehind struct {
+	start   startFunc
+	query   func(ctx context.Context, req *wire.Request, current bool) (*wire.Reply, error)
+	session func(context.Context) (*Session, error)
+	sites   func() wire.Sites
+	cache   *cache.Cache
+	spawn   func(func(context.Context)) bool
+	log     *slog.Logger
+
+	mu     sync.Mutex
+	users  map[uint32]*user
+	atWork map[*user]bool // those who have a delegation
+	lost   []*wire.LostChange
+	stats  WriteBehindStats
+}
+
+// WriteBehindStats are the figures of a client that writes behind.
+type WriteBehindStats struct{ Answered, Lost, Delegations uint64 }
+
+type user struct {
+	delegation *delegation // nil if they have none
+	unreported error       // the loss that their next barrier is to return
+	askPolicy
+}
+
+func (w *writeBehind) userOf(caller *wire.Caller) *user {
+	u := w.users[caller.GetUid()]
+	if u == nil {
+		u = &user{askPolicy: askPolicy{refused: map[uint64]time.Time{}}}
+		w.users[caller.GetUid()] = u
+	}
+	return u
+}
+
+func (w *writeBehind) delegations() int { return max(len(w.atWork), 1) }
+
+func (w *writeBehind) unlocked(do func()) {
+	w.mu.Unlock()
+	defer w.mu.Lock()
+	do()
+}
+
+// await returns when a delegation has changed, or after at most limit if that is not zero.
+func (w *writeBehind) await(ctx context.Context, d *delegation, limit time.Duration) (err error) {
+	if d.changed == nil {
+		d.changed = make(chan struct{})
+	}
+	changed := d.changed
+	var timeout <-chan time.Time
+	if limit > 0 {
+		timeout = time.After(limit)
+	}
+	w.unlocked(func() {
+		select {
+		case <-changed:
+		case <-timeout:
+		case <-ctx.Done():
+			err = gaveUp(ctx)
+		}
+	})
+	return err
+}
+
+// awaitUntil waits for a condition on a delegation. It fails if that can make no headway.
+func (w *writeBehind) awaitUntil(ctx context.Context, d *delegation, done func() bool) error {
+	for !done() {
+		switch {
+		case d.lost != nil && len(d.queue) == 0 && d.state == over:
+			return d.lost
+		case d.stalled != nil && len(d.queue) > 0:
+			return wire.Errorf(wire.ReadOnly, "earlier changes have yet to reach the primary: %v", d.stalled)
+		}
+		if err := w.await(ctx, d, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *writeBehind) awaitCommit(ctx context.Context, d *delegation, number uint64) error {
+	return w.awaitUntil(ctx, d, func() bool { return d.committed >= number })
+}
+
+// awaitEnd ends a delegation. It fails if that loses changes that the caller may have built on.
+func (w *writeBehind) awaitEnd(ctx context.Context, d *delegation) error {
+	d.end()
+	return w.awaitUntil(ctx, d, func() bool { return d.state == over && d.lost == nil })
+}
+
+// awaitOthers waits for what other users have been answered, if a request names an inode of theirs.
+// The kernel shares those, so it may be one that no server has heard of.
+func (w *writeBehind) awaitOthers(ctx context.Context, u *user, req *wire.Request) error {
+	var met []*delegation
+	for other := range w.atWork {
+		if other != u && other.delegation.meets(req) {
+			met = append(met, other.delegation)
+		}
+	}
+	for _, d := range met {
+		if err := w.awaitCommit(ctx, d, d.answered()); err != nil && err != d.lost {
+			return err
+		}
+	}
+	return nil
+}
+
+// change makes a change in order with those that its user has been answered.
+func (w *writeBehind) change(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	if req.GetEndDelegation() != nil || req.GetEndHold() != nil || req.GetTakeInodes() != nil || req.GetCloseSession() != nil {
+		return w.start(ctx, req).Wait(ctx) // these are no user's changes
+	}
+	if namespace.CanTry(req) && req.Session == 0 {
+		if reply, err := w.answerChange(ctx, req); reply != nil || err != nil {
+			return reply, err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for {
+		d, under, err := w.order(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		var reply *wire.Reply
+		w.unlocked(func() { reply, err = w.start(ctx, req.With(under)).Wait(ctx) })
+		if under == nil {
+			return reply, err
+		}
+		d.noteOutcome(req, reply, err)
+		if !errors.Is(err, wire.OutOfOrder) {
+			return reply, err
+		}
+		if err := w.awaitCommit(ctx, d, under.Follows); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// answerChange returns neither a reply nor an error if a server must make the change.
+func (w *writeBehind) answerChange(ctx context.Context, req *wire.Request) (*wire.Reply, error) {
+	session, err := w.session(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lockEpoch := session.LockEpoch().Number
+	if checker, ok := ctx.(LockChecker); ok {
+		if err := checker.CheckLocks(); err != nil {
+			return nil, err
+		}
+	}
+	if create := req.GetCreate(); create != nil {
+		create = create.CloneVT()
+		create.Hold = false
+		if create.Ino == 0 {
+			create.Ino = session.NewIno()
+		}
+		req = &wire.Request{Caller: req.Caller, Op: &wire.Request_Create{Create: create}}
+		if !session.Numbered(create.Ino) {
+			return nil, nil
+		}
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	u := w.userOf(req.Caller)
+	u.noteChange()
+	d, trial, err := w.tryChange(ctx, u, session, req)
+	switch {
+	case trial == nil:
+		return nil, err
+	case trial.Reply.Failure != nil:
+		return trial.Reply, trial.Reply.Failure.Err()
+	}
+	d.push(req, trial, lockEpoch)
+	w.stats.Answered++
+	w.askAhead(u, d)
+	reply := trial.Reply
+	if reply.Created && reply.Attr.Mode&syscall.S_IFMT == syscall.S_IFREG {
+		reply.Grant, reply.Layout = session.Grant(), &wire.Layout{Sites: uint32(w.sites())}
+		reply.Leased = &wire.LeasedRanges{Bounds: ranges.Set{ranges.All}.Bounds(), Appends: true}
+	}
+	return reply, nil
+}
+
+// tryChange returns a trial whose answer may be given just now, or else none.
+func (w *writeBehind) tryChange(ctx context.Context, u *user, session *Session, req *wire.Request) (*delegation, *namespace.Trial, error) {
+	namesDirs := req.GetSetAttr() == nil && req.GetSetXattr() == nil
+	var leaseless time.Time
+	for asks := 0; ; {
+		d, need := u.delegation, req.Refs()[0]
+		var r *right
+		if d != nil {
+			r = d.rights[callerKey(req.Caller)]
+		}
+		var err error
+		switch {
+		case d != nil && (d.state > active || d.session != session):
+			err = w.awaitEnd(ctx, d)
+		case d != nil && (d.state == beginning || r != nil && r.who == nil):
+			err = w.await(ctx, d, 0)
+		case r == nil && d != nil && d.has(need):
+			w.ask(u, session, req.Caller)
+		default:
+			trial := &namespace.Trial{Verdict: namespace.NeedsDir, Dir: need}
+			if r != nil {
+				trial = d.shadow.Try(r.who, d.now(), req)
+			}
+			switch verdict := trial.Verdict; {
+			case verdict == namespace.NeedsDir && d != nil && d.joining[trial.Dir.Ino], verdict == namespace.Busy:
+				err = w.await(ctx, d, 0)
+			case verdict == namespace.NeedsDir && namesDirs && asks < maxAsks && u.mayAsk(session, trial.Dir.Ino):
+				asks++
+				w.ask(u, session, req.Caller, trial.Dir)
+			case verdict == namespace.NeedsEntries:
+				if fetched := w.fetchEntries(ctx, d, req.Caller, trial.Dir, trial.From); !fetched {
+					return nil, nil, nil
+				}
+			case verdict != namespace.Answered:
+				return nil, nil, nil
+			case !d.hasRoom():
+				err = w.awaitCommit(ctx, d, d.committed+1)
+			case d.isCurrent(r):
+				return d, trial, nil
+			default: // the lease is being asked for, or has run out
+				leaseless = cmp.Or(leaseless, time.Now())
+				if r.claim.Lost() || time.Since(leaseless) > lateAfter {
+					d.end()
+					return nil, nil, nil
+				}
+				err = w.await(ctx, d, time.Millisecond)
+			}
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// order returns once a change that a server is to decide may be sent, with what it is to say of
+// the delegation, if anything. A change to one of its inodes need not wait for the commits before it,
+// since the server keeps it behind them. That is what makes a close cost one round trip.
+func (w *writeBehind) order(ctx context.Context, req *wire.Request) (*delegation, *wire.Delegated, error) {
+	u := w.userOf(req.Caller)
+	if err := w.awaitOthers(ctx, u, req); err != nil {
+		return nil, nil, err
+	}
+	d := u.delegation
+	if d == nil {
+		return nil, nil, nil
+	}
+	follows := d.answered()
+	if !d.meets(req) {
+		return nil, nil, w.awaitCommit(ctx, d, follows)
+	}
+	if err := w.awaitUntil(ctx, d, func() bool { return d.sent >= follows }); err != nil {
+		return nil, nil, err
+	}
+	named := d.state == active && (altersInode(req) || req.GetTakeRanges() != nil)
+	if named && altersInode(req) {
+		named = d.shadow.BeginChange(req.Refs()[0].Ino)
+	}
+	if !named {
+		d.inTheWay = d.inTheWay || d.state == active
+		return nil, nil, w.awaitEnd(ctx, d)
+	}
+	// The inode may have been changed again during the wait.
+	last, _ := d.shadow.LastChange(req.Refs()[0].Ino)
+	under := &wire.Delegated{Id: d.id, Follows: max(follows, last)}
+	if under.Follows <= d.committed {
+		under.Follows = 0 // which holds even if the delegation has ended
+	}
+	return d, under, nil
+}
+
+// altersInode reports whether a change alters one inode, and shows the result in its reply.
+func altersInode(req *wire.Request) bool { return req.GetSave() != nil || req.GetSetAttr() != nil }
+
+// noteOutcome follows a change that order has let name the delegation.
+func (d *delegation) noteOutcome(req *wire.Request, reply *wire.Reply, err error) {
+	if altersInode(req) {
+		var attr *wire.Attr
+		if err == nil {
+			attr = reply.Attr
+		}
+		d.shadow.EndChange(req.Refs()[0].Ino, attr)
+		d.stamp = max(d.stamp, attr.GetCtime())
+		d.used = time.Now()
+		d.announce()
+	}
+	if errors.Is(err, wire.Unknown) || reply.GetVacate() {
+		d.end()
+	}
+}
+
+// beforeLock returns a request for a lock or an unlock as it is to be sent, once its user's changes are made.
+func (w *writeBehind) beforeLock(ctx context.Context, req *wire.Request) (*wire.Request, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	u := w.userOf(req.Caller)
+	d, err := u.delegation, w.awaitOthers(ctx, u, req)
+	if d == nil || err != nil {
+		return req, err
+	}
+	return req.With(&wire.Delegated{Id: d.id}), w.awaitCommit(ctx, d, d.answered())
+}
+
+// A route says how a read is to be answered.
+type route struct {
+	answer   *wire.Reply   // from the shadow; or else
+	req      *wire.Request // for a server
+	uncached bool          // and not by way of the cache
+}
+
+// route fails with ReadOnly if the read could notice changes that cannot be made just now.
+func (w *writeBehind) route(ctx context.Context, req *wire.Request) (route, error) {
+	if w == nil {
+		return route{req: req}, nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	u := w.userOf(req.Caller)
+	if err := w.awaitOthers(ctx, u, req); err != nil {
+		return route{}, err
+	}
+	d, ref := u.delegation, req.Refs()[0]
+	if d == nil || ref == nil {
+		return route{req: req}, nil
+	}
+	if req.GetOpen() != nil && d.state == active {
+		w.lookAhead(u, d, req.Caller, ref)
+	}
+	if err := w.awaitUntil(ctx, d, func() bool { return !d.joining[ref.Ino] }); err != nil {
+		return route{}, err
+	}
+	if !d.has(ref) {
+		return route{req: req}, nil
+	}
+	trial := w.tryRead(ctx, u, d, req)
+	if trial.Verdict == namespace.Answered {
+		return route{answer: trial.Reply}, nil
+	}
+	// The way to a directory outside the delegation cannot change without a recall, so it may be cached.
+	leaves := trial.Verdict == namespace.NeedsDir && len(req.GetLookup().GetNames()) == 1
+	last, isFile := d.shadow.LastChange(ref.Ino)
+	if !isFile && !leaves {
+		last = d.answered()
+	}
+	if err := w.awaitCommit(ctx, d, last); err != nil && err != d.lost {
+		return route{}, err
+	}
+	return route{req: req.With(&wire.Delegated{Id: d.id}), uncached: !leaves}, nil
+}
+
+func (w *writeBehind) tryRead(ctx context.Context, u *user, d *delegation, req *wire.Request) *namespace.Trial {
+	forServer := &namespace.Trial{Verdict: namespace.ForServer}
+	for {
+		r := d.rights[callerKey(req.Caller)]
+		if r == nil && d.state == active {
+			w.ask(u, d.session, req.Caller) // for the next time
+		}
+		if !d.isCurrent(r) {
+			return forServer
+		}
+		trial := d.shadow.Try(r.who, d.stamp, req)
+		switch {
+		case trial.Verdict == namespace.NeedsEntries:
+			if fetched := w.fetchEntries(ctx, d, req.Caller, trial.Dir, trial.From); !fetched {
+				return forServer
+			}
+		case trial.Verdict == namespace.Answered && req.GetOpen() != nil:
+			trial.Reply.Grant = d.dirs[req.Refs()[0].Ino].grant
+			if trial.Reply.Grant == nil {
+				return forServer
+			}
+			return trial
+		default:
+			return trial
+		}
+	}
+}
+
+// makeWay is for a request that a delegation was in the way of. It reports false if that is not this client's.
+func (w *writeBehind) makeWay(ctx context.Context, req *wire.Request, recall *wire.EndDelegation) (own bool, err error) {
+	if w == nil {
+		return false, nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var owner *user
+	for u := range w.atWork {
+		if u.delegation.id == recall.Id {
+			owner = u
+		}
+	}
+	if owner == nil {
+		return false, nil
+	}
+	d := owner.delegation
+	if owner == w.userOf(req.Caller) {
+		// The shadow may only have been lacking what the request names.
+		if err := w.awaitUntil(ctx, d, func() bool { return !d.joining[recall.Dir] }); err != nil {
+			return true, err
+		}
+		if dir := (&wire.Ref{Ino: recall.Dir}); recall.Name != nil && d.has(dir) && !d.meets(req) {
+			w.fetchEntries(ctx, d, req.Caller, d.shadow.Ref(dir.Ino), recall.Name)
+		}
+		if d.meets(req) {
+			return true, nil
+		}
+		d.inTheWay = d.inTheWay || d.state == active
+	} else {
+		owner.noteRefusal(recall.Dir) // the primary cannot tell that two are at work there
+	}
+	if err := w.awaitEnd(ctx, d); err != d.lost {
+		return true, err
+	}
+	return true, nil
+}
+
+// A Barrier is the changes that had been answered at some moment.
+type Barrier struct {
+	w      *writeBehind
+	user   *user
+	saving bool
+	upTo   map[*delegation]uint64
+}
+
+// Barrier is for a close or an fsync, as it begins. It takes in the caller's own changes, and with
+// saving those of all the client's users. One who only reads is not made to wait for others.
+func (r *Router) Barrier(caller func() *wire.Caller, saving bool) Barrier {
+	w := r.behind
+	if w == nil {
+		return Barrier{}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	b := Barrier{w: w, user: w.userOf(caller()), saving: saving, upTo: map[*delegation]uint64{}}
+	for u := range w.atWork {
+		if d := u.delegation; len(d.queue) > 0 && (saving || u == b.user) {
+			b.upTo[d] = d.answered()
+		}
+	}
+	return b
+}
+
+// Wait returns once the changes are safe. It fails if one of its user's is not, or has been lost since
+// their last barrier. While there is no primary, they are told only once of a barrier that saves nothing,
+// since reading is to go on.
+func (b Barrier) Wait(ctx context.Context) error {
+	if b.w == nil {
+		return nil
+	}
+	b.w.mu.Lock()
+	defer b.w.mu.Unlock()
+	var failure error
+	for d, number := range b.upTo {
+		err := b.w.awaitCommit(ctx, d, number)
+		switch own := b.w.userOf(d.caller) == b.user; {
+		case ctx.Err() != nil && err != nil:
+			return err
+		case err == nil, !own, err != d.lost && d.toldOfStall && !b.saving:
+		default:
+			failure, d.toldOfStall = wire.Errorf(wire.Unknown, "%v", err), true
+		}
+	}
+	failure, b.user.unreported = cmp.Or(b.user.unreported, failure), nil
+	return failure
+}
+
+// WritesBehind reports whether a change to a file's attributes would be answered at once, as far as can be told.
+func (r *Router) WritesBehind(caller *wire.Caller, file *wire.Ref) bool {
+	w := r.behind
+	if w == nil {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	d := w.userOf(caller).delegation
+	return d != nil && d.state == active && d.has(file)
+}
+
+// Drain ends all delegations. It fails if some change that was answered is not known to be safe, and its
+// user has not been told.
+func (r *Router) Drain(ctx context.Context) (err error) {
+	w := r.behind
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var ending []*delegation
+	for u := range w.atWork {
+		u.delegation.end()
+		ending = append(ending, u.delegation)
+	}
+	for _, d := range ending {
+		if ended := w.awaitEnd(ctx, d); len(d.queue) > 0 {
+			err = wire.Errorf(wire.Unknown, "%d changes that were written behind are not known to be made: %v", len(d.queue), ended)
+		}
+	}
+	for _, u := range w.users {
+		err = cmp.Or(err, u.unreported)
+	}
+	return err
+}
+
+// lostLately returns the changes that the grid's status is to name.
+func (w *writeBehind) lostLately() []*wire.LostChange {
+	if w == nil {
+		return nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.lost = slices.DeleteFunc(w.lost, func(c *wire.LostChange) bool { return time.Since(time.Unix(0, c.Time)) > wire.LostShownFor })
+	return slices.Clone(w.lost)
+}
+
+// WriteBehindStats returns the figures, which are zero unless the client writes behind.
+func (r *Router) WriteBehindStats() WriteBehindStats {
+	if r.behind == nil {
+		return WriteBehindStats{}
+	}
+	r.behind.mu.Lock()
+	defer r.behind.mu.Unlock()
+	return r.behind.stats
+}

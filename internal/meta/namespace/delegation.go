@@ -1,0 +1,268 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A delegation lets its holder answer changes before they are committed. It covers some
+// directories: their inodes, their entries, and those of their files that have no other name.
+// Three rules make that safe:
+//
+//   - A request that meets what it covers, and does not name it, is refused with Held.
+//   - The holder's changes are numbered, and each is made only right after the one before.
+//   - It ends whole, when its holder says so or can be answering no more.
+//
+// So whoever looks sees every change that the holder has answered, or else a prefix of them, to which
+// no more will be added. A directory's mark is not cleared when the delegation ends, so that ending
+// one costs the same however much it covers. See journal/write-behind.md.
+
+const (
+	// maxDelegations bounds a session's. A mount has one for each user who is at work.
+	maxDelegations = 1024
+	// entriesWithDelegation is how many entries, in all, the reply to a Delegate may bring.
+	entriesWithDelegation = 256
+	// A change that was written behind keeps the time of its answer, so that no later stat shows
+	// another. These bound that time, and so how far a client could forge a ctime.
+	answeredBefore, answeredAfter = 10 * time.Second, time.Second
+)
+
+// limitsSubject covers the limits of all quotas. A holder must stop before one is lowered.
+var limitsSubject = wire.AccountSubject([]byte("limits"))
+
+func delegationKey(session, id uint64) []byte {
+	return key(delegationTable, session, binary.BigEndian.AppendUint64(nil, id))
+}
+
+// madeKey has the count of a delegation's changes. It is apart, so that no read waits for those.
+func madeKey(session, id uint64) []byte { return append(delegationKey(session, id), 0) }
+
+func (c *call) lasts(delegation uint64) bool {
+	_, found := c.r.Get(delegationKey(sessionOf(c.r, delegation), delegation))
+	return found
+}
+
+func (c *call) isDelegated(dir *inode) bool { return dir.delegation != 0 && c.lasts(dir.delegation) }
+
+// loadCurrent is loadInode for an inode that no other's delegation may have changed.
+func (c *call) loadCurrent(ino uint64) (*inode, error) {
+	n, err := loadInode(c.r, ino)
+	if err == nil {
+		err = c.checkNotDelegated(n)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+func (c *call) checkNotDelegated(n *inode) (err error) {
+	if c.shadow != nil || c.ignoreHolds || !n.isDir() && n.links != 1 {
+		return nil
+	}
+	dir := n
+	if !n.isDir() {
+		if dir, err = loadInode(c.r, n.parent); err != nil {
+			return err
+		}
+	}
+	if dir.delegation == c.delegation || !c.isDelegated(dir) {
+		return nil
+	}
+	c.reply.Recall = &wire.EndDelegation{Id: dir.delegation, Signature: c.signature(dir.delegation), Dir: dir.ino}
+	if n != dir && sessionOf(c.r, dir.delegation) == c.session && c.checkSession() == nil {
+		c.reply.Recall.Name = n.name
+	}
+	return wire.Held
+}
+
+// passDelegated is for an inode that a look-up has found. A delegated directory may be shown so,
+// since its holder changes its inode only if it has the parent too. But it may get that later,
+// and its changes must then find nobody else's callback in their way.
+func (c *call) passDelegated(n *inode) {
+	if c.rests != nil && c.isDelegated(n) && sessionOf(c.r, n.delegation) != c.session {
+		c.rests.forbid()
+	}
+}
+
+// changeInOrder is change, for a request that may follow changes which were written behind.
+func (c *call) changeInOrder(req *wire.Request) (result, error) {
+	under := req.Delegated
+	if under == nil {
+		return c.change(req)
+	}
+	made, err := loadNumber(c.r, madeKey(c.session, c.delegation))
+	switch {
+	case err != nil:
+		return result{}, err
+	case under.Behind && (c.delegation == 0 || !c.lasts(c.delegation)):
+		return result{}, wire.Errorf(wire.Changed, "another client needed the directory, and this one did not answer in time")
+	case made < under.Follows:
+		return result{}, wire.OutOfOrder
+	case under.Behind && made > under.Follows:
+		return result{}, nil // an earlier copy has been made
+	case under.Behind:
+		c.behind, c.tx.Overdraft = true, wire.MaxBehind
+		c.now = min(max(under.AnsweredAt, c.env.Now-int64(answeredBefore)), c.env.Now+int64(answeredAfter))
+		storeNumber(c.tx, madeKey(c.session, c.delegation), made+1)
+	}
+	res, err := c.change(req)
+	if err == nil && res.file != nil && req.GetSave() == nil {
+		c.reply.Vacate = !c.hasRoom(res.file.charge())
+	}
+	return res, err
+}
+
+// hasRoom reports whether the quotas leave room for all the files that a holder may make before it
+// can hear otherwise. So by itself it never passes a limit. The overdraft is for when others use that room.
+func (c *call) hasRoom(like quota.Charge) bool {
+	like.Usage = quota.Usage{Files: wire.MaxBehind + 1}
+	return like.Fits(c.r.Get) == nil
+}
+
+func (c *call) delegate(op *wire.Delegate) error {
+	switch {
+	case !numbers(c.r, c.session, op.GetId()) || len(op.Dirs) > wire.MaxDelegateDirs:
+		return wire.Invalid
+	case !op.First && !c.lasts(op.Id):
+		return wire.Errorf(wire.Changed, "the delegation has ended")
+	}
+	count, err := loadNumber(c.r, key(delegationTable, c.session, nil))
+	if err != nil {
+		return err
+	}
+	begins := !c.lasts(op.Id)
+	given := &wire.Delegation{
+		Principal:    &wire.Principal{Uid: c.who.UID, Gid: c.who.GID, Groups: c.who.Groups, GroupsLeftOut: c.who.GroupsLeftOut},
+		OwnSignature: c.ownSignature(c.session), Now: c.env.Now,
+	}
+	c.reply.Delegation, c.delegation = given, op.Id
+	if c.rests == nil || c.env.Callbacks == nil || c.who.Anonymous || begins && count >= maxDelegations {
+		return nil
+	}
+	room, some := uint64(entriesWithDelegation), false
+	for _, ref := range op.Dirs {
+		d, err := c.delegateDir(op, ref, room)
+		if err != nil {
+			return err
+		}
+		given.Dirs, room, some = append(given.Dirs, d), room-uint64(len(d.Entries)), some || d.Inode != nil
+	}
+	if begins && !some {
+		return nil
+	}
+	if begins {
+		c.tx.Put(delegationKey(c.session, op.Id), nil)
+		storeNumber(c.tx, key(delegationTable, c.session, nil), count+1)
+	}
+	c.rests.on(wire.HoldSubject(op.Id))
+	c.rests.on(limitsSubject)
+	c.reply.Dependencies = c.sealDependencies()
+	return nil
+}
+
+// delegateDir adds a directory if that is wise. It brings the entries too, if there are at most room.
+func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64) (*wire.DelegatedDir, error) {
+	d := new(wire.DelegatedDir)
+	if c.checkSignature(ref) != nil {
+		return d, nil
+	}
+	dir, err := loadInode(c.r, ref.Ino)
+	if err != nil || !dir.isDir() || dir.links == 0 || !c.surelyPermits(dir, mayRead|mayWrite|mayExec) {
+		return d, nil
+	}
+	a, err := loadActivity(c.r.Get, dir.ino)
+	if err != nil {
+		return nil, err
+	}
+	reserved := slices.ContainsFunc(a.reserved, func(r reservation) bool { return !r.over(c.env.Now) })
+	if reserved || dir.heldBy != 0 || c.isDelegated(dir) ||
+		!c.hasRoom(c.chargeIn(dir)) || !c.env.Callbacks.MayDelegate(dir.ino) {
+		return d, nil
+	}
+	dir.delegation = op.Id
+	dir.store(c.tx)
+	c.alsoTouched = append(c.alsoTouched, wire.EntriesSubject(dir.ino))
+	d.Inode, d.Grant = dir.encode(), c.grant(dir.ino, mayRead)
+	if len(op.Dirs) == 1 { // a holder that asks for several has their parents
+		d.Path = []byte(pathOf(c.r, dir.ino))
+	}
+	if a.present {
+		a.reserved = nil
+		d.Activity = a.encode()
+	}
+	d.More = a.entries > room
+	if a.entries > 0 && !d.More {
+		d.Entries, err = c.storedEntries(dir, nil, int(a.entries))
+	}
+	return d, err
+}
+
+// listStored is ReadDir for the holder of the directory's delegation.
+func (c *call) listStored(dir *inode, op *wire.ReadDir) (err error) {
+	c.rests.forbid()
+	if c.delegation == 0 || dir.delegation != c.delegation || !c.lasts(c.delegation) || !c.permits(dir, mayExec) {
+		return wire.Errorf(wire.Changed, "the directory is not delegated")
+	}
+	limit := int(min(cmp.Or(op.Limit, MaxPage), MaxPage))
+	c.reply.StoredEntries, err = c.storedEntries(dir, op.After, limit)
+	c.reply.More = len(c.reply.StoredEntries) == limit
+	return err
+}
+
+func (c *call) storedEntries(dir *inode, from []byte, limit int) (entries []*wire.StoredEntry, err error) {
+	c.r.Scan(entryKey(dir.ino, from), entryKey(dir.ino+1, nil), func(key, value []byte) bool {
+		e := &wire.StoredEntry{Name: bytes.Clone(key[keyHead:])}
+		entries = append(entries, e)
+		err = c.describeStored(e, value)
+		return err == nil && len(entries) < limit
+	})
+	return entries, err
+}
+
+func (c *call) describeStored(e *wire.StoredEntry, entry []byte) error {
+	ino, kind, err := decodeEntry(entry)
+	if err != nil {
+		return err
+	}
+	e.File, e.Kind = &wire.Ref{Ino: ino, Signature: c.signature(ino)}, kind
+	if kind == typeDir {
+		return nil
+	}
+	n, err := loadInode(c.r, ino)
+	// A change to a file that another is writing may have to wait for that one's save, which
+	// would be waiting for the delegation to end.
+	if err == nil && n.links == 1 && writers.Load(c.r, ino).Alone(c.session) {
+		n.digests = digests{} // which only a reader may know
+		e.Inode = n.encode()
+	}
+	return err
+}
+
+func (c *call) endDelegation(op *wire.EndDelegation) error {
+	if err := c.checkSignature(&wire.Ref{Ino: op.GetId(), Signature: op.GetSignature()}); err != nil || !c.lasts(op.Id) {
+		return err
+	}
+	session := sessionOf(c.r, op.Id)
+	count, err := loadNumber(c.r, key(delegationTable, session, nil))
+	if err != nil {
+		return err
+	}
+	switch {
+	case !op.Vacate || session != c.session:
+		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Id), wire.HoldSubject(op.Dir))
+	case c.env.Callbacks != nil:
+		c.env.Callbacks.Vacate(op.Id)
+	}
+	c.tx.Delete(delegationKey(session, op.Id))
+	c.tx.Delete(madeKey(session, op.Id))
+	storeNumber(c.tx, key(delegationTable, session, nil), max(count, 1)-1)
+	return nil
+}

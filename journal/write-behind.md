@@ -1,0 +1,49 @@
+# Write-behind
+
+**Problem.** Few programs save with a plain create and a close. `cp -a`, `tar`, `rsync` and `git` use `O_EXCL`, set modes and times, and
+rename, and each such call waits for both sites, most of them under the kernel's lock on the directory. No cleverness removes those waits
+while "success means safe" holds for every call. A local disk does not promise that: it promises it at `fsync`. So a centre may choose
+`twinfs mount --write-behind`, which promises it at every `close` and `fsync`.
+
+**The rule.** Each user of such a mount has at most one *delegation*. It covers some directories: their inodes, their entries, and those of
+their files that have no other name.
+
+1. A request that meets what a delegation covers, and does not name it, is refused with `Held`, by any server. Its sender has the delegation
+   ended, and asks again.
+2. The holder numbers its changes, and the primary makes each only right after the one before. A save names the last of them, and so need not wait for it.
+3. A delegation ends whole: when its holder has sent everything, or when its lease shows that it can be answering no more.
+
+So whoever looks sees all that the holder has answered, or else a prefix to which nothing will be added. The client answers by running
+[the servers' own rules](../internal/meta/namespace/shadow.go) on a *shadow*, its copy of the covered keys. If the rules read a key that the
+shadow lacks, a server answers. The servers' side is [delegation.go](../internal/meta/namespace/delegation.go), and the client's begins at
+[writebehind.go](../internal/client/metaclient/writebehind.go).
+
+| question | chosen, and why |
+|---|---|
+| Widen [the hold on a directory](directory-holds.md), or something new? | The plan was to widen it. But a hold lets others use the files that are committed, which `rename`, `unlink` and `chmod` put in doubt too. And each hold has a callback, which takes a round trip to get and a change to give back: `mkdir` could not have been answered with a directory that is usable at once, and a dead mount would have cost others a wait for each directory. A delegation has one callback, and a new directory is born into it. |
+| How does the client know the answer? | Holds copy the answer to an earlier create. That cannot work for `rename` or `chmod`. A second set of rules would have to agree with the first for ever. The rules were already a pure function of keys, so the client runs them. |
+| One delegation for a mount, or for each user? | Each user. Permissions then need no further thought, one user's losses are not another's, and the primary's fair queue keeps order only within a user anyway. To each other, a mount's users are like other mounts. |
+| What keeps the order? | The server, by number. The stream's order is not enough: a change that waits for a recall is passed by later ones, and one that fails must stop the rest. Those that come too early fail, and are sent again. |
+| A large directory? | The shadow knows ranges of names, and fetches a page where it needs one. Listing a directory whole when it is delegated was the first design. It needed a limit on size, and 64 publishers would have reached that within a minute, and fallen back to 45 files a second. |
+| Whose clock? | The change carries the time of its answer, within 10 s of the primary's clock. Otherwise a `stat` after the commit would differ from one before it, and `git` and `tar` would take the file for changed. |
+| How is quota reserved? | It is not set aside. The primary delegates only while there is room for a whole window of 1,024 files, and tells the holder to stop when there no longer is, so a lone mount meets its limit exactly. If others use that room first, the holder may pass the limit by that window. Lowering a limit recalls all delegations. A change of owner that moves bytes between quotas is strict. |
+| `futimens` before `close`? | A save sets the mtime, so a strict mount saves first. Queueing the save in the sequence would make every later change, and any recall, wait for an upload. So the change passes a *new* file's bytes, and their save keeps the mtime. A crash between the two leaves an empty file, which no tool mistakes for a finished one. |
+| No primary for a while? | Nothing is given up. Nobody can end the delegation without a primary, so the changes are sent again until one answers. Meanwhile the user's other changes fail with `EROFS`, and their `fsync` with `EIO`. |
+| `rm -rf`? | Each directory would cost a round trip or two to delegate. So a user who is removing has the directories ahead asked for, on credit that each removal earns. |
+
+**What each side risks.**
+
+| | strict | write-behind |
+|---|---|---|
+| a server or a site dies | nothing | nothing |
+| the mount dies | unsaved bytes of open files | also each user's last changes since a `close` or `fsync`: at most 1,024, answered within 250 ms. Those that had left the machine are usually made |
+| it is frozen or cut off for over a second, and another client wants a directory | the `close` of a file that is being made may fail | those same changes. The user's next `close` or `fsync` fails, and the log and `twinfs status` name the paths |
+| another client looks into a directory that is being changed | it waits only for a listing, or a name that is absent | it waits for about three round trips, once; the directory is then strict for 10 s |
+
+**What is strict all the same:** hard links and files that have several names; moving a directory to another parent, which needs the whole path
+to the root; a directory that another client has changed in the last two seconds, or that more than two others are using; one whose user may not
+read it; and a user's first change after a rest, unless the mount made the directory. Most of these also end the user's delegation.
+
+**How it is checked.** [The check](../internal/testing/check/behind.go) and the simulation run a program on such a mount, beside the strict
+ones and through the same faults, against a model. `test/differential` passes with such mounts, but it proves little: its mounts contend so
+much that only 65 of 10,000 calls were written behind. `test/writebehind` has the directed cases.

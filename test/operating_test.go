@@ -77,7 +77,7 @@ func TestEveryMetricThatAnAlertOrTheManualNamesIsServed(t *testing.T) {
 	}
 
 	alerts := fileText(t, "../deploy/alerts.yml")
-	for _, name := range regexp.MustCompile(`twinfs_\w+`).FindAllString(alerts+fileText(t, "../docs/monitoring.md"), -1) {
+	for _, name := range regexp.MustCompile(`twinfs_\w+`).FindAllString(alerts+fileText(t, "../docs/monitoring.md")+fileText(t, "../deploy/grafana-dashboard.json"), -1) {
 		if !strings.Contains(served.String(), "\n"+name) {
 			t.Errorf("nothing serves %s", name)
 		}
@@ -124,7 +124,7 @@ func TestTheSystemdUnitsAreValid(t *testing.T) {
 	args := []string{"verify", "--man=no"}
 	for _, unit := range units {
 		installed := filepath.Join(t.TempDir(), filepath.Base(unit))
-		text := strings.ReplaceAll(fileText(t, unit), "/usr/local/bin/twinfs", gridtest.Binary(t))
+		text := strings.ReplaceAll(fileText(t, unit), "ExecStart=twinfs ", "ExecStart="+gridtest.Binary(t)+" ")
 		succeed(t, os.WriteFile(installed, []byte(text), 0o644))
 		args = append(args, installed)
 	}

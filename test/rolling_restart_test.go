@@ -23,8 +23,11 @@ import (
 func TestARollingRestartFailsNoCall(t *testing.T) {
 	t.Parallel()
 	gridtest.Long(t)
+	restartEachServerUnderLoad(t, gridtest.Start(t))
+}
+
+func restartEachServerUnderLoad(t *testing.T, g *gridtest.Grid) {
 	const writers = 16
-	g := gridtest.Start(t)
 	mounts := [2]string{g.Mount(gridtest.North), g.Mount(gridtest.South)}
 
 	var rounds [writers]atomic.Int64

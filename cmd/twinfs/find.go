@@ -21,12 +21,12 @@ func findCommand(a *app) *cobra.Command {
 		Long: `List the files below a path that pass some tests, which are written as for find(1).
 Symbolic links are not followed. In a number, +N is more than N, and -N less.
 
-  -name GLOB, -iname GLOB, -path GLOB   -type f|d|l|p|s|b|c
-  -size N[c|k|M|G|T]                    -mtime DAYS, -mmin MINUTES
-  -user NAME, -group NAME               -links N
-  -single-site                          a file that is not yet at both sites
-  !, -not, -a, -o, ( )                  join tests
-  -maxdepth N, -mindepth N              -print, -print0, -ls`,
+    -name GLOB, -iname GLOB, -path GLOB   -type f|d|l|p|s|b|c
+    -size N[c|k|M|G|T]                    -mtime DAYS, -mmin MINUTES
+    -user NAME, -group NAME               -links N
+    -single-site                          a file that is not yet at both sites
+    !, -not, -a, -o, ( )                  join tests
+    -maxdepth N, -mindepth N              -print, -print0, -ls`,
 		Example: "  twinfs find /results -name '*.h5' -size +1G\n  twinfs find /scratch -type f -mtime +30 -print0 | xargs -0 twinfs rm\n" +
 			"  twinfs find /results -single-site",
 	}

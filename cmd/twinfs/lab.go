@@ -51,6 +51,10 @@ which means only its servers. Each command returns once it has taken effect.`,
 		v.onTargets(lab.Wipe, "Kill them and lose their data; they keep their names and credentials"),
 		v.onDisks("save-disk", "Copy a target's disks, pausing it meanwhile", (*lab.Remote).SaveDisk),
 		v.onDisks("rollback", "Kill a target and put its saved disks back", (*lab.Remote).Rollback),
+		v.verb("install PROGRAM TARGET...", "Run another build of twinfs from their next start on, to rehearse an upgrade", 2, manyTargets,
+			func(ctx context.Context, r *lab.Remote, args []string) error {
+				return r.Install(ctx, args[0], args[1:]...)
+			}),
 		v.disk(), v.cut(), v.link(), v.ps(),
 		v.verb("heal", "End every cut", 0, 0, func(ctx context.Context, r *lab.Remote, _ []string) error { return r.Heal(ctx) }),
 	)
@@ -58,7 +62,7 @@ which means only its servers. Each command returns once it has taken effect.`,
 }
 
 // sampleArgs turns a verb's usage into an example.
-var sampleArgs = strings.NewReplacer("TARGET...", "northgate-meta1 southmere", "TARGET [LABEL]", "witness monday", "A B", "northgate southmere",
+var sampleArgs = strings.NewReplacer("PROGRAM", "./twinfs-new", "TARGET...", "northgate-meta1 southmere", "TARGET [LABEL]", "witness monday", "A B", "northgate southmere",
 	"NODE [OTHER]", "southmere-store1", "NODE [FILE [OFFSET]]", "witness membership 20")
 
 func (v *labVerbs) verb(use, short string, minArgs, maxArgs int, act labAction) *cobra.Command {

@@ -1,6 +1,7 @@
 package gridtest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const logTailLines = 25
 type Grid struct {
 	Dir string
 	Lab *lab.Remote
+	// Program, if set, is the build of twinfs that runs the grid and its commands.
+	Program string
 
 	t      testing.TB
 	flags  []string
@@ -231,7 +234,7 @@ func (g *Grid) program(args []string) string {
 	if len(args) > 0 && (args[0] == "bench" || args[0] == "check") {
 		return Tools(g.t)
 	}
-	return Binary(g.t)
+	return cmp.Or(g.Program, Binary(g.t))
 }
 
 func (g *Grid) command(ctx context.Context, program string, args []string) *exec.Cmd {

@@ -93,8 +93,15 @@ func (v versions) checkChoice(server, choice string) error {
 	return fmt.Errorf("%w: %s runs an older twinfs than this one, which is %s with %v; upgrade it, or use its build here", ErrIncompatible, server, Build(), v)
 }
 
-// Build returns the version of twinfs that is in this program. Go takes it from the tag or commit.
+// release is set by the linker when packages are built.
+var release string
+
+// Build returns the version of twinfs that is in this program. Unless that is a release's,
+// Go takes it from the tag or commit.
 var Build = sync.OnceValue(func() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, module := range append(info.Deps, &info.Main) {
 			if module.Path == "github.com/twinfs/twinfs" && module.Version != "" {

@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -43,6 +45,7 @@ const (
 	setLink  Action = "set-link"
 	saveDisk Action = "save-disk"
 	rollback Action = "rollback"
+	install  Action = "install"
 
 	breakDisk Action = "break-disk"
 	fillDisk  Action = "fill-disk"
@@ -54,6 +57,7 @@ type order struct {
 	Action   Action
 	Targets  []string
 	Label    string
+	Program  string
 	From, To string
 	OneWay   bool
 	Link     link.Conditions
@@ -192,6 +196,18 @@ func (r *Remote) State(ctx context.Context) (*State, error) {
 // Do acts on nodes, mounts, or whole sites' servers, all at the same instant.
 func (r *Remote) Do(ctx context.Context, action Action, targets ...string) error {
 	return r.tell(ctx, order{Action: action, Targets: targets})
+}
+
+// Install has targets run another build of twinfs, from their next start on.
+func (r *Remote) Install(ctx context.Context, program string, targets ...string) error {
+	program, err := exec.LookPath(program)
+	if err == nil {
+		program, err = filepath.Abs(program)
+	}
+	if err != nil {
+		return err
+	}
+	return r.tell(ctx, order{Action: install, Program: program, Targets: targets})
 }
 
 // Cut silences the path between two sites, or only what from sends to to.

@@ -84,6 +84,10 @@ func (l *lab) inflict(o order) (started map[*process]*incarnation, err error) {
 		signalAll(targets, syscall.SIGCONT)
 	case Wipe:
 		err = wipe(targets)
+	case install:
+		for _, p := range targets {
+			p.program = o.Program
+		}
 	case saveDisk:
 		err = l.saveDisks(targets, o.Label)
 	case rollback:

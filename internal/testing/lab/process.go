@@ -36,6 +36,7 @@ type process struct {
 	writesBehind bool
 	web          string // of a gateway: its address
 	metrics      string // its HTTP address
+	program      string // the build to run, if not the lab's own; guarded by lab.faults
 	args         []string
 	logPath      string
 	crashed      func(error) // told of an exit that nobody asked for
@@ -44,7 +45,7 @@ type process struct {
 	incarnation *incarnation // the latest, or nil
 }
 
-// life is one run of a process.
+// An incarnation is one run of a process.
 type incarnation struct {
 	process *os.Process
 	over    chan struct{}
@@ -75,7 +76,7 @@ func (l *incarnation) ended() bool {
 	}
 }
 
-// alive returns the present life, or nil.
+// alive returns the present incarnation, or nil.
 func (p *process) alive() *incarnation {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -104,7 +105,7 @@ func (p *process) state() ProcessState {
 	return s
 }
 
-// start begins a new life. The caller holds lab.faults, and has seen none.
+// start begins a new incarnation. The caller holds lab.faults, and has seen none.
 func (p *process) start() (*incarnation, error) {
 	if p.mountPoint != "" {
 		if err := clearMountPoint(p.mountPoint); err != nil {
@@ -117,6 +118,9 @@ func (p *process) start() (*incarnation, error) {
 	}
 	defer log.Close()
 	cmd := selfCommand(p.args)
+	if p.program != "" {
+		cmd = exec.Command(p.program, p.args...)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	// Its own group keeps a terminal's Ctrl-C from it, so the lab sets the order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
@@ -197,7 +201,7 @@ func lastWords(path string, offset int64) string {
 	return ""
 }
 
-// signalAll signals those that are alive, and returns their lives.
+// signalAll signals those that are alive, and returns their incarnations.
 func signalAll(processes []*process, signal syscall.Signal) []*incarnation {
 	var lives []*incarnation
 	for _, p := range processes {

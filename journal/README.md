@@ -39,6 +39,7 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 - [staged-saves](staged-saves.md): a parallel commit spares the disks and the link, but small saves are slower, so it was not kept.
 - [fewer-wakings](fewer-wakings.md): one reader for the kernel's calls, and no more processors than the load needs.
 - [where-a-save-goes](where-a-save-goes.md): each save's time by stage, the bottlenecks that it showed, and more readers under a backlog.
+- [the-cost-of-a-save](the-cost-of-a-save.md): raw system calls, huge pages and a lazily sorted overlay, and what still limits the number.
 - [one-off-stalls](one-off-stalls.md): four things that happened once in a run, and set its p99.
 - [creating-early](creating-early.md): the mount answers plain creates, and look-ups in directories that it made.
 - [reserving-a-name](reserving-a-name.md): an open that loses its name to a link cannot lose twice.

@@ -4,6 +4,8 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/nonblock"
 )
 
 // maxTimeouts is how many retransmissions in a row may go unanswered: about 1.4 s' worth.
@@ -25,12 +27,12 @@ type backoffWatch struct {
 // tick asks the kernel nothing about a connection that has nothing outstanding, as
 // thousands of a server's have not.
 func (w *backoffWatch) tick() {
-	tcp, ok := w.socket.Conn.(*net.TCPConn)
+	tcp, ok := w.socket.Conn.(*nonblock.Conn)
 	writes := w.socket.writes.Load()
 	if !ok || writes == w.writes && writes%2 == 0 && !w.pending {
 		return
 	}
-	info := tcpInfo(tcp)
+	info := tcpInfo(tcp.TCPConn)
 	w.writes, w.pending = writes, info.Unacked > 0 || info.Notsent_bytes > 0
 	if info.Retransmits >= maxTimeouts {
 		_ = tcp.SetLinger(0) // otherwise the kernel goes on trying, which does no harm

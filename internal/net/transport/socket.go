@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/nonblock"
 )
 
 const (
@@ -47,6 +49,7 @@ func newSocket(c net.Conn) *socket {
 			// Without the option, latency under load is worse and nothing else.
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit) })
 		}
+		c = nonblock.Wrap(tcp)
 	}
 	return &socket{Conn: c, reader: c}
 }

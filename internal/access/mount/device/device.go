@@ -52,11 +52,16 @@ const (
 
 // The opcodes that need telling apart here.
 const (
+	opLookup      = 1
+	opGetAttr     = 3
+	opMknod       = 8
+	opOpen        = 14
 	opRead        = 15
 	opWrite       = 16
 	opRelease     = 18
 	opGetXattr    = 22
 	opListXattr   = 23
+	opFlush       = 25
 	opInit        = 26
 	opReadDir     = 28
 	opIoctl       = 39
@@ -319,9 +324,11 @@ func (d *Device) Prune(nodes []uint64) {
 }
 
 // send reports whether the kernel took the message.
-func (d *Device) send(message []byte) bool {
+func (d *Device) send(message []byte) bool { return d.sendBy(blockingWrite, message) }
+
+func (d *Device) sendBy(write func(uintptr, []byte) (int, error), message []byte) bool {
 	var err error
-	if d.conn.Control(func(fd uintptr) { _, err = unix.Write(int(fd), message) }) != nil {
+	if d.conn.Control(func(fd uintptr) { _, err = write(fd, message) }) != nil {
 		return false
 	}
 	// The first means that nobody awaits the message any more; the second, that nobody can.

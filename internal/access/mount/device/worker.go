@@ -6,6 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/base/nonblock"
 )
 
 // A worker is one goroutine's buffers. The kernel insists on room for the largest
@@ -56,8 +58,8 @@ func (d *Device) read(fd uintptr, buffer []byte) (int, error) {
 	d.reading.Lock()
 	defer d.reading.Unlock()
 	for {
-		switch n, err := unix.Read(int(fd), buffer); {
-		case err == unix.EINTR, err == unix.ENOENT: // the latter is a request that was withdrawn as it was being read
+		switch n, err := nonblock.Read(fd, buffer); {
+		case err == unix.ENOENT: // a request that was withdrawn as it was being read
 		case err != nil:
 			return 0, err
 		case n < int(unsafe.Sizeof(fuse.InHeader{})):
@@ -77,7 +79,7 @@ func (w *worker) answer(request []byte) {
 		defer w.buffers.Put(buffer)
 		reply = *buffer
 	}
-	unique := header(request).Unique
+	unique, write := header(request).Unique, writerOfReply(header(request).Opcode)
 	w.vectors = [2][]byte{request, reply}
 	n, status := w.protocol.HandleRequest(w.vectors[:1], w.vectors[1:])
 	w.vectors = [2][]byte{}
@@ -90,9 +92,21 @@ func (w *worker) answer(request []byte) {
 		*(*fuse.OutHeader)(unsafe.Pointer(&reply[0])) = fuse.OutHeader{Length: uint32(n), Status: -int32(status), Unique: unique}
 	}
 	if n > 0 {
-		w.send(reply[:n])
+		w.sendBy(write, reply[:n])
 	}
 }
+
+// writerOfReply returns the call with which to answer a request. The kernel only copies a reply and wakes
+// its caller, but after a release it may go on to evict the inode, which waits for its pages.
+func writerOfReply(opcode uint32) func(uintptr, []byte) (int, error) {
+	switch opcode {
+	case opLookup, opGetAttr, opMknod, opOpen, opRead, opWrite, opFlush:
+		return nonblock.Write
+	}
+	return blockingWrite
+}
+
+func blockingWrite(fd uintptr, message []byte) (int, error) { return unix.Write(int(fd), message) }
 
 // payloadWanted returns how many bytes a request asks for.
 func payloadWanted(request []byte) int {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/twinfs/twinfs/internal/base/nonblock"
 	"github.com/twinfs/twinfs/internal/base/wait"
 	"github.com/twinfs/twinfs/internal/net/transport"
 )
@@ -40,7 +41,7 @@ func (p parcel) cost() int64 { return int64(cap(p.data)) + parcelOverhead }
 // flow is one direction of one connection. One goroutine sends, and one delivers.
 type flow struct {
 	path     *path
-	src, dst *net.TCPConn
+	src, dst *nonblock.Conn
 	room     *semaphore.Weighted
 	arrived  wait.Notifier // signals that inFlight has grown
 
@@ -51,7 +52,7 @@ type flow struct {
 func newFlow(p *path, src, dst *net.TCPConn) *flow {
 	src.SetReadBuffer(senderBuffer)
 	transport.SuitDistance(dst)
-	return &flow{path: p, src: src, dst: dst, room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
+	return &flow{path: p, src: nonblock.Wrap(src), dst: nonblock.Wrap(dst), room: semaphore.NewWeighted(window), arrived: wait.NewNotifier()}
 }
 
 // send reads from the source as fast as the path and the congestion window
@@ -161,7 +162,13 @@ func (f *flow) write(batch []parcel) bool {
 		// Counted first, so that whoever has received bytes finds them counted.
 		f.path.delivered.Add(uint64(len(p.data)))
 	}
-	if _, err := data.WriteTo(f.dst); err != nil {
+	var err error
+	if len(data) == 1 { // as most are
+		_, err = f.dst.Write(data[0])
+	} else {
+		_, err = data.WriteTo(f.dst.TCPConn)
+	}
+	if err != nil {
 		return false
 	}
 	for _, p := range batch {

@@ -203,10 +203,12 @@ func (d *Draft) Replay(c Changes) error {
 	return c.Each(func(key, value []byte) { d.write(write{key, value}) })
 }
 
-// Changes returns the draft's effect, in order of key. It is empty if nothing
-// was written.
+// Changes returns the draft's effect, with each key once, in order of arrival. It is
+// empty if nothing was written.
 func (d *Draft) Changes() Changes {
 	changes := slices.Grow(Changes(nil), d.size)
-	d.Each(func(key, value []byte) { changes = changes.Append(key, value) })
+	for _, w := range d.writes {
+		changes = changes.Append(w.key, w.value)
+	}
 	return changes
 }

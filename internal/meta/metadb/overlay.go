@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -69,20 +70,28 @@ var hashSeed = maphash.MakeSeed()
 // A layer is a hash table for Get and a skip list for Scan, over the same nodes.
 // It has one writer, and its readers take no lock: a node or a version is
 // complete before a pointer to it is stored.
+//
+// Most keys are never scanned while they are here, and putting one in order costs more than all else
+// that is done with it. So the writer only lists a new node under its key's first byte, and a
+// scan first sorts the lists that it could meet.
 type layer struct {
 	filter          [layerBuckets / 4]atomic.Uint64 // a Bloom filter, small enough to stay in the processor's cache
 	buckets         [layerBuckets]atomic.Pointer[node]
 	head            node
 	versions, bytes int // the writer's own
+
+	arrivals [256]struct{ newest, sorted atomic.Pointer[node] } // all from sorted back are in the skip list
+	sorting  sync.Mutex
 }
 
 type node struct {
-	key      []byte
-	hash     uint64
-	inBucket *node
-	newest   atomic.Pointer[version]
-	next     [maxHeight]atomic.Pointer[node]
-	oldest   version // kept here to save an allocation
+	key          []byte
+	hash         uint64
+	inBucket     *node
+	arrivedAfter *node
+	newest       atomic.Pointer[version]
+	next         [maxHeight]atomic.Pointer[node]
+	oldest       version // kept here to save an allocation
 }
 
 type version struct {
@@ -123,8 +132,40 @@ func (y *layer) seek(key []byte) *node {
 	return f.moveTo(y, key)
 }
 
-// A finger is a place in the skip list. A record's keys are in order and often side by
-// side, so each is found from the last in a step or two.
+// sort puts in the skip list at least the nodes that lie from lo to hi.
+func (y *layer) sort(lo, hi []byte) {
+	for first := int(lo[0]); first <= int(hi[0]); first++ {
+		if list := &y.arrivals[first]; list.newest.Load() != list.sorted.Load() {
+			y.sortArrivals(first)
+		}
+	}
+}
+
+func (y *layer) sortArrivals(first int) {
+	y.sorting.Lock()
+	defer y.sorting.Unlock()
+	list := &y.arrivals[first]
+	newest, sorted := list.newest.Load(), list.sorted.Load()
+	var nodes []*node
+	for n := newest; n != sorted; n = n.arrivedAfter {
+		nodes = append(nodes, n)
+	}
+	slices.SortFunc(nodes, func(a, b *node) int { return bytes.Compare(a.key, b.key) })
+	var f finger
+	for _, n := range nodes {
+		f.moveTo(y, n.key)
+		// The hash's high bits serve as the coin: one node in four rises a level.
+		for height := range min(1+bits.LeadingZeros64(n.hash)/2, maxHeight) {
+			n.next[height].Store(f.before[height].next[height].Load())
+			f.before[height].next[height].Store(n)
+			f.before[height] = n
+		}
+	}
+	list.sorted.Store(newest)
+}
+
+// A finger is a place in the skip list. New keys are often side by side, so in order
+// each is found from the last in a step or two.
 type finger struct {
 	key    []byte
 	before [maxHeight]*node // at each height, the last node that is not past the key
@@ -153,13 +194,12 @@ func (f *finger) moveTo(y *layer, key []byte) (found *node) {
 func (y *layer) add(r *wire.Record) error {
 	y.bytes += len(r.Changes)
 	var misplaced error
-	var last finger
 	err := kv.Changes(r.Changes).Each(func(key, value []byte) {
 		if !kv.ValidKey(key) {
 			misplaced = fmt.Errorf("key %q is reserved", key)
 			return
 		}
-		y.put(key, value, r.Seq, &last)
+		y.put(key, value, r.Seq)
 	})
 	if err = cmp.Or(err, misplaced); err != nil {
 		return fmt.Errorf("record %d: %w", r.Seq, err)
@@ -167,26 +207,20 @@ func (y *layer) add(r *wire.Record) error {
 	return nil
 }
 
-func (y *layer) put(key, value []byte, seq uint64, f *finger) {
+func (y *layer) put(key, value []byte, seq uint64) {
 	y.versions++
 	hash := maphash.Bytes(hashSeed, key)
 	if n := y.lookup(key, hash); n != nil {
 		n.newest.Store(&version{seq, value, n.newest.Load()})
 		return
 	}
-	bucket := &y.buckets[hash%layerBuckets]
-	n := &node{key: key, hash: hash, inBucket: bucket.Load(), oldest: version{seq: seq, value: value}}
+	bucket, arrival := &y.buckets[hash%layerBuckets], &y.arrivals[key[0]].newest
+	n := &node{key: key, hash: hash, inBucket: bucket.Load(), arrivedAfter: arrival.Load(), oldest: version{seq: seq, value: value}}
 	n.newest.Store(&n.oldest)
 	bucket.Store(n)
 	word, set := y.filterBits(hash)
 	word.Or(set)
-	f.moveTo(y, key)
-	// The hash's high bits serve as the coin: one node in four rises a level.
-	for height := range min(1+bits.LeadingZeros64(hash)/2, maxHeight) {
-		n.next[height].Store(f.before[height].next[height].Load())
-		f.before[height].next[height].Store(n)
-		f.before[height] = n
-	}
+	arrival.Store(n)
 }
 
 // A cursor walks the overlay's keys in order, as of one record.
@@ -199,6 +233,7 @@ type cursor struct {
 func (o overlay) scan(lo, hi []byte, seq uint64) cursor {
 	c := cursor{seq: seq, hi: hi}
 	for _, s := range o {
+		s.sort(lo, hi)
 		if n := s.seek(lo); n != nil && bytes.Compare(n.key, hi) < 0 {
 			c.nodes = append(c.nodes, n)
 		}

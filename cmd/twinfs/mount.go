@@ -93,6 +93,8 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	}
 	defer observe(cmp.Or(a.credentialPath(dialer.Grid), dialer.Grid.Credential(config.Admin)), f.metrics, a.log)()
 	procs.WidenDescriptors()
+	procs.PreferHugePages(int64(f.cacheMemory))
+	procs.RelaxTimers()
 	defer procs.Fit(1)()
 	o := f.options
 	if o.Protected = mount.ProtectedHere(); f.protect {

@@ -23,7 +23,10 @@ func suitRuntime(grid *config.Grid, name, role string) (stop func()) {
 	case role == config.RoleStore && storesBeside(grid, name) > fewStores:
 		procs.LeaveRoom(procs.HuddledRoom)
 		return procs.Huddle()
+	case role == config.RoleStore:
+		procs.PreferHugePages(0)
 	}
+	procs.RelaxTimers()
 	procs.WidenDescriptors()
 	return procs.Fit(leastProcs[role])
 }

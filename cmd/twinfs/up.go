@@ -41,6 +41,8 @@ emulated link. Run again on the same folder, the grid resumes with its data.`,
 				return errors.New("each site needs a store; give --stores 1 or more")
 			}
 			procs.WidenDescriptors()
+			procs.PreferHugePages(0)
+			procs.RelaxTimers()
 			defer procs.Fit(2)() // this process is the emulated link
 			o.Out = cmd.OutOrStdout()
 			o.Ready = func(grid *config.Grid, mounts []string) { printReady(o.Out, grid, mounts) }

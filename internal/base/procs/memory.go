@@ -59,15 +59,12 @@ func garbagePercent(live uint64) int {
 	return max(25, int(100*min(max(live, cmp.Or(leastRoom.Load(), usualRoom)), mostRoom)/live))
 }
 
-// PreferHugePages asks for huge pages under the heap that a server with a large cache
-// will grow into. Its look-ups mostly wait for memory, and in good part for page tables.
+// PreferHugePages asks for huge pages under the heap that a node will grow into, given the size of
+// its cache. A busy node mostly waits for memory, and in good part for page tables and page faults.
 // Go has no setting for this, but the advice outlasts the array that it is given for, and
-// the heap reuses those addresses.
+// the heap reuses those addresses. It must follow LeaveRoom. See journal/the-cost-of-a-save.md.
 func PreferHugePages(cacheBytes int64) {
-	if cacheBytes < mostRoom {
-		return
-	}
-	size := int(cacheBytes + mostRoom + MetaRoom)
+	size := int(cacheBytes + min(cacheBytes, mostRoom) + 2*int64(cmp.Or(leastRoom.Load(), usualRoom)))
 	var array strings.Builder // unlike make, it never clears its memory, so none is spent
 	array.Grow(size)
 	array.WriteByte(0)

@@ -34,7 +34,18 @@ func Attach(dir string, fs fuse.RawFileSystem, o *fuse.MountOptions, log *slog.L
 	if err != nil {
 		return nil, errors.Join(err, Detach(dir))
 	}
+	widenReadAhead(dir, o.MaxWrite)
 	return d, nil
+}
+
+// widenReadAhead has the kernel fill its page cache by the largest requests, and not 128 KiB at
+// a time. FUSE's own negotiation can only lower that, and this way is open only to root.
+func widenReadAhead(dir string, bytes int) {
+	var root unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &root) == nil { // which sends no request
+		setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", root.Dev_major, root.Dev_minor)
+		_ = os.WriteFile(setting, fmt.Append(nil, bytes>>10), 0)
+	}
 }
 
 // mountFlags are the options that mount(2) takes as flags.

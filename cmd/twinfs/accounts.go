@@ -65,20 +65,20 @@ func (r *registry) change(change *wire.AccountChange) error {
 
 // table returns every page of a table.
 func (r *registry) table(table wire.AccountQuery_Table, centre string) (*wire.AccountReply, error) {
-	return readTable(r.ctx, r.router, table, centre)
+	return readTable(r.ctx, r.router, &wire.AccountQuery{Table: table, Centre: centre})
 }
 
-func readTable(ctx context.Context, servers idmap.Asker, table wire.AccountQuery_Table, centre string) (*wire.AccountReply, error) {
+func readTable(ctx context.Context, servers idmap.Asker, query *wire.AccountQuery) (*wire.AccountReply, error) {
 	all := new(wire.AccountReply)
-	var from []byte
 	for {
-		query := &wire.AccountQuery{Table: table, Centre: centre, From: from}
 		reply, err := servers.Do(ctx, &wire.Request{Op: &wire.Request_AccountQuery{AccountQuery: query}})
 		if err != nil {
 			return nil, err
 		}
 		proto.Merge(all, reply.GetAccount())
-		if from = reply.GetAccount().GetNext(); len(from) == 0 {
+		query = query.CloneVT()
+		query.From = reply.GetAccount().GetNext()
+		if len(query.From) == 0 {
 			return all, nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/admin/directory"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -18,6 +19,9 @@ func centreCommand(a *app) *cobra.Command {
 		Example: "  twinfs centre remove harwell",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
+		if err := unmapAll(r, args[0]); err != nil {
+			return err
+		}
 		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveCentre{RemoveCentre: args[0]}})
 	})
 	list := registryListing(a, &cobra.Command{
@@ -35,6 +39,20 @@ func centreCommand(a *app) *cobra.Command {
 	return registryFamily("centre", "Manage the centres, whose shared mounts act for many users",
 		"  twinfs centre add harwell\n  twinfs centre map harwell ada 1001\n  twinfs credential issue centre/harwell",
 		centreAddCommand(a), centreSetCommand(a), remove, list, show, centreMapCommand(a), centreUnmapCommand(a))
+}
+
+// unmapAll empties a centre's map in small transactions. In one, a large map would hold up everyone's changes.
+func unmapAll(r *registry, centre string) error {
+	table, err := r.table(wire.AccountQuery_MAPPINGS, centre)
+	if err != nil {
+		return err
+	}
+	var changes []*wire.AccountChange
+	for _, m := range table.Mappings {
+		op := &wire.AccountChange_Map{Centre: centre, Name: m.Name, Group: m.Group, Remove: true}
+		changes = append(changes, &wire.AccountChange{Op: &wire.AccountChange_Map_{Map: op}})
+	}
+	return directory.Send(r.ctx, r.router, changes)
 }
 
 const allowRootHelp = "let the centre's root be root of the whole grid, rather than nobody"

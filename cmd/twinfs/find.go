@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -50,6 +51,7 @@ Symbolic links are not followed. In a number, +N is more than N, and -N less.
 	}
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		f.printer = a.newPrinter(ctx, cmd, c, f.format)
+		defer f.names.close()
 		if err := f.checkOwners(); err != nil {
 			return err
 		}
@@ -76,14 +78,10 @@ type finder struct {
 
 // checkOwners refuses a mistyped owner, which would otherwise just match nothing.
 func (f *finder) checkOwners() error {
-next:
 	for _, owner := range f.named {
-		for _, name := range f.names()[owner[0]] {
-			if name == owner[1] {
-				continue next
-			}
+		if _, found, err := f.names.named(owner[0], owner[1]); !found {
+			return cmp.Or(err, fmt.Errorf("there is no %s %q; `twinfs %[1]s list` shows them", owner[0], owner[1]))
 		}
-		return fmt.Errorf("there is no %s %q; `twinfs %[1]s list` shows them", owner[0], owner[1])
 	}
 	return nil
 }

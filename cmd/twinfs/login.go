@@ -136,8 +136,7 @@ func whoamiCommand(a *app) *cobra.Command {
 
 // printMountUser says whom a mount takes this process for.
 func printMountUser(ctx context.Context, w io.Writer, through *agent.Client, asJSON bool) error {
-	names, _ := namesFrom(ctx, through) // a number will do
-	name, note := cmp.Or(names["user"][uint64(through.UID)], fmt.Sprint(through.UID)), ""
+	name, note := cmp.Or(namesFrom(ctx, through).name("user", through.UID), fmt.Sprint(through.UID)), ""
 	switch {
 	case through.Role == auth.RoleUser:
 		name = through.Name

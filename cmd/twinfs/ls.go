@@ -45,6 +45,7 @@ func lsCommand(a *app) *cobra.Command {
 			args = []string{"/"}
 		}
 		l.printer = a.newPrinter(ctx, cmd, c, l.format)
+		defer l.names.close()
 		l.headings = (len(args) > 1 || l.recursive) && !l.json
 		for _, arg := range args {
 			l.note(l.list(ctx, gridPath(arg)))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,18 +29,14 @@ type printer struct {
 	as     format
 	cmd    *cobra.Command
 	out    *bufio.Writer
-	names  func() ownerNames
+	names  *ownerNames
 
 	printed bool
 	failure error // the latest, which has yet to be told
 }
 
 func (a *app) newPrinter(ctx context.Context, cmd *cobra.Command, c *client.Client, as format) *printer {
-	names := sync.OnceValue(func() ownerNames {
-		names, _ := a.ownerNames(ctx) // numbers will do
-		return names
-	})
-	return &printer{client: c, as: as, cmd: cmd, out: bufio.NewWriter(cmd.OutOrStdout()), names: names}
+	return &printer{client: c, as: as, cmd: cmd, out: bufio.NewWriter(cmd.OutOrStdout()), names: a.ownerNames(ctx)}
 }
 
 // print shows the file at a path, under a label.
@@ -81,10 +76,10 @@ func (p *printer) owners(info *client.Info) (user, group string) {
 		return user, group
 	}
 	if uid, known := p.client.GridUID(uint32(info.UID())); known {
-		user = cmp.Or(p.names()["user"][uint64(uid)], user)
+		user = cmp.Or(p.names.name("user", uid), user)
 	}
 	if gid, known := p.client.GridGID(uint32(info.GID())); known {
-		group = cmp.Or(p.names()["group"][uint64(gid)], group)
+		group = cmp.Or(p.names.name("group", gid), group)
 	}
 	return user, group
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -18,9 +17,6 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/human"
 	"github.com/twinfs/twinfs/internal/base/wait"
-	"github.com/twinfs/twinfs/internal/client/agent"
-	"github.com/twinfs/twinfs/internal/client/idmap"
-	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -47,15 +43,14 @@ func quotaCommand(a *app) *cobra.Command {
 	}))
 	return a.commandOnMount(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var owners []client.Quota
-		var names ownerNames
 		dir := "/"
 		if len(args) > 0 {
 			dir = gridPath(args[0])
 		} else if owners, err = c.Quotas(ctx); err != nil {
 			return err
-		} else {
-			names, _ = a.ownerNames(ctx) // numbers will do
 		}
+		names := a.ownerNames(ctx)
+		defer names.close()
 		projects, err := projectsAround(ctx, c, dir)
 		if err != nil {
 			return err
@@ -93,35 +88,6 @@ func projectsAround(ctx context.Context, c *client.Client, name string) ([]clien
 	return around, err
 }
 
-// ownerNames is the names of users and groups, by kind and number.
-type ownerNames map[string]map[uint64]string
-
-func (a *app) ownerNames(ctx context.Context) (ownerNames, error) {
-	if through := agent.From(ctx); through != nil {
-		return namesFrom(ctx, through)
-	}
-	dialer, err := a.dialer()
-	if err != nil {
-		return nil, err
-	}
-	router := metaclient.New(metaclient.Options{Dialer: dialer, Log: a.quietLog(ctx)})
-	defer router.Close()
-	return namesFrom(ctx, router)
-}
-
-func namesFrom(ctx context.Context, servers idmap.Asker) (ownerNames, error) {
-	users, usersErr := readTable(ctx, servers, wire.AccountQuery_USERS, "")
-	groups, groupsErr := readTable(ctx, servers, wire.AccountQuery_GROUPS, "")
-	names := ownerNames{"user": {0: "root"}, "group": {0: "root"}}
-	for _, user := range users.GetUsers() {
-		names["user"][uint64(user.Uid)] = user.Name
-	}
-	for _, group := range groups.GetGroups() {
-		names["group"][uint64(group.Gid)] = group.Name
-	}
-	return names, cmp.Or(usersErr, groupsErr)
-}
-
 type quotaRow struct {
 	Kind         string  `json:"kind"`
 	Name         string  `json:"name"`
@@ -136,13 +102,22 @@ type quotaRow struct {
 	Counting     bool    `json:"counting"`
 }
 
-func writeQuotas(out io.Writer, quotas []client.Quota, names ownerNames, asJSON bool) error {
+func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON bool) error {
+	owners := make(map[string][]uint32)
+	for _, q := range quotas {
+		if q.Kind != "project" {
+			owners[q.Kind] = append(owners[q.Kind], uint32(q.ID))
+		}
+	}
+	for kind, ids := range owners {
+		names.prefetch(kind, ids)
+	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if !asJSON {
 		fmt.Fprintln(table, "KIND\tNAME\tBYTES\tLIMIT\tFILES\tLIMIT\tOF WHICH DELETED\tNOTES")
 	}
 	for _, q := range quotas {
-		name := cmp.Or(q.Path, names[q.Kind][q.ID], fmt.Sprint(q.ID))
+		name := quotaName(q, names)
 		if !asJSON {
 			fmt.Fprintln(table, quotaCells(q, name))
 		} else if err := writeJSON(out, quotaRow{
@@ -152,6 +127,13 @@ func writeQuotas(out io.Writer, quotas []client.Quota, names ownerNames, asJSON 
 		}
 	}
 	return table.Flush()
+}
+
+func quotaName(q client.Quota, names *ownerNames) string {
+	if q.Kind == "project" {
+		return cmp.Or(q.Path, fmt.Sprint(q.ID))
+	}
+	return cmp.Or(names.name(q.Kind, uint32(q.ID)), fmt.Sprint(q.ID))
 }
 
 func quotaCells(q client.Quota, name string) string {
@@ -214,7 +196,9 @@ func quotaSetCommand(a *app) *cobra.Command {
 		case limits == client.Limits{}:
 			return errors.New("there is nothing to set; give --bytes or --files")
 		}
-		id, err := a.ownerID(ctx, kind, name)
+		names := a.ownerNames(ctx)
+		defer names.close()
+		id, err := names.id(kind, name)
 		if err != nil {
 			return err
 		}
@@ -234,23 +218,6 @@ func parseLimit(flag, text string) (*int64, error) {
 		return nil, fmt.Errorf("--%s cannot be %q; give a number above zero, such as 4096 or 2TiB, or none", flag, text)
 	}
 	return &n, nil
-}
-
-func (a *app) ownerID(ctx context.Context, kind, name string) (uint32, error) {
-	names, err := a.ownerNames(ctx)
-	if err != nil {
-		return 0, err
-	}
-	for id, known := range names[kind] {
-		if known == name {
-			return uint32(id), nil
-		}
-	}
-	id, err := strconv.ParseUint(name, 10, 32)
-	if err != nil {
-		return 0, wire.Errorf(wire.Invalid, "there is no %s %q; see `twinfs %s list`", kind, name, kind)
-	}
-	return uint32(id), nil
 }
 
 // awaitCount waits until a project has all its files, and then shows it.

@@ -28,9 +28,9 @@ func userCommand(a *app) *cobra.Command {
 		Short:   "List the users",
 		Example: "  twinfs user list --json",
 		Args:    argCount(0, 0),
-	}, "USER\tUID\tGROUP\tOTHER GROUPS\tCENTRES", listUsers)
-	return registryFamily("user", "Add, remove and list the grid's users",
-		"  twinfs user add ada\n  twinfs credential issue user/ada", userAddCommand(a), remove, list)
+	}, "USER\tUID\tGROUP\tOTHER GROUPS\tCENTRES\tSOURCE", listUsers)
+	return registryFamily("user", "Add, remove and list the grid's users, or follow a directory",
+		"  twinfs user add ada\n  twinfs credential issue user/ada", userAddCommand(a), remove, list, userSyncCommand(a))
 }
 
 func userAddCommand(a *app) *cobra.Command {
@@ -93,10 +93,11 @@ type userRow struct {
 	Group   string   `json:"group"`
 	Groups  []string `json:"groups"`
 	Centres []string `json:"centres"`
+	Source  string   `json:"source"`
 }
 
 func (u userRow) cells() string {
-	return fmt.Sprintf("%s\t%d\t%s\t%s\t%s", u.Name, u.UID, u.Group, strings.Join(u.Groups, ","), strings.Join(u.Centres, ","))
+	return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s", u.Name, u.UID, u.Group, strings.Join(u.Groups, ","), strings.Join(u.Centres, ","), u.Source)
 }
 
 func listUsers(r *registry, _ []string) ([]userRow, error) {
@@ -107,7 +108,7 @@ func listUsers(r *registry, _ []string) ([]userRow, error) {
 	}
 	var rows []userRow
 	for _, user := range users {
-		row := userRow{user.Name, user.Uid, user.Gid, names[user.Gid], []string{}, []string{}}
+		row := userRow{user.Name, user.Uid, user.Gid, names[user.Gid], []string{}, []string{}, user.Origin.GetSource()}
 		for _, gid := range user.Groups {
 			row.Groups = append(row.Groups, names[gid])
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -55,7 +56,8 @@ func (c call) countAndAudit(failure *wire.Failure) {
 	case outcome == monitor.Denied:
 		// A mount's guess that groups do not matter, and access(2), only ask.
 		if !c.Caller.GetGroupsLeftOut() && c.GetAccess() == nil {
-			audit.Refusal(c.from.Peer.Holder(), func() string { return c.describe(t.kind, act) }, failure.Err())
+			describe := func() (string, func() audit.Names) { return c.describe(t.kind, act), c.from.names.of(c.Request) }
+			audit.RefusalOf(c.from.Peer.Holder(), describe, failure.Err())
 		}
 	case act == nil, outcome == monitor.Redirected:
 	case c.from.Peer.Role != auth.RoleAdmin:
@@ -63,7 +65,7 @@ func (c call) countAndAudit(failure *wire.Failure) {
 		// that did. As an act it would forge the record, or push true acts out of it.
 		audit.Refusal(c.from.Peer.Holder(), func() string { return t.kind }, wire.Unauthorized)
 	default:
-		audit.Act(c.from.Peer.Holder(), c.describe(t.kind, act), failure.Err())
+		audit.ActOn(c.from.Peer.Holder(), c.describe(t.kind, act), c.from.names.of(c.Request), failure.Err())
 	}
 }
 
@@ -95,6 +97,8 @@ func (c call) act() fmt.Stringer {
 // describe leaves out all of an ordinary request but its kind: it may hold grants.
 func (c call) describe(kind string, act fmt.Stringer) string {
 	switch {
+	case c.GetAccountChange() != nil:
+		return kind + ": " + accounts.Describe(c.GetAccountChange())
 	case act != nil:
 		return fmt.Sprintf("%s {%v}", kind, act)
 	case c.Caller != nil:

@@ -43,6 +43,7 @@ type frontend struct {
 	limits     clientLimits
 	now        func() time.Duration
 	tasks      *tasks
+	names      *auditNames
 
 	subscribers *subscribers
 	lockHolders lockHolders
@@ -78,6 +79,7 @@ func (c call) refuse(err error) { c.answer(&wire.Reply{Failure: wire.FailureOf(e
 // A caller is one client's stream.
 type caller struct {
 	primary.Client
+	names      *auditNames
 	budget     *semaphore.Weighted
 	memory     *limits.Pool // the server's, which the budget's costs also come from
 	waiting    atomic.Int64 // requests without a reply
@@ -159,7 +161,7 @@ func (f *frontend) Calls(stream wire.Meta_CallsServer) error {
 	ctx, hangUp := context.WithCancelCause(stream.Context())
 	defer hangUp(nil)
 	peer := transport.Peer(ctx)
-	c := &caller{budget: semaphore.NewWeighted(streamBudget), memory: f.limits.memory, holders: &f.lockHolders, pinged: true}
+	c := &caller{names: f.names, budget: semaphore.NewWeighted(streamBudget), memory: f.limits.memory, holders: &f.lockHolders, pinged: true}
 	c.Client = primary.Client{Ctx: ctx, Peer: peer, Who: limits.Of(peer.Holder()), Number: f.streams.Add(1), Replies: c, Wake: wait.NewNotifier()}
 	c.quiet = time.NewTimer(keepAlive)
 	defer c.quiet.Stop()

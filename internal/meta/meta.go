@@ -132,11 +132,11 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	s.link, stopLink = startLink(holder, s.tasks)
 	defer stopLink()
 
-	perClient := newClientLimits()
+	perClient, names := newClientLimits(), &auditNames{database: s.database}
 	if err := s.startReplica(saved, perClient.Limits); err != nil {
 		fail(err)
 	} else {
-		s.startFrontend(perClient)
+		s.startFrontend(perClient, names)
 		s.startUpkeep()
 		s.tasks.Go(func() { s.retireOn(stop) })
 		unwatch := holder.Watch(s)
@@ -152,6 +152,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 			s.database.Abandon(errSlowClose)
 		}
 	})
+	names.close()
 	err = s.database.Close()
 	overdue.Stop()
 	cause := context.Cause(ctx)
@@ -189,11 +190,11 @@ func (s *server) startReplica(saved *wire.MembershipLog, limits primary.Limits) 
 }
 
 // startFrontend offers the services that clients and administrators call.
-func (s *server) startFrontend(limits clientLimits) {
+func (s *server) startFrontend(limits clientLimits, names *auditNames) {
 	holder, clocks := s.holder, s.rules.Clocks
 	f := &frontend{
 		driver: s.driver, database: s.database, rules: s.rules, stores: &s.stores, administer: s.administer,
-		limits: limits, now: holder.Now, tasks: s.tasks, subscribers: newSubscribers(s.driver.news),
+		limits: limits, now: holder.Now, tasks: s.tasks, names: names, subscribers: newSubscribers(s.driver.news),
 		readers: &readers{driver: s.driver, database: s.database, rules: s.rules, turns: limits.Turns, now: holder.Now, tasks: s.tasks},
 	}
 	f.readers.start()

@@ -133,7 +133,7 @@ func (g *target) administer(t *testing.T, credential string) {
 	m.id--
 	m.do(removal)
 	g.Run("group", "add", "after-"+credential)
-	if acts := g.recorded(t, audit.ActsFile, "after-"+credential); strings.Contains(acts, "remove_user") {
+	if acts := g.recorded(t, audit.ActsFile, "after-"+credential); strings.Contains(acts, "remove user") {
 		t.Errorf("a user can write to the record of acts:\n%s", acts)
 	}
 }

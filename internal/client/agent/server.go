@@ -166,10 +166,10 @@ func (s *Server) admit(request *wire.Request) error {
 func withoutPrivilege(reply *wire.Reply, caller *wire.Caller) *wire.Reply {
 	reply = reply.CloneVT()
 	for _, user := range reply.GetAccount().GetUsers() {
-		user.Locals = nil
+		user.Locals, user.Origin = nil, nil
 	}
 	for _, group := range reply.GetAccount().GetGroups() {
-		group.Locals = nil
+		group.Locals, group.Origin = nil, nil
 	}
 	if page := reply.GetQuotas(); page != nil {
 		page.Quotas = slices.DeleteFunc(page.Quotas, func(q *wire.Quota) bool {

@@ -38,7 +38,10 @@ type Map struct {
 	tables atomic.Pointer[tables]
 }
 
-type tables struct{ users, groups table }
+type tables struct {
+	users, groups table
+	version       int64 // of a centre's map
+}
 
 // A table translates one kind of number.
 type table struct {
@@ -104,7 +107,7 @@ func (m *Map) Run(ctx context.Context, log *slog.Logger) {
 
 func (m *Map) refresh(ctx context.Context) (err error) {
 	open := m.role != auth.RoleCentre
-	t := &tables{newTable(open), newTable(open)}
+	t := &tables{users: newTable(open), groups: newTable(open)}
 	switch m.role {
 	case auth.RoleUser:
 		err = m.fetchUser(ctx, t)
@@ -140,9 +143,20 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 		t.users.pair(same, same)
 		t.groups.pair(same, same)
 	}
-	var from []byte
+	// A large centre's map is megabytes, and each of its mounts asks every few seconds.
+	query, old := &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS}, m.tables.Load()
+	if old != nil {
+		query.MapVersion = old.version
+	}
 	for {
-		page, err := m.query(ctx, &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, From: from})
+		page, err := m.query(ctx, query)
+		if query.MapVersion != 0 && query.MapVersion == page.GetMapVersion() {
+			*t = *old
+			return nil
+		}
+		if len(query.From) == 0 {
+			t.version = page.GetMapVersion() // a change during the later pages raises it
+		}
 		for _, mapping := range page.GetMappings() {
 			if mapping.Group {
 				t.groups.pair(mapping.Local, mapping.Grid)
@@ -150,8 +164,8 @@ func (m *Map) fetchCentre(ctx context.Context, t *tables) error {
 				t.users.pair(mapping.Local, mapping.Grid)
 			}
 		}
-		from = page.GetNext()
-		if err != nil || len(from) == 0 {
+		query = &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, From: page.GetNext()}
+		if err != nil || len(query.From) == 0 {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package namespace
 import (
 	"strings"
 
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -67,4 +68,17 @@ func (at location) join(name []byte) string {
 		return lostPath + "/" + string(name)
 	}
 	return strings.TrimSuffix(at.path, "/") + "/" + string(name)
+}
+
+// PathOf returns the path of a name below an inode, or with no name, one of the inode's own. It checks
+// no rights. What cannot be found is "?", and the inode zero has no path.
+func PathOf(r kv.Reader, ino uint64, below string) string {
+	if ino == 0 {
+		return ""
+	}
+	at := (&call{r: r}).newPathCache(wire.RootIno).find(ino)
+	if below == "" {
+		return at.path
+	}
+	return at.join([]byte(below))
 }

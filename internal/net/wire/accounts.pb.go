@@ -76,7 +76,7 @@ func (x AccountQuery_Table) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AccountQuery_Table.Descriptor instead.
 func (AccountQuery_Table) EnumDescriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{7, 0}
+	return file_accounts_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // User is a person with a grid-wide name and number.
@@ -87,6 +87,7 @@ type User struct {
 	Gid           uint32                 `protobuf:"varint,3,opt,name=gid,proto3" json:"gid,omitempty"`              // the primary group
 	Groups        []uint32               `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"` // the others
 	Locals        []*LocalID             `protobuf:"bytes,5,rep,name=locals,proto3" json:"locals,omitempty"`         // the centres that may act for the user; shown to administrators
+	Origin        *Origin                `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`         // shown to administrators
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,11 +157,19 @@ func (x *User) GetLocals() []*LocalID {
 	return nil
 }
 
+func (x *User) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Gid           uint32                 `protobuf:"varint,2,opt,name=gid,proto3" json:"gid,omitempty"`
 	Locals        []*LocalID             `protobuf:"bytes,3,rep,name=locals,proto3" json:"locals,omitempty"` // shown to administrators
+	Origin        *Origin                `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +225,74 @@ func (x *Group) GetLocals() []*LocalID {
 	return nil
 }
 
+func (x *Group) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// Origin says which directory entry an account follows. One that was made by hand has none.
+type Origin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Source        string                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`        // the administrator's name for the directory
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`                // tells the entry from any other there
+	Permanent     bool                   `protobuf:"varint,3,opt,name=permanent,proto3" json:"permanent,omitempty"` // the id is never given to another entry, so one that returns is the same
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_accounts_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Origin) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Origin) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Origin) GetPermanent() bool {
+	if x != nil {
+		return x.Permanent
+	}
+	return false
+}
+
 // LocalID is the number that a centre uses for a user or group.
 type LocalID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +304,7 @@ type LocalID struct {
 
 func (x *LocalID) Reset() {
 	*x = LocalID{}
-	mi := &file_accounts_proto_msgTypes[2]
+	mi := &file_accounts_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +316,7 @@ func (x *LocalID) String() string {
 func (*LocalID) ProtoMessage() {}
 
 func (x *LocalID) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[2]
+	mi := &file_accounts_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +329,7 @@ func (x *LocalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalID.ProtoReflect.Descriptor instead.
 func (*LocalID) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{2}
+	return file_accounts_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocalID) GetCentre() string {
@@ -280,7 +357,7 @@ type Centre struct {
 
 func (x *Centre) Reset() {
 	*x = Centre{}
-	mi := &file_accounts_proto_msgTypes[3]
+	mi := &file_accounts_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +369,7 @@ func (x *Centre) String() string {
 func (*Centre) ProtoMessage() {}
 
 func (x *Centre) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[3]
+	mi := &file_accounts_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +382,7 @@ func (x *Centre) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Centre.ProtoReflect.Descriptor instead.
 func (*Centre) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{3}
+	return file_accounts_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Centre) GetName() string {
@@ -329,13 +406,14 @@ type Mapping struct {
 	Local         uint32                 `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
 	Grid          uint32                 `protobuf:"varint,3,opt,name=grid,proto3" json:"grid,omitempty"`
 	Name          string                 `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Source        string                 `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"` // the directory that it follows, if any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mapping) Reset() {
 	*x = Mapping{}
-	mi := &file_accounts_proto_msgTypes[4]
+	mi := &file_accounts_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +425,7 @@ func (x *Mapping) String() string {
 func (*Mapping) ProtoMessage() {}
 
 func (x *Mapping) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[4]
+	mi := &file_accounts_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +438,7 @@ func (x *Mapping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mapping.ProtoReflect.Descriptor instead.
 func (*Mapping) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{4}
+	return file_accounts_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Mapping) GetGroup() bool {
@@ -391,6 +469,13 @@ func (x *Mapping) GetName() string {
 	return ""
 }
 
+func (x *Mapping) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 // Holder is what the grid knows of the credentials made out to one role and name.
 type Holder struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +489,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_accounts_proto_msgTypes[5]
+	mi := &file_accounts_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +501,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[5]
+	mi := &file_accounts_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +514,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{5}
+	return file_accounts_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Holder) GetName() string {
@@ -471,7 +556,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_accounts_proto_msgTypes[6]
+	mi := &file_accounts_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +568,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[6]
+	mi := &file_accounts_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +581,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{6}
+	return file_accounts_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Certificate) GetSerial() string {
@@ -522,17 +607,21 @@ func (x *Certificate) GetRevoked() bool {
 
 // AccountQuery reads one page of a table. Reply: account.
 type AccountQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         AccountQuery_Table     `protobuf:"varint,1,opt,name=table,proto3,enum=twinfs.v1.AccountQuery_Table" json:"table,omitempty"`
-	Centre        string                 `protobuf:"bytes,2,opt,name=centre,proto3" json:"centre,omitempty"` // MAPPINGS: whose; by default the credential's own
-	From          []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`     // the last reply's next
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Table  AccountQuery_Table     `protobuf:"varint,1,opt,name=table,proto3,enum=twinfs.v1.AccountQuery_Table" json:"table,omitempty"`
+	Centre string                 `protobuf:"bytes,2,opt,name=centre,proto3" json:"centre,omitempty"` // MAPPINGS: whose; by default the credential's own
+	From   []byte                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`     // the last reply's next
+	// USERS and GROUPS: if either is given, only those of these that exist, and at most 1,000.
+	Numbers       []uint32 `protobuf:"varint,20,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	Names         []string `protobuf:"bytes,21,rep,name=names,proto3" json:"names,omitempty"`
+	MapVersion    int64    `protobuf:"varint,22,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // MAPPINGS: if the map still has this version, the reply has only that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountQuery) Reset() {
 	*x = AccountQuery{}
-	mi := &file_accounts_proto_msgTypes[7]
+	mi := &file_accounts_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +633,7 @@ func (x *AccountQuery) String() string {
 func (*AccountQuery) ProtoMessage() {}
 
 func (x *AccountQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[7]
+	mi := &file_accounts_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +646,7 @@ func (x *AccountQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountQuery.ProtoReflect.Descriptor instead.
 func (*AccountQuery) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{7}
+	return file_accounts_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccountQuery) GetTable() AccountQuery_Table {
@@ -581,6 +670,27 @@ func (x *AccountQuery) GetFrom() []byte {
 	return nil
 }
 
+func (x *AccountQuery) GetNumbers() []uint32 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *AccountQuery) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *AccountQuery) GetMapVersion() int64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 // AccountChange is for administrators. Adding a user or group replies with it.
 type AccountChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -597,6 +707,7 @@ type AccountChange struct {
 	//	*AccountChange_Map_
 	//	*AccountChange_Issue_
 	//	*AccountChange_Revoke_
+	//	*AccountChange_Sync_
 	Op            isAccountChange_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -604,7 +715,7 @@ type AccountChange struct {
 
 func (x *AccountChange) Reset() {
 	*x = AccountChange{}
-	mi := &file_accounts_proto_msgTypes[8]
+	mi := &file_accounts_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +727,7 @@ func (x *AccountChange) String() string {
 func (*AccountChange) ProtoMessage() {}
 
 func (x *AccountChange) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[8]
+	mi := &file_accounts_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +740,7 @@ func (x *AccountChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange.ProtoReflect.Descriptor instead.
 func (*AccountChange) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8}
+	return file_accounts_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccountChange) GetOp() isAccountChange_Op {
@@ -738,6 +849,15 @@ func (x *AccountChange) GetRevoke() *AccountChange_Revoke {
 	return nil
 }
 
+func (x *AccountChange) GetSync() *AccountChange_Sync {
+	if x != nil {
+		if x, ok := x.Op.(*AccountChange_Sync_); ok {
+			return x.Sync
+		}
+	}
+	return nil
+}
+
 type isAccountChange_Op interface {
 	isAccountChange_Op()
 }
@@ -786,6 +906,10 @@ type AccountChange_Revoke_ struct {
 	Revoke *AccountChange_Revoke `protobuf:"bytes,11,opt,name=revoke,proto3,oneof"`
 }
 
+type AccountChange_Sync_ struct {
+	Sync *AccountChange_Sync `protobuf:"bytes,20,opt,name=sync,proto3,oneof"`
+}
+
 func (*AccountChange_AddUser_) isAccountChange_Op() {}
 
 func (*AccountChange_RemoveUser) isAccountChange_Op() {}
@@ -808,6 +932,8 @@ func (*AccountChange_Issue_) isAccountChange_Op() {}
 
 func (*AccountChange_Revoke_) isAccountChange_Op() {}
 
+func (*AccountChange_Sync_) isAccountChange_Op() {}
+
 type AccountReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Users         []*User                `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
@@ -815,14 +941,15 @@ type AccountReply struct {
 	Centres       []*Centre              `protobuf:"bytes,3,rep,name=centres,proto3" json:"centres,omitempty"`
 	Mappings      []*Mapping             `protobuf:"bytes,4,rep,name=mappings,proto3" json:"mappings,omitempty"`
 	Holders       []*Holder              `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
-	Next          []byte                 `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"` // if not empty, ask again from here for the rest
+	Next          []byte                 `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`                                 // if not empty, ask again from here for the rest
+	MapVersion    int64                  `protobuf:"varint,20,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"` // MAPPINGS: changes whenever the map does; zero if it never has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_accounts_proto_msgTypes[9]
+	mi := &file_accounts_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +961,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[9]
+	mi := &file_accounts_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +974,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{9}
+	return file_accounts_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AccountReply) GetUsers() []*User {
@@ -892,6 +1019,13 @@ func (x *AccountReply) GetNext() []byte {
 	return nil
 }
 
+func (x *AccountReply) GetMapVersion() int64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 // A number of zero asks the grid to choose. A user with no group is given a new
 // group of the same name.
 type AccountChange_AddUser struct {
@@ -905,7 +1039,7 @@ type AccountChange_AddUser struct {
 
 func (x *AccountChange_AddUser) Reset() {
 	*x = AccountChange_AddUser{}
-	mi := &file_accounts_proto_msgTypes[10]
+	mi := &file_accounts_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1051,7 @@ func (x *AccountChange_AddUser) String() string {
 func (*AccountChange_AddUser) ProtoMessage() {}
 
 func (x *AccountChange_AddUser) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[10]
+	mi := &file_accounts_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1064,7 @@ func (x *AccountChange_AddUser) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange_AddUser.ProtoReflect.Descriptor instead.
 func (*AccountChange_AddUser) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8, 0}
+	return file_accounts_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *AccountChange_AddUser) GetName() string {
@@ -964,7 +1098,7 @@ type AccountChange_AddGroup struct {
 
 func (x *AccountChange_AddGroup) Reset() {
 	*x = AccountChange_AddGroup{}
-	mi := &file_accounts_proto_msgTypes[11]
+	mi := &file_accounts_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1110,7 @@ func (x *AccountChange_AddGroup) String() string {
 func (*AccountChange_AddGroup) ProtoMessage() {}
 
 func (x *AccountChange_AddGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[11]
+	mi := &file_accounts_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1123,7 @@ func (x *AccountChange_AddGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange_AddGroup.ProtoReflect.Descriptor instead.
 func (*AccountChange_AddGroup) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8, 1}
+	return file_accounts_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *AccountChange_AddGroup) GetName() string {
@@ -1017,7 +1151,7 @@ type AccountChange_Membership struct {
 
 func (x *AccountChange_Membership) Reset() {
 	*x = AccountChange_Membership{}
-	mi := &file_accounts_proto_msgTypes[12]
+	mi := &file_accounts_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1163,7 @@ func (x *AccountChange_Membership) String() string {
 func (*AccountChange_Membership) ProtoMessage() {}
 
 func (x *AccountChange_Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[12]
+	mi := &file_accounts_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1176,7 @@ func (x *AccountChange_Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange_Membership.ProtoReflect.Descriptor instead.
 func (*AccountChange_Membership) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8, 2}
+	return file_accounts_proto_rawDescGZIP(), []int{9, 2}
 }
 
 func (x *AccountChange_Membership) GetUser() string {
@@ -1074,13 +1208,14 @@ type AccountChange_Map struct {
 	Group         bool                   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
 	Local         uint32                 `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	Remove        bool                   `protobuf:"varint,5,opt,name=remove,proto3" json:"remove,omitempty"`
+	Source        string                 `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountChange_Map) Reset() {
 	*x = AccountChange_Map{}
-	mi := &file_accounts_proto_msgTypes[13]
+	mi := &file_accounts_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1227,7 @@ func (x *AccountChange_Map) String() string {
 func (*AccountChange_Map) ProtoMessage() {}
 
 func (x *AccountChange_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[13]
+	mi := &file_accounts_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1240,7 @@ func (x *AccountChange_Map) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange_Map.ProtoReflect.Descriptor instead.
 func (*AccountChange_Map) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8, 3}
+	return file_accounts_proto_rawDescGZIP(), []int{9, 3}
 }
 
 func (x *AccountChange_Map) GetCentre() string {
@@ -1143,6 +1278,123 @@ func (x *AccountChange_Map) GetRemove() bool {
 	return false
 }
 
+func (x *AccountChange_Map) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+// Sync makes a user or group follow a directory entry. It touches no other source's account.
+type AccountChange_Sync struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  bool                   `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Number uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // the grid's; zero adds the account
+	Name   string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Origin *Origin                `protobuf:"bytes,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	Adopt  bool                   `protobuf:"varint,5,opt,name=adopt,proto3" json:"adopt,omitempty"`   // the account may be one that was made by hand, or has another id
+	Remove bool                   `protobuf:"varint,6,opt,name=remove,proto3" json:"remove,omitempty"` // a group's members must have been taken out already
+	// Only for a user. Each is a group's name.
+	Primary       string   `protobuf:"bytes,7,opt,name=primary,proto3" json:"primary,omitempty"` // empty leaves it as it is
+	Join          []string `protobuf:"bytes,8,rep,name=join,proto3" json:"join,omitempty"`
+	Leave         []string `protobuf:"bytes,9,rep,name=leave,proto3" json:"leave,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountChange_Sync) Reset() {
+	*x = AccountChange_Sync{}
+	mi := &file_accounts_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountChange_Sync) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountChange_Sync) ProtoMessage() {}
+
+func (x *AccountChange_Sync) ProtoReflect() protoreflect.Message {
+	mi := &file_accounts_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountChange_Sync.ProtoReflect.Descriptor instead.
+func (*AccountChange_Sync) Descriptor() ([]byte, []int) {
+	return file_accounts_proto_rawDescGZIP(), []int{9, 4}
+}
+
+func (x *AccountChange_Sync) GetGroup() bool {
+	if x != nil {
+		return x.Group
+	}
+	return false
+}
+
+func (x *AccountChange_Sync) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *AccountChange_Sync) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AccountChange_Sync) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *AccountChange_Sync) GetAdopt() bool {
+	if x != nil {
+		return x.Adopt
+	}
+	return false
+}
+
+func (x *AccountChange_Sync) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+func (x *AccountChange_Sync) GetPrimary() string {
+	if x != nil {
+		return x.Primary
+	}
+	return ""
+}
+
+func (x *AccountChange_Sync) GetJoin() []string {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
+func (x *AccountChange_Sync) GetLeave() []string {
+	if x != nil {
+		return x.Leave
+	}
+	return nil
+}
+
 // Issue records a new certificate.
 type AccountChange_Issue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1155,7 +1407,7 @@ type AccountChange_Issue struct {
 
 func (x *AccountChange_Issue) Reset() {
 	*x = AccountChange_Issue{}
-	mi := &file_accounts_proto_msgTypes[14]
+	mi := &file_accounts_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1419,7 @@ func (x *AccountChange_Issue) String() string {
 func (*AccountChange_Issue) ProtoMessage() {}
 
 func (x *AccountChange_Issue) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[14]
+	mi := &file_accounts_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1432,7 @@ func (x *AccountChange_Issue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange_Issue.ProtoReflect.Descriptor instead.
 func (*AccountChange_Issue) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8, 4}
+	return file_accounts_proto_rawDescGZIP(), []int{9, 5}
 }
 
 func (x *AccountChange_Issue) GetHolder() string {
@@ -1215,7 +1467,7 @@ type AccountChange_Revoke struct {
 
 func (x *AccountChange_Revoke) Reset() {
 	*x = AccountChange_Revoke{}
-	mi := &file_accounts_proto_msgTypes[15]
+	mi := &file_accounts_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1479,7 @@ func (x *AccountChange_Revoke) String() string {
 func (*AccountChange_Revoke) ProtoMessage() {}
 
 func (x *AccountChange_Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_accounts_proto_msgTypes[15]
+	mi := &file_accounts_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1492,7 @@ func (x *AccountChange_Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountChange_Revoke.ProtoReflect.Descriptor instead.
 func (*AccountChange_Revoke) Descriptor() ([]byte, []int) {
-	return file_accounts_proto_rawDescGZIP(), []int{8, 5}
+	return file_accounts_proto_rawDescGZIP(), []int{9, 6}
 }
 
 func (x *AccountChange_Revoke) GetHolder() string {
@@ -1261,29 +1513,36 @@ var File_accounts_proto protoreflect.FileDescriptor
 
 const file_accounts_proto_rawDesc = "" +
 	"\n" +
-	"\x0eaccounts.proto\x12\ttwinfs.v1\"\x82\x01\n" +
+	"\x0eaccounts.proto\x12\ttwinfs.v1\"\xad\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x03 \x01(\rR\x03gid\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12*\n" +
-	"\x06locals\x18\x05 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\"Y\n" +
+	"\x06locals\x18\x05 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\x12)\n" +
+	"\x06origin\x18\x06 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\"\x84\x01\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12*\n" +
-	"\x06locals\x18\x03 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\"1\n" +
+	"\x06locals\x18\x03 \x03(\v2\x12.twinfs.v1.LocalIDR\x06locals\x12)\n" +
+	"\x06origin\x18\x04 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\"N\n" +
+	"\x06Origin\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +
+	"\tpermanent\x18\x03 \x01(\bR\tpermanent\"1\n" +
 	"\aLocalID\x12\x16\n" +
 	"\x06centre\x18\x01 \x01(\tR\x06centre\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\";\n" +
 	"\x06Centre\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"allow_root\x18\x02 \x01(\bR\tallowRoot\"]\n" +
+	"allow_root\x18\x02 \x01(\bR\tallowRoot\"u\n" +
 	"\aMapping\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\bR\x05group\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\rR\x05local\x12\x12\n" +
 	"\x04grid\x18\x03 \x01(\rR\x04grid\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xaa\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\"\xaa\x01\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\fcertificates\x18\x02 \x03(\v2\x16.twinfs.v1.CertificateR\fcertificates\x12)\n" +
@@ -1292,11 +1551,15 @@ const file_accounts_proto_rawDesc = "" +
 	"\vCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x18\n" +
 	"\aexpires\x18\x02 \x01(\x03R\aexpires\x12\x18\n" +
-	"\arevoked\x18\x03 \x01(\bR\arevoked\"\xc1\x01\n" +
+	"\arevoked\x18\x03 \x01(\bR\arevoked\"\x92\x02\n" +
 	"\fAccountQuery\x123\n" +
 	"\x05table\x18\x01 \x01(\x0e2\x1d.twinfs.v1.AccountQuery.TableR\x05table\x12\x16\n" +
 	"\x06centre\x18\x02 \x01(\tR\x06centre\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\fR\x04from\"P\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12\x18\n" +
+	"\anumbers\x18\x14 \x03(\rR\anumbers\x12\x14\n" +
+	"\x05names\x18\x15 \x03(\tR\x05names\x12\x1f\n" +
+	"\vmap_version\x18\x16 \x01(\x03R\n" +
+	"mapVersion\"P\n" +
 	"\x05Table\x12\b\n" +
 	"\x04SELF\x10\x00\x12\t\n" +
 	"\x05USERS\x10\x01\x12\n" +
@@ -1304,7 +1567,8 @@ const file_accounts_proto_rawDesc = "" +
 	"\x06GROUPS\x10\x02\x12\v\n" +
 	"\aCENTRES\x10\x03\x12\f\n" +
 	"\bMAPPINGS\x10\x04\x12\v\n" +
-	"\aHOLDERS\x10\x05\"\xa6\b\n" +
+	"\aHOLDERS\x10\x05\"\xdc\n" +
+	"\n" +
 	"\rAccountChange\x12=\n" +
 	"\badd_user\x18\x01 \x01(\v2 .twinfs.v1.AccountChange.AddUserH\x00R\aaddUser\x12!\n" +
 	"\vremove_user\x18\x02 \x01(\tH\x00R\n" +
@@ -1322,7 +1586,8 @@ const file_accounts_proto_rawDesc = "" +
 	"\x03map\x18\t \x01(\v2\x1c.twinfs.v1.AccountChange.MapH\x00R\x03map\x126\n" +
 	"\x05issue\x18\n" +
 	" \x01(\v2\x1e.twinfs.v1.AccountChange.IssueH\x00R\x05issue\x129\n" +
-	"\x06revoke\x18\v \x01(\v2\x1f.twinfs.v1.AccountChange.RevokeH\x00R\x06revoke\x1aE\n" +
+	"\x06revoke\x18\v \x01(\v2\x1f.twinfs.v1.AccountChange.RevokeH\x00R\x06revoke\x123\n" +
+	"\x04sync\x18\x14 \x01(\v2\x1d.twinfs.v1.AccountChange.SyncH\x00R\x04sync\x1aE\n" +
 	"\aAddUser\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03uid\x18\x02 \x01(\rR\x03uid\x12\x14\n" +
@@ -1334,13 +1599,24 @@ const file_accounts_proto_rawDesc = "" +
 	"Membership\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
-	"\x06remove\x18\x03 \x01(\bR\x06remove\x1au\n" +
+	"\x06remove\x18\x03 \x01(\bR\x06remove\x1a\x8d\x01\n" +
 	"\x03Map\x12\x16\n" +
 	"\x06centre\x18\x01 \x01(\tR\x06centre\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\bR\x05group\x12\x14\n" +
 	"\x05local\x18\x04 \x01(\rR\x05local\x12\x16\n" +
-	"\x06remove\x18\x05 \x01(\bR\x06remove\x1aQ\n" +
+	"\x06remove\x18\x05 \x01(\bR\x06remove\x12\x16\n" +
+	"\x06source\x18\x06 \x01(\tR\x06source\x1a\xe5\x01\n" +
+	"\x04Sync\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\bR\x05group\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12)\n" +
+	"\x06origin\x18\x04 \x01(\v2\x11.twinfs.v1.OriginR\x06origin\x12\x14\n" +
+	"\x05adopt\x18\x05 \x01(\bR\x05adopt\x12\x16\n" +
+	"\x06remove\x18\x06 \x01(\bR\x06remove\x12\x18\n" +
+	"\aprimary\x18\a \x01(\tR\aprimary\x12\x12\n" +
+	"\x04join\x18\b \x03(\tR\x04join\x12\x14\n" +
+	"\x05leave\x18\t \x03(\tR\x05leave\x1aQ\n" +
 	"\x05Issue\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\tR\x06serial\x12\x18\n" +
@@ -1348,14 +1624,16 @@ const file_accounts_proto_rawDesc = "" +
 	"\x06Revoke\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\tR\x06serialB\x04\n" +
-	"\x02op\"\xfd\x01\n" +
+	"\x02op\"\x9e\x02\n" +
 	"\fAccountReply\x12%\n" +
 	"\x05users\x18\x01 \x03(\v2\x0f.twinfs.v1.UserR\x05users\x12(\n" +
 	"\x06groups\x18\x02 \x03(\v2\x10.twinfs.v1.GroupR\x06groups\x12+\n" +
 	"\acentres\x18\x03 \x03(\v2\x11.twinfs.v1.CentreR\acentres\x12.\n" +
 	"\bmappings\x18\x04 \x03(\v2\x12.twinfs.v1.MappingR\bmappings\x12+\n" +
 	"\aholders\x18\x05 \x03(\v2\x11.twinfs.v1.HolderR\aholders\x12\x12\n" +
-	"\x04next\x18\x06 \x01(\fR\x04nextB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x04next\x18\x06 \x01(\fR\x04next\x12\x1f\n" +
+	"\vmap_version\x18\x14 \x01(\x03R\n" +
+	"mapVersionB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_accounts_proto_rawDescOnce sync.Once
@@ -1370,49 +1648,55 @@ func file_accounts_proto_rawDescGZIP() []byte {
 }
 
 var file_accounts_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_accounts_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_accounts_proto_goTypes = []any{
 	(AccountQuery_Table)(0),          // 0: twinfs.v1.AccountQuery.Table
 	(*User)(nil),                     // 1: twinfs.v1.User
 	(*Group)(nil),                    // 2: twinfs.v1.Group
-	(*LocalID)(nil),                  // 3: twinfs.v1.LocalID
-	(*Centre)(nil),                   // 4: twinfs.v1.Centre
-	(*Mapping)(nil),                  // 5: twinfs.v1.Mapping
-	(*Holder)(nil),                   // 6: twinfs.v1.Holder
-	(*Certificate)(nil),              // 7: twinfs.v1.Certificate
-	(*AccountQuery)(nil),             // 8: twinfs.v1.AccountQuery
-	(*AccountChange)(nil),            // 9: twinfs.v1.AccountChange
-	(*AccountReply)(nil),             // 10: twinfs.v1.AccountReply
-	(*AccountChange_AddUser)(nil),    // 11: twinfs.v1.AccountChange.AddUser
-	(*AccountChange_AddGroup)(nil),   // 12: twinfs.v1.AccountChange.AddGroup
-	(*AccountChange_Membership)(nil), // 13: twinfs.v1.AccountChange.Membership
-	(*AccountChange_Map)(nil),        // 14: twinfs.v1.AccountChange.Map
-	(*AccountChange_Issue)(nil),      // 15: twinfs.v1.AccountChange.Issue
-	(*AccountChange_Revoke)(nil),     // 16: twinfs.v1.AccountChange.Revoke
+	(*Origin)(nil),                   // 3: twinfs.v1.Origin
+	(*LocalID)(nil),                  // 4: twinfs.v1.LocalID
+	(*Centre)(nil),                   // 5: twinfs.v1.Centre
+	(*Mapping)(nil),                  // 6: twinfs.v1.Mapping
+	(*Holder)(nil),                   // 7: twinfs.v1.Holder
+	(*Certificate)(nil),              // 8: twinfs.v1.Certificate
+	(*AccountQuery)(nil),             // 9: twinfs.v1.AccountQuery
+	(*AccountChange)(nil),            // 10: twinfs.v1.AccountChange
+	(*AccountReply)(nil),             // 11: twinfs.v1.AccountReply
+	(*AccountChange_AddUser)(nil),    // 12: twinfs.v1.AccountChange.AddUser
+	(*AccountChange_AddGroup)(nil),   // 13: twinfs.v1.AccountChange.AddGroup
+	(*AccountChange_Membership)(nil), // 14: twinfs.v1.AccountChange.Membership
+	(*AccountChange_Map)(nil),        // 15: twinfs.v1.AccountChange.Map
+	(*AccountChange_Sync)(nil),       // 16: twinfs.v1.AccountChange.Sync
+	(*AccountChange_Issue)(nil),      // 17: twinfs.v1.AccountChange.Issue
+	(*AccountChange_Revoke)(nil),     // 18: twinfs.v1.AccountChange.Revoke
 }
 var file_accounts_proto_depIdxs = []int32{
-	3,  // 0: twinfs.v1.User.locals:type_name -> twinfs.v1.LocalID
-	3,  // 1: twinfs.v1.Group.locals:type_name -> twinfs.v1.LocalID
-	7,  // 2: twinfs.v1.Holder.certificates:type_name -> twinfs.v1.Certificate
-	0,  // 3: twinfs.v1.AccountQuery.table:type_name -> twinfs.v1.AccountQuery.Table
-	11, // 4: twinfs.v1.AccountChange.add_user:type_name -> twinfs.v1.AccountChange.AddUser
-	12, // 5: twinfs.v1.AccountChange.add_group:type_name -> twinfs.v1.AccountChange.AddGroup
-	13, // 6: twinfs.v1.AccountChange.membership:type_name -> twinfs.v1.AccountChange.Membership
-	4,  // 7: twinfs.v1.AccountChange.add_centre:type_name -> twinfs.v1.Centre
-	4,  // 8: twinfs.v1.AccountChange.set_centre:type_name -> twinfs.v1.Centre
-	14, // 9: twinfs.v1.AccountChange.map:type_name -> twinfs.v1.AccountChange.Map
-	15, // 10: twinfs.v1.AccountChange.issue:type_name -> twinfs.v1.AccountChange.Issue
-	16, // 11: twinfs.v1.AccountChange.revoke:type_name -> twinfs.v1.AccountChange.Revoke
-	1,  // 12: twinfs.v1.AccountReply.users:type_name -> twinfs.v1.User
-	2,  // 13: twinfs.v1.AccountReply.groups:type_name -> twinfs.v1.Group
-	4,  // 14: twinfs.v1.AccountReply.centres:type_name -> twinfs.v1.Centre
-	5,  // 15: twinfs.v1.AccountReply.mappings:type_name -> twinfs.v1.Mapping
-	6,  // 16: twinfs.v1.AccountReply.holders:type_name -> twinfs.v1.Holder
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: twinfs.v1.User.locals:type_name -> twinfs.v1.LocalID
+	3,  // 1: twinfs.v1.User.origin:type_name -> twinfs.v1.Origin
+	4,  // 2: twinfs.v1.Group.locals:type_name -> twinfs.v1.LocalID
+	3,  // 3: twinfs.v1.Group.origin:type_name -> twinfs.v1.Origin
+	8,  // 4: twinfs.v1.Holder.certificates:type_name -> twinfs.v1.Certificate
+	0,  // 5: twinfs.v1.AccountQuery.table:type_name -> twinfs.v1.AccountQuery.Table
+	12, // 6: twinfs.v1.AccountChange.add_user:type_name -> twinfs.v1.AccountChange.AddUser
+	13, // 7: twinfs.v1.AccountChange.add_group:type_name -> twinfs.v1.AccountChange.AddGroup
+	14, // 8: twinfs.v1.AccountChange.membership:type_name -> twinfs.v1.AccountChange.Membership
+	5,  // 9: twinfs.v1.AccountChange.add_centre:type_name -> twinfs.v1.Centre
+	5,  // 10: twinfs.v1.AccountChange.set_centre:type_name -> twinfs.v1.Centre
+	15, // 11: twinfs.v1.AccountChange.map:type_name -> twinfs.v1.AccountChange.Map
+	17, // 12: twinfs.v1.AccountChange.issue:type_name -> twinfs.v1.AccountChange.Issue
+	18, // 13: twinfs.v1.AccountChange.revoke:type_name -> twinfs.v1.AccountChange.Revoke
+	16, // 14: twinfs.v1.AccountChange.sync:type_name -> twinfs.v1.AccountChange.Sync
+	1,  // 15: twinfs.v1.AccountReply.users:type_name -> twinfs.v1.User
+	2,  // 16: twinfs.v1.AccountReply.groups:type_name -> twinfs.v1.Group
+	5,  // 17: twinfs.v1.AccountReply.centres:type_name -> twinfs.v1.Centre
+	6,  // 18: twinfs.v1.AccountReply.mappings:type_name -> twinfs.v1.Mapping
+	7,  // 19: twinfs.v1.AccountReply.holders:type_name -> twinfs.v1.Holder
+	3,  // 20: twinfs.v1.AccountChange.Sync.origin:type_name -> twinfs.v1.Origin
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_accounts_proto_init() }
@@ -1420,7 +1704,7 @@ func file_accounts_proto_init() {
 	if File_accounts_proto != nil {
 		return
 	}
-	file_accounts_proto_msgTypes[8].OneofWrappers = []any{
+	file_accounts_proto_msgTypes[9].OneofWrappers = []any{
 		(*AccountChange_AddUser_)(nil),
 		(*AccountChange_RemoveUser)(nil),
 		(*AccountChange_AddGroup_)(nil),
@@ -1432,6 +1716,7 @@ func file_accounts_proto_init() {
 		(*AccountChange_Map_)(nil),
 		(*AccountChange_Issue_)(nil),
 		(*AccountChange_Revoke_)(nil),
+		(*AccountChange_Sync_)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1439,7 +1724,7 @@ func file_accounts_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_accounts_proto_rawDesc), len(file_accounts_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,7 @@ const (
 )
 
 const (
-	fileBytes  = 16 << 20
+	fileBytes  = 64 << 20 // a first sync of 40,000 accounts writes about 20 MiB
 	fieldBytes = 1 << 10
 	actQueue   = 16384
 
@@ -53,12 +53,24 @@ var entries = monitor.New.NewCounterVec(prometheus.CounterOpts{
 
 // An Entry is one line of the record.
 type Entry struct {
-	Time  time.Time `json:"time"`
-	Who   string    `json:"who"` // a credential's holder or, without one, an address
-	What  string    `json:"what"`
-	Error string    `json:"error,omitempty"`
+	Time time.Time `json:"time"`
+	Who  string    `json:"who"` // a credential's holder or, without one, an address
+	What string    `json:"what"`
+	Names
+	Error string `json:"error,omitempty"`
 	// Skipped is how many entries were left out since the line before.
 	Skipped uint64 `json:"skipped,omitempty"`
+
+	lookUp func() Names // if set, the file's writer calls it
+}
+
+// Names are what the numbers in a request stood for when its line was written.
+type Names struct {
+	As    string `json:"as,omitempty"`    // the user whom a mount acted for
+	User  string `json:"user,omitempty"`  // whose quota
+	Group string `json:"group,omitempty"` // likewise
+	Path  string `json:"path,omitempty"`
+	To    string `json:"to,omitempty"` // the new name in a link or a rename
 }
 
 // A logFile is one of the files.
@@ -101,19 +113,28 @@ func Start(fs vfs.FS, dir string, log *slog.Logger) (stop func()) {
 }
 
 // Act records something that an administrator did, or with err, tried to do.
-func Act(who, what string, err error) {
+func Act(who, what string, err error) { ActOn(who, what, nil, err) }
+
+// ActOn is Act with names. They are looked up later, so the caller does not wait for that.
+func ActOn(who, what string, lookUp func() Names, err error) {
 	if r := current.Load(); r != nil {
-		r.acts.add(who, what, err)
+		r.acts.add(who, what, lookUp, err)
 	}
 }
 
 // Refusal records that a peer was not allowed something. It calls what only if the
 // entry is kept.
 func Refusal(who string, what func() string, why error) {
+	RefusalOf(who, func() (string, func() Names) { return what(), nil }, why)
+}
+
+// RefusalOf is Refusal with names, which are looked up as ActOn's are.
+func RefusalOf(who string, describe func() (what string, lookUp func() Names), why error) {
 	switch r := current.Load(); {
 	case r == nil:
 	case r.buckets[maphash.String(r.seed, who)%buckets].Allow():
-		r.refusals.add(who, what(), why)
+		what, lookUp := describe()
+		r.refusals.add(who, what, lookUp, why)
 	default:
 		r.refusals.skip(1)
 	}
@@ -121,8 +142,8 @@ func Refusal(who string, what func() string, why error) {
 
 func clip(text string) string { return text[:min(len(text), fieldBytes)] }
 
-func (b *logFile) add(who, what string, err error) {
-	e := Entry{Time: time.Now().UTC(), Who: clip(who), What: clip(what)}
+func (b *logFile) add(who, what string, lookUp func() Names, err error) {
+	e := Entry{Time: time.Now().UTC(), Who: clip(who), What: clip(what), lookUp: lookUp}
 	if err != nil {
 		e.Error = clip(err.Error())
 	}
@@ -159,6 +180,10 @@ func (b *logFile) write(first Entry) error {
 	var lines []byte
 	count := 0
 	for e := first; ; e = <-b.queue {
+		if e.lookUp != nil {
+			e.Names = e.lookUp()
+			e.Path, e.To = clip(e.Path), clip(e.To)
+		}
 		line, _ := json.Marshal(e) // an Entry always can be
 		lines = append(append(lines, line...), '\n')
 		count++

@@ -2,7 +2,7 @@
 // decides whom a credential may act for.
 //
 // A client's word about groups is believed only from an administrator. A number
-// that has belonged to a user or group is never chosen again by the grid.
+// that has belonged to a user or group is never chosen by the grid for another.
 //
 // Keys, each after the byte 'a'. Records are a version byte and a wire message.
 //
@@ -12,6 +12,8 @@
 //	G name                     the group's gid
 //	c name                     a centre
 //	m centre 0 isGroup local   one of a centre's mappings
+//	v centre                   the version of a centre's map
+//	d table source 0 id        the number that a departed directory entry had
 //	h role/name                a holder's certificates
 //	n                          the next number to choose
 package accounts
@@ -36,6 +38,8 @@ const (
 	maxName         = 64
 	maxCertificates = 4096 // of one holder
 	pageSize        = 1000
+	// MaxLookUp is how many names and numbers one query may ask about.
+	MaxLookUp = pageSize
 )
 
 // Principal is whom a request has been shown to act for.
@@ -127,6 +131,8 @@ const (
 	groupNameTable = 'G'
 	centreTable    = 'c'
 	mappingTable   = 'm'
+	versionTable   = 'v'
+	departedTable  = 'd'
 	holderTable    = 'h'
 	counterTable   = 'n'
 )

@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -19,15 +20,16 @@ const numberSkip = 1_000_000
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.@-]*$`)
 
-func checkName(name string) error {
+// CheckName refuses what no user, group or centre may be called.
+func CheckName(name string) error {
 	if len(name) > maxName || !validName.MatchString(name) {
 		return wire.Errorf(wire.Invalid, "%.64q is not 1 to %d letters, digits and _.@-", name, maxName)
 	}
 	return nil
 }
 
-// reserved reports whether a number has a meaning of its own.
-func reserved(id uint32) bool { return id == 0 || id == Nobody || id == math.MaxUint32 }
+// Reserved reports whether a number has a meaning of its own.
+func Reserved(id uint32) bool { return id == 0 || id == Nobody || id == math.MaxUint32 }
 
 type editor struct {
 	tx   kv.Txn
@@ -60,6 +62,8 @@ func Change(tx kv.Txn, peer auth.Identity, now int64, change *wire.AccountChange
 		return e.removeCentre(op.RemoveCentre)
 	case *wire.AccountChange_Map_:
 		return e.setMapping(op.Map)
+	case *wire.AccountChange_Sync_:
+		return e.sync(op.Sync)
 	case *wire.AccountChange_Issue_:
 		return e.issue(op.Issue)
 	case *wire.AccountChange_Revoke_:
@@ -93,7 +97,7 @@ func SkipNumbers(tx kv.Txn, more uint32) {
 
 // claim gives a name a number: the wanted one, or if that is zero, a new one.
 func (e editor) claim(names, table byte, name string, wanted uint32) (uint32, error) {
-	if err := checkName(name); err != nil {
+	if err := CheckName(name); err != nil {
 		return 0, err
 	}
 	if _, taken := e.tx.Get(nameKey(names, name)); taken {
@@ -107,7 +111,7 @@ func (e editor) claim(names, table byte, name string, wanted uint32) (uint32, er
 	if id == 0 {
 		id = max(next, firstNumber)
 	}
-	if reserved(id) {
+	if Reserved(id) {
 		return 0, wire.Errorf(wire.Invalid, "the number %d is reserved; choose another", id)
 	}
 	if _, taken := e.tx.Get(numberKey(table, id)); taken {
@@ -151,8 +155,9 @@ func (e editor) removeUser(name string) error {
 		return err
 	}
 	for _, local := range user.Locals {
-		e.tx.Delete(mappingKey(local.Centre, false, local.Id))
+		e.unmap(local, false)
 	}
+	e.depart(userTable, user.Uid, user.Origin)
 	e.tx.Delete(nameKey(userNameTable, name))
 	e.tx.Delete(numberKey(userTable, user.Uid))
 	// Otherwise an old credential would work for the next user of this name.
@@ -188,12 +193,17 @@ func (e editor) removeGroup(name string) error {
 			}
 		}
 	}
-	for _, local := range group.Locals {
-		e.tx.Delete(mappingKey(local.Centre, true, local.Id))
-	}
-	e.tx.Delete(nameKey(groupNameTable, name))
-	e.tx.Delete(numberKey(groupTable, group.Gid))
+	e.deleteGroup(group)
 	return nil
+}
+
+func (e editor) deleteGroup(group *wire.Group) {
+	for _, local := range group.Locals {
+		e.unmap(local, true)
+	}
+	e.depart(groupTable, group.Gid, group.Origin)
+	e.tx.Delete(nameKey(groupNameTable, group.Name))
+	e.tx.Delete(numberKey(groupTable, group.Gid))
 }
 
 func (e editor) setMembership(op *wire.AccountChange_Membership) error {
@@ -201,28 +211,35 @@ func (e editor) setMembership(op *wire.AccountChange_Membership) error {
 	if err != nil {
 		return err
 	}
-	group, err := groupNamed(e.tx, op.Group)
+	if err := e.setMember(user, op.Group, op.Remove); err != nil {
+		return err
+	}
+	return put(e.tx, numberKey(userTable, user.Uid), user)
+}
+
+// setMember puts a user in a group, or takes them out. The caller stores the user.
+func (e editor) setMember(user *wire.User, groupName string, remove bool) error {
+	group, err := groupNamed(e.tx, groupName)
 	if err != nil {
 		return err
 	}
 	i, member := slices.BinarySearch(user.Groups, group.Gid)
 	switch {
-	case user.Gid == group.Gid && op.Remove:
+	case user.Gid == group.Gid && remove:
 		return wire.Errorf(wire.Invalid, "%s is the primary group of user %s", group.Name, user.Name)
-	case user.Gid == group.Gid, member != op.Remove:
-		return nil
-	case op.Remove:
+	case user.Gid == group.Gid, member != remove:
+	case remove:
 		user.Groups = slices.Delete(user.Groups, i, i+1)
 	case len(user.Groups) >= MaxGroups:
 		return wire.Errorf(wire.OverLimit, "a user may belong to %d groups", MaxGroups)
 	default:
 		user.Groups = slices.Insert(user.Groups, i, group.Gid)
 	}
-	return put(e.tx, numberKey(userTable, user.Uid), user)
+	return nil
 }
 
 func (e editor) putCentre(centre *wire.Centre, add bool) error {
-	if err := checkName(centre.GetName()); err != nil {
+	if err := CheckName(centre.GetName()); err != nil {
 		return err
 	}
 	_, err := centreNamed(e.tx, centre.Name)
@@ -279,19 +296,31 @@ func (e editor) setMapping(op *wire.AccountChange_Map) error {
 // remap updates the centre's table, and returns the account's new local numbers.
 func (e editor) remap(locals []*wire.LocalID, grid uint32, op *wire.AccountChange_Map) ([]*wire.LocalID, error) {
 	if i := localIndex(locals, op.Centre); i >= 0 {
-		e.tx.Delete(mappingKey(op.Centre, op.Group, locals[i].Id))
+		e.unmap(locals[i], op.Group)
 		locals = slices.Delete(locals, i, i+1)
 	}
 	if op.Remove {
 		return locals, nil
 	}
-	if reserved(op.Local) {
+	if Reserved(op.Local) {
 		return nil, wire.Errorf(wire.Invalid, "the number %d is reserved", op.Local)
 	}
 	key := mappingKey(op.Centre, op.Group, op.Local)
 	if _, taken := e.tx.Get(key); taken {
 		return nil, wire.Errorf(wire.Exists, "centre %s uses the number %d already", op.Centre, op.Local)
 	}
-	err := put(e.tx, key, &wire.Mapping{Group: op.Group, Local: op.Local, Grid: grid, Name: op.Name})
+	err := put(e.tx, key, &wire.Mapping{Group: op.Group, Local: op.Local, Grid: grid, Name: op.Name, Source: op.Source})
+	e.raiseMapVersion(op.Centre)
 	return append(locals, &wire.LocalID{Centre: op.Centre, Id: op.Local}), err
+}
+
+func (e editor) unmap(local *wire.LocalID, group bool) {
+	e.tx.Delete(mappingKey(local.Centre, group, local.Id))
+	e.raiseMapVersion(local.Centre)
+}
+
+// raiseMapVersion tells a centre's mounts that they must fetch the map again. It goes by the
+// time, so that a history which was given up does not share its versions with this one.
+func (e editor) raiseMapVersion(centre string) {
+	e.tx.Put(nameKey(versionTable, centre), codec.NewWriter(11).Int(max(mapVersion(e.tx, centre)+1, e.now)))
 }

@@ -57,7 +57,7 @@ func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 		auth.RoleUser, auth.RoleCentre, auth.RoleAdmin, auth.RoleGuest, auth.RoleGateway,
 		auth.RoleStore, auth.RoleMeta, auth.RoleWitness,
 	}
-	if !slices.Contains(roles, auth.Role(role)) || checkName(rest) != nil {
+	if !slices.Contains(roles, auth.Role(role)) || CheckName(rest) != nil {
 		return wire.Errorf(wire.Invalid, "%.80q is not a role and a name, such as user/ada", name)
 	}
 	holder, err := loadHolder(e.tx, name)
@@ -80,7 +80,7 @@ func (e editor) editHolder(name string, edit func(*wire.Holder) error) error {
 }
 
 func (e editor) issue(op *wire.AccountChange_Issue) error {
-	if err := checkName(op.GetSerial()); err != nil {
+	if err := CheckName(op.GetSerial()); err != nil {
 		return err
 	}
 	var err error
@@ -111,7 +111,7 @@ func (e editor) revoke(name, serial string) error {
 			c.Revoked = true
 		} else {
 			holder.Certificates = append(holder.Certificates, &wire.Certificate{Serial: serial, Revoked: true})
-			return checkName(serial)
+			return CheckName(serial)
 		}
 		return nil
 	})

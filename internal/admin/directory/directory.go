@@ -1,0 +1,120 @@
+// Package directory brings the grid's users and groups, and a centre's map, into line with an
+// LDAP directory or with files in the form of /etc/passwd and /etc/group.
+//
+// It reads the whole directory, checks it, compares it with the grid, and so makes a Plan.
+//
+// Invariants:
+//   - Nothing changes until all of the directory has been read and found sound.
+//   - An account belongs to one entry, by the entry's id and never by its name or number. The
+//     grid chooses the account's number, so a newcomer cannot come to own another's files.
+//   - Accounts and mappings of other sources, or that were made by hand, are not changed.
+//   - Each change is to one account, and a plan depends only on the directory and the grid. After
+//     an interruption, the next plan is what was left to do.
+//
+// See journal/following-a-directory.md.
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/twinfs/twinfs/internal/meta/namespace/accounts"
+)
+
+// NoNumber is the number of a group that has no gid in the directory.
+const NoNumber = 1<<32 - 1
+
+// An Entry is a user or a group, as a directory has it.
+type Entry struct {
+	Name   string
+	Number uint32 // the uid or gid
+	ID     string // tells it from every other entry of its kind
+	Where  string // its line or distinguished name, for messages
+
+	GID     uint32   // a user's primary group
+	Members []string // a group's users, by name
+}
+
+// A Listing is all of a directory.
+type Listing struct {
+	Users, Groups []Entry
+	// PermanentIDs says that no entry ever gets the ID of an earlier one.
+	PermanentIDs bool
+}
+
+// A Filter chooses the entries that the grid is to have.
+type Filter struct {
+	// MinNumber leaves out a system's own accounts. A group below it is kept if it is a user's primary group.
+	MinNumber uint32
+	Exclude   []string // names, with shell wildcards
+}
+
+// Select drops the entries that the filter leaves out, and root and nobody, and checks the rest.
+func (l *Listing) Select(f Filter) error {
+	for _, pattern := range f.Exclude {
+		if _, err := path.Match(pattern, ""); err != nil {
+			return fmt.Errorf("%q is not a name or a pattern such as 'test-*'", pattern)
+		}
+	}
+	excluded := func(e Entry) bool {
+		return slices.ContainsFunc(f.Exclude, func(pattern string) bool {
+			matches, _ := path.Match(pattern, e.Name)
+			return matches
+		})
+	}
+	l.Users = slices.DeleteFunc(l.Users, func(u Entry) bool {
+		return u.Number < f.MinNumber || accounts.Reserved(u.Number) || excluded(u)
+	})
+	primary := make(map[uint32]bool)
+	for _, user := range l.Users {
+		primary[user.GID] = true
+	}
+	l.Groups = slices.DeleteFunc(l.Groups, func(g Entry) bool {
+		system := g.Number < f.MinNumber && !primary[g.Number] || accounts.Reserved(g.Number)
+		return system && g.Number != NoNumber || excluded(g)
+	})
+	var found faults
+	found.check("user", l.Users)
+	found.check("group", l.Groups)
+	return found.err()
+}
+
+// faults collects what is wrong with a directory, so that one run shows several.
+type faults []string
+
+func (f *faults) add(where, format string, args ...any) {
+	*f = append(*f, where+": "+fmt.Sprintf(format, args...))
+}
+
+func (f *faults) check(kind string, entries []Entry) {
+	names, ids, numbers := map[string]string{}, map[string]string{}, map[uint32]string{}
+	for _, e := range entries {
+		switch {
+		case accounts.CheckName(e.Name) != nil:
+			f.add(e.Where, "%.64q cannot be a %s's name, which is 1 to 64 letters, digits and _.@-", e.Name, kind)
+		case e.ID == "" || len(e.ID) > accounts.MaxOriginID:
+			f.add(e.Where, "its id must have 1 to %d bytes", accounts.MaxOriginID)
+		case names[e.Name] != "":
+			f.add(e.Where, "the %s %s is also at %s", kind, e.Name, names[e.Name])
+		case numbers[e.Number] != "" && e.Number != NoNumber:
+			f.add(e.Where, "the %s %s has the number %d, as does %s", kind, e.Name, e.Number, numbers[e.Number])
+		case ids[e.ID] != "":
+			f.add(e.Where, "it has the same id as %s", ids[e.ID])
+		}
+		names[e.Name], numbers[e.Number], ids[e.ID] = e.Where, e.Name, e.Where
+	}
+}
+
+func (f faults) err() error {
+	const shown = 5
+	switch {
+	case len(f) == 0:
+		return nil
+	case len(f) > shown:
+		return fmt.Errorf("%s; and %d more", strings.Join(f[:shown], "; "), len(f)-shown)
+	}
+	return errors.New(strings.Join(f, "; "))
+}

@@ -118,9 +118,14 @@ func (at *place) info(ctx context.Context, name string) (*Info, error) {
 // a listing may lag behind those that Stat gives. A directory that may be read but
 // not searched is refused, since its entries have no attributes to show.
 func (d *Dir) ReadDir(ctx context.Context, name string) iter.Seq2[*Info, error] {
+	return d.ReadDirAfter(ctx, name, "")
+}
+
+// ReadDirAfter is ReadDir, for only the names that sort later than after.
+func (d *Dir) ReadDirAfter(ctx context.Context, name, after string) iter.Seq2[*Info, error] {
 	return func(yield func(*Info, error) bool) {
 		at, err := d.walk(ctx, name, true)
-		for l := (listing{at: at}); err == nil; {
+		for l := (listing{at: at, after: []byte(after)}); err == nil; {
 			var info *Info
 			if info, err = l.next(ctx); info != nil && info.nameOnly() {
 				err = wire.AccessDenied
@@ -131,6 +136,14 @@ func (d *Dir) ReadDir(ctx context.Context, name string) iter.Seq2[*Info, error] 
 		d.describe(ctx, &err, "readdir", name)
 		yield(nil, err)
 	}
+}
+
+// IsEmpty reports whether the directory has no entries.
+func (d *Dir) IsEmpty(ctx context.Context) (empty bool, err error) {
+	defer d.describe(ctx, &err, "readdir", ".")
+	l := listing{at: &place{Dir: *d}, limit: 1, brief: true}
+	first, err := l.next(ctx)
+	return first == nil && err == nil, err
 }
 
 // nameOnly reports whether an entry is from a directory that may not be searched.

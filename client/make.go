@@ -51,8 +51,9 @@ const (
 type NewFile struct {
 	// Mode has the type, and the permissions as open(2) takes them: a default ACL limits them.
 	Mode    fs.FileMode
-	Target  string // of a symbolic link
-	Device  uint32 // the number of a device
+	Umask   fs.FileMode // limits the permissions where there is no default ACL
+	Target  string      // of a symbolic link
+	Device  uint32      // the number of a device
 	Replace Replace
 
 	// These are then applied, in this order.
@@ -66,7 +67,7 @@ type NewFile struct {
 
 func (n NewFile) request() *wire.Create {
 	create := &wire.Create{
-		Mode: unixMode(n.Mode), Target: []byte(n.Target), Rdev: n.Device, Exclusive: true,
+		Mode: unixMode(n.Mode), Umask: uint32(n.Umask.Perm()), Target: []byte(n.Target), Rdev: n.Device, Exclusive: true,
 		Replace: wire.Create_Replace(n.Replace), Change: n.Attrs.change(),
 	}
 	for _, name := range n.RemoveXattrs {
@@ -170,6 +171,21 @@ func (u *Upload) Commit() (e *Entry, err error) {
 		return nil, err
 	}
 	return u.dir.Entry(info), nil
+}
+
+// CommitAs is Commit, for a name or attributes that were not known at the start. Unless
+// ifVersion is zero, it fails with ErrChanged if the name does not have that version.
+func (u *Upload) CommitAs(d *Dir, name string, n NewFile, ifVersion Version) (*Entry, error) {
+	dir, last, err := d.fileEntry(u.ctx, name, false)
+	if err != nil {
+		d.describe(u.ctx, &err, "save", name)
+		return nil, err
+	}
+	create := n.request()
+	create.Dir, create.Name = dir.ref, last
+	u.dir, u.name, u.put.Expect = dir, string(last), ifVersion.expectedAt(dir, last)
+	u.put.Recreate(create)
+	return u.Commit()
 }
 
 func (u *Upload) commit() (*Info, error) {

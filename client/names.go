@@ -136,6 +136,16 @@ func (d *Dir) Remove(ctx context.Context, name string) (err error) {
 	return err
 }
 
+// RemoveDir removes an empty directory, and nothing else that may have its name.
+func (d *Dir) RemoveDir(ctx context.Context, name string) (err error) {
+	defer d.describe(ctx, &err, "rmdir", name)
+	dir, last, err := d.entry(ctx, name)
+	if err != nil {
+		return err
+	}
+	return dir.remove(ctx, string(last), true)
+}
+
 func (d *Dir) remove(ctx context.Context, name string, directory bool) error {
 	remove := &wire.Remove{Dir: d.ref, Name: []byte(name), Directory: directory}
 	_, err := d.client.do(ctx, &wire.Request{Op: &wire.Request_Remove{Remove: remove}})

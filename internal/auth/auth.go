@@ -60,6 +60,7 @@ type Identity struct {
 	Scopes      *Scopes // nil unless it is confined
 	Subject     string  // for a short-lived certificate from a token: who bears it, as SubjectOf says
 	TokenIssued int64   // for a short-lived certificate from a token: when that was issued, in nanoseconds
+	Key         string  // for a short-lived certificate from an S3 access key: which
 	Term        Term    // for a short-lived certificate
 	ViaGateway  bool    // for a short-lived certificate: a gateway has its key, and the user does not
 }

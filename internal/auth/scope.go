@@ -45,6 +45,9 @@ func NewScopes(paths map[string]Access) (*Scopes, error) {
 	return s, nil
 }
 
+// Paths returns what NewScopes needs to make the same scopes.
+func (s *Scopes) Paths() map[string]Access { return maps.Clone(s.paths) }
+
 func beneath(p, top string) bool {
 	return top == "/" || strings.HasPrefix(p, top) && (len(p) == len(top) || p[len(top)] == '/')
 }

@@ -35,6 +35,7 @@ type terms struct {
 	Scopes      map[string]Access `json:"scopes"` // nil confines nothing
 	Subject     string            `json:"subject"`
 	TokenIssued int64             `json:"token_issued"`
+	Key         string            `json:"key,omitempty"`
 	Term        Term              `json:"term"`
 	ViaGateway  bool              `json:"via_gateway,omitempty"`
 }
@@ -60,7 +61,7 @@ func (i *Identity) readTerms(cert *x509.Certificate) error {
 		return err
 	}
 	i.ShortLived, i.Subject, i.TokenIssued, i.Term = true, t.Subject, t.TokenIssued, t.Term
-	i.ViaGateway = t.ViaGateway
+	i.ViaGateway, i.Key = t.ViaGateway, t.Key
 	if t.Scopes != nil {
 		i.Scopes, err = NewScopes(t.Scopes)
 	}
@@ -94,7 +95,7 @@ func (c *Credential) SignShortLived(id Identity, key []byte) ([]byte, error) {
 	}
 	c.reload()
 	h := c.held.Load()
-	t := terms{Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term, ViaGateway: id.ViaGateway}
+	t := terms{Version: termsVersion, Signer: h.cert.Raw, Subject: id.Subject, TokenIssued: id.TokenIssued, Term: id.Term, ViaGateway: id.ViaGateway, Key: id.Key}
 	if id.Scopes != nil {
 		t.Scopes = id.Scopes.paths
 	}

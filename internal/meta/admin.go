@@ -14,6 +14,7 @@ import (
 	"github.com/twinfs/twinfs/internal/base/monitor/audit"
 	"github.com/twinfs/twinfs/internal/cluster/replication"
 	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/metadb"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 	"github.com/twinfs/twinfs/internal/net/transport"
@@ -140,11 +141,24 @@ func (s *server) admitTool(ctx context.Context) error {
 
 // admitToCertificate needs no lease: a short-lived certificate is admitted again at each request it makes.
 func (s *server) admitToCertificate(id auth.Identity) error {
+	return s.readAccounts(func(r kv.Reader) error { return namespace.Admit(r, id) })
+}
+
+// accessKey needs no lease either, for the same reason.
+func (s *server) accessKey(id string) (key *wire.AccessKey, who auth.Identity, err error) {
+	err = s.readAccounts(func(r kv.Reader) (err error) {
+		key, who, err = namespace.Key(r, id)
+		return err
+	})
+	return key, who, err
+}
+
+func (s *server) readAccounts(read func(kv.Reader) error) error {
 	if s.driver.standing.Load().Role == wire.Standing_NONE {
 		return wire.Errorf(wire.Unreachable, "%s is catching up", s.holder.Node.Name)
 	}
 	view := s.database.View(metadb.Latest)
-	refusal := namespace.Admit(view, id)
+	refusal := read(view)
 	if err := view.Close(); err != nil {
 		return err
 	}

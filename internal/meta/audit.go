@@ -80,6 +80,10 @@ func (c call) act() fmt.Stringer {
 			shown.Dir.Signature = 0
 		}
 		return shown
+	case *wire.Request_KeyChange:
+		if c.from.Peer.Role == auth.RoleAdmin { // users' own keys are not acts of administration
+			return &wire.KeyChange{User: op.KeyChange.GetUser(), Revoke: op.KeyChange.GetRevoke(), Add: &wire.AccessKey{Id: op.KeyChange.GetAdd().GetId()}}
+		}
 	case *wire.Request_Switchover:
 		return op.Switchover
 	case *wire.Request_ForceSingleSite:

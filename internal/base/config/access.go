@@ -18,14 +18,14 @@ import (
 // else, so it is handed out with the configuration.
 const Guest = "guest"
 
-// Gateway is an HTTPS and WebDAV front end. It keeps no data.
+// Gateway is a front end, for HTTPS and WebDAV or for S3. It keeps no data.
 type Gateway struct {
 	Name    string `toml:"name"`              // a name that no node, site or other gateway has
 	Site    string `toml:"site"`              // the site whose servers it prefers
 	Address string `toml:"address"`           // the HOST:PORT at which clients reach it
 	Listen  string `toml:"listen,omitempty"`  // what it binds, if not Address
 	Metrics string `toml:"metrics,omitempty"` // where it serves metrics and health checks, if anywhere
-	// Admins lets administrators' certificates in. Whoever steals the gateway after
+	// Admins lets administrators' certificates or keys in. Whoever steals the gateway after
 	// one has been shown to it is an administrator.
 	Admins bool `toml:"admins,omitempty"`
 	// CopyHosts are the servers that third-party copies may reach: each is HOST or *.DOMAIN, with
@@ -70,13 +70,21 @@ type Issuer struct {
 	Scopes   []string `toml:"scopes,omitempty"`    // what `twinfs login` asks for
 }
 
-// Gateway finds a gateway by name.
-func (g *Grid) Gateway(name string) (Gateway, bool) {
-	i := slices.IndexFunc(g.Gateways, func(w Gateway) bool { return w.Name == name })
+// Gateway finds an HTTPS and WebDAV gateway by name.
+func (g *Grid) Gateway(name string) (Gateway, bool) { return gatewayNamed(g.Gateways, name) }
+
+// S3Gateway finds an S3 gateway by name.
+func (g *Grid) S3Gateway(name string) (Gateway, bool) { return gatewayNamed(g.S3, name) }
+
+// AllGateways returns those of both kinds.
+func (g *Grid) AllGateways() []Gateway { return slices.Concat(g.Gateways, g.S3) }
+
+func gatewayNamed(gateways []Gateway, name string) (Gateway, bool) {
+	i := slices.IndexFunc(gateways, func(w Gateway) bool { return w.Name == name })
 	if i < 0 {
 		return Gateway{}, false
 	}
-	return g.Gateways[i], true
+	return gateways[i], true
 }
 
 // Issuer finds a trusted issuer by its URL.
@@ -97,7 +105,7 @@ func (g *Grid) WebCertificate(name string) (certificate, key string) {
 
 func (g *Grid) checkAccess() error {
 	names := map[string]bool{Admin: true, Guest: true, g.Sites[0]: true, g.Sites[1]: true}
-	for _, w := range g.Gateways {
+	for _, w := range g.AllGateways() {
 		_, isNode := g.Node(w.Name)
 		if _, ok := g.SiteIndex(w.Site); !ok || isNode || names[w.Name] {
 			return fmt.Errorf("gateway %q needs a name of its own, and a site that is %s or %s", w.Name, g.Sites[0], g.Sites[1])

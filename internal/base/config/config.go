@@ -41,6 +41,7 @@ type Grid struct {
 	Console  string // address of the web console, or ""
 	Tuning   Tuning
 	Gateways []Gateway
+	S3       []Gateway
 	Issuers  []Issuer
 	Dir      string // the folder of the file
 

@@ -96,7 +96,7 @@ func (c *Client) send(ctx context.Context, target string, request *wire.Request)
 	if err != nil {
 		return nil, err
 	}
-	if body, err = c.call(ctx, http.MethodPost, target, body); err != nil && request.GetTrashChange() != nil {
+	if body, err = c.call(ctx, http.MethodPost, target, body); err != nil && request.Class() == wire.Change {
 		return nil, wire.Errorf(wire.Unknown, "%v", err)
 	} else if err != nil {
 		return nil, err

@@ -133,7 +133,7 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 		return nil, err
 	}
 	do := s.o.Router.Do
-	if r.URL.Query().Has(beforeChange) && sent.GetTrashChange() == nil {
+	if r.URL.Query().Has(beforeChange) && sent.Class() == wire.Read {
 		do = s.o.Router.DoBeforeChange
 	}
 	caller := s.caller(r)
@@ -149,7 +149,9 @@ func (s *Server) admit(request *wire.Request) error {
 	switch op := request.Op.(type) {
 	case *wire.Request_Lookup, *wire.Request_GetAttr, *wire.Request_ReadLink, *wire.Request_QuotaQuery, *wire.Request_TrashQuery:
 		return nil
-	case *wire.Request_TrashChange:
+	case *wire.Request_KeyQuery:
+		return nil
+	case *wire.Request_TrashChange, *wire.Request_KeyChange:
 		if s.o.ReadOnly {
 			return wire.Errorf(wire.ReadOnly, "the mount is read-only; use one that is not")
 		}

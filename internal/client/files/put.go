@@ -15,6 +15,7 @@ type Put struct {
 	handle  *Handle
 	size    int64
 	written int64 // where the last bytes that are not a hole end
+	appends bool  // it is from AppendWhole
 
 	// Expect, if set before Commit, is the condition on which the file is saved.
 	Expect *wire.Expect
@@ -66,6 +67,25 @@ func (e *Engine) Put(ctx context.Context, caller *wire.Caller, create *wire.Crea
 	return &Put{handle: h}, nil
 }
 
+// AppendWhole begins a Put whose bytes are added to the end of a file, all in one save or not at all.
+func (e *Engine) AppendWhole(ctx context.Context, caller *wire.Caller, file *wire.Ref) (*Put, error) {
+	h, err := e.Open(ctx, caller, file, Flags{Write: true, Private: true})
+	if err != nil {
+		return nil, err
+	}
+	return &Put{handle: h, appends: true}, nil
+}
+
+// Recreate replaces the creation that the Put was begun with. It must come before Commit.
+func (p *Put) Recreate(create *wire.Create) {
+	v := p.handle.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.creation != nil {
+		v.creation = &creation{Create: create, replaces: v.creation.replaces}
+	}
+}
+
 // toReplace returns the regular file that a creation would replace now, if any, and
 // refuses what is bound to fail before it is uploaded. The commit has the last word.
 func (e *Engine) toReplace(ctx context.Context, caller *wire.Caller, create *wire.Create) (*wire.Ref, error) {
@@ -106,6 +126,9 @@ func (e *Engine) lookUpRegular(ctx context.Context, caller *wire.Caller, n NewFi
 func (p *Put) Write(ctx context.Context, data []byte) error {
 	if err := p.checkRoom(); err != nil || len(data) == 0 {
 		return err
+	}
+	if p.appends {
+		return p.handle.Append(ctx, data)
 	}
 	if err := p.handle.WriteAt(ctx, data, p.size); err != nil {
 		return err

@@ -20,6 +20,13 @@ const (
 	maxPieces   = 2048     // in one merge, where each may be in a page of its own
 )
 
+// The parts of a multipart upload are left as they are: a file of no more than someBlobs
+// has no blob merged that has largePart in use. See journal/multipart-uploads.md.
+const (
+	largePart = 5 << 20
+	someBlobs = 1 << 14
+)
+
 // A run of short extents with no hole between them, as strided writers leave, is
 // merged into one whatever blobs they are of.
 const (
@@ -81,7 +88,10 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 	m := &Merge{Ino: ino, Version: f.version}
 	usable := make(map[BlobID]*Blob)
 	var candidates []*Blob
-	waiting := 0
+	waiting, enough := 0, uint64(largeEnough)
+	if f.blobs <= someBlobs {
+		enough = largePart
+	}
 	f.eachBlob(func(b *Blob) bool {
 		// A merge at one site must not take bytes away from the other.
 		if b.Inline != 0 || b.sites() != sites || !b.covers(sites, f.available) {
@@ -91,7 +101,7 @@ func PlanMerge(r kv.Reader, sites wire.Sites, ino uint64) (*Merge, error) {
 		}
 		b = f.asKnown(b)
 		usable[b.ID] = b
-		if b.live < largeEnough || b.mostlyDead() {
+		if b.live < enough || b.mostlyDead() {
 			candidates = append(candidates, b)
 		}
 		return true

@@ -51,6 +51,7 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 			c.require(ino, c.has(inodeKey(ino)), "its inode is gone, but has left a key in table %c", table)
 		})
 	}
+	c.checkMultiparts()
 	catalog.EachFile(r, func(ino uint64) {
 		c.require(ino, c.has(inodeKey(ino)), "its inode is gone, but the catalog has its contents")
 	})

@@ -8,6 +8,9 @@ import (
 )
 
 func (c *call) create(op *wire.Create) (result, error) {
+	if len(op.GetMultipart()) > 0 {
+		return c.beginMultipart(op)
+	}
 	p, err := c.find(op.GetDir(), op.GetName())
 	if err != nil {
 		return result{}, err
@@ -118,6 +121,15 @@ func (c *call) createExisting(n *inode, op *wire.Create) (result, error) {
 }
 
 func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error) {
+	n, err := c.blankInode(dir, kind, op)
+	if err != nil {
+		return nil, err
+	}
+	return n, c.checkUnused(n.ino)
+}
+
+// blankInode has what a file gets by being made in dir.
+func (c *call) blankInode(dir *inode, kind uint32, op *wire.Create) (*inode, error) {
 	now := c.now
 	n := &inode{
 		ino: op.Ino, mode: kind | op.Mode&permMask, uid: c.who.UID, gid: c.who.GID,
@@ -160,7 +172,7 @@ func (c *call) newInode(dir *inode, kind uint32, op *wire.Create) (*inode, error
 	default:
 		n.mode &^= op.Umask & 0o777
 	}
-	return n, c.checkUnused(n.ino)
+	return n, nil
 }
 
 func checkTarget(target []byte) error {
@@ -198,6 +210,8 @@ func (c *call) link(op *wire.Link) (result, error) {
 	p, err := c.find(op.Dir, op.Name)
 	switch {
 	case err != nil:
+	case op.Join != nil:
+		return c.joinMultipart(n, p, op.Join)
 	case p.file != nil:
 		err = wire.Exists
 	case !c.mayLink(n):

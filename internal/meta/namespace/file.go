@@ -127,7 +127,7 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 		if !privileged {
 			n.mode = c.unprivileged(n)
 		}
-		if err := c.dropCapability(n); err != nil {
+		if err := c.dropWithContents(n); err != nil {
 			return err
 		}
 	}

@@ -6,14 +6,15 @@ import "encoding/binary"
 // bytes long. Package accounts owns 'a', package locks 'k' and 'l',
 // package quota 'q', and package writers 'y'.
 const (
-	inodeTable    = 'i' // ino: an inode
-	entryTable    = 'd' // directory, name: the inode's number and type
-	activityTable = 't' // directory: what changes with every entry
-	aliasTable    = 'n' // ino, directory, name: a name other than the one in the inode
-	xattrTable    = 'x' // ino: its extended attributes, apart from ACLs
-	orphanTable   = 'z' // ino: an inode with no name; a value says that it is in use
-	trashTable    = 'b' // project, time of deletion, ino: an inode in the trash
-	adoptionTable = 'w' // project, directory: the last of its entries to have been adopted
+	inodeTable     = 'i' // ino: an inode
+	entryTable     = 'd' // directory, name: the inode's number and type
+	activityTable  = 't' // directory: what changes with every entry
+	aliasTable     = 'n' // ino, directory, name: a name other than the one in the inode
+	xattrTable     = 'x' // ino: its extended attributes, apart from ACLs
+	orphanTable    = 'z' // ino: an inode with no name; a value says that it is in use
+	trashTable     = 'b' // project, time of deletion, ino: an inode in the trash
+	multipartTable = 'm' // user, ino: an unfinished multipart upload
+	adoptionTable  = 'w' // project, directory: the last of its entries to have been adopted
 
 	counterTable    = 'c' // the last number of a session, or of a range of inodes
 	skipTable       = 'g' // the session number to which SkipNumbers last jumped

@@ -69,6 +69,9 @@ func Format(tx kv.Txn, now int64, mode uint32) {
 // Read, Change and KeepAlive do that themselves.
 func Admit(r kv.Reader, peer auth.Identity) error { return accounts.Admit(r, peer) }
 
+// Key returns an access key that may be used, and whom it stands for.
+func Key(r kv.Reader, id string) (*wire.AccessKey, auth.Identity, error) { return accounts.Key(r, id) }
+
 // Read answers a request of the class wire.Read.
 func Read(r kv.Reader, env Env, req *wire.Request) *wire.Reply {
 	c, err := begin(r, env, req)
@@ -191,6 +194,11 @@ func (c *call) read(req *wire.Request) (err error) {
 		return c.quotaQuery(op.QuotaQuery)
 	case *wire.Request_TrashQuery:
 		return c.trashQuery(op.TrashQuery)
+	case *wire.Request_MultipartQuery:
+		return c.listMultiparts(op.MultipartQuery)
+	case *wire.Request_KeyQuery:
+		c.reply.Keys, err = accounts.Keys(c.r, c.env.Peer, c.who, op.KeyQuery)
+		return err
 	case *wire.Request_ListStores:
 		if c.env.Lister != nil {
 			return c.env.Lister.ListStores(c.r, op.ListStores, c.reply)
@@ -249,6 +257,10 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return result{}, c.quotaChange(op.QuotaChange)
 	case *wire.Request_TrashChange:
 		return c.trashChange(op.TrashChange)
+	case *wire.Request_AbortMultipart:
+		return result{}, c.abortMultipart(op.AbortMultipart)
+	case *wire.Request_KeyChange:
+		return result{}, accounts.ChangeKeys(c.tx, c.env.Peer, c.who, c.env.Now, op.KeyChange)
 	case *wire.Request_AccountChange:
 		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.env.Now, op.AccountChange)
 	}

@@ -28,7 +28,7 @@ func (n *inode) setOrphan(tx kv.Txn, inUse bool) {
 // leaves any other inode alone.
 func SetInUse(tx kv.Txn, ino uint64, inUse bool) error {
 	return amend(tx, ino, func(tx *quota.Txn, n *inode) error {
-		if n.isOrphan() && n.inUse != inUse {
+		if n.isOrphan() && n.inUse != inUse && !isUnfinished(tx, ino) {
 			n.setOrphan(tx, inUse)
 			n.store(tx)
 		}
@@ -50,14 +50,14 @@ func amend(tx kv.Txn, ino uint64, do func(*quota.Txn, *inode) error) error {
 	})
 }
 
-// Orphans visits, in order, the inodes above after that have no name and are not in
-// the trash.
+// Orphans visits, in order, the inodes above after that have no name and are neither in
+// the trash nor unfinished uploads.
 func Orphans(r kv.Reader, after uint64, visit func(ino uint64, inUse bool) bool) {
 	if after == math.MaxUint64 {
 		return
 	}
 	r.Scan(key(orphanTable, after+1, nil), []byte{orphanTable + 1}, func(key, value []byte) bool {
-		return visit(idOf(key), len(value) > 0)
+		return marksUnfinished(value) || visit(idOf(key), len(value) > 0)
 	})
 }
 
@@ -69,7 +69,7 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 		return true, nil
 	}
 	n, err := decodeInode(ino, value)
-	if err != nil || !n.isOrphan() {
+	if err != nil || !n.isOrphan() || isUnfinished(tx, ino) {
 		return err == nil, err
 	}
 	if n.inUse {

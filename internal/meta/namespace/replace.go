@@ -58,5 +58,5 @@ func (c *call) inheritAccess(n, old *inode) error {
 	if err != nil || len(x) == 0 {
 		return err
 	}
-	return c.storeXattrs(n, slices.DeleteFunc(x, func(a xattr) bool { return string(a.name) == capabilityXattr }))
+	return c.storeXattrs(n, slices.DeleteFunc(x, xattr.goesWithContents))
 }

@@ -124,7 +124,7 @@ func (r *inodeReads) Get(key []byte) ([]byte, bool) {
 func (c *call) inScope(req *wire.Request) bool {
 	sees := func(ref *wire.Ref) bool { return c.reachOfInode(ref.GetIno()).within != 0 }
 	may := func(ref *wire.Ref, anyOf rights) bool { return c.scopeRights(ref.GetIno())&anyOf != 0 }
-	if e := req.Expect; e != nil && c.reachOfName(e.Dir.GetIno(), e.Name).at == 0 {
+	if e := req.Expect; e != nil && !e.Multipart && c.reachOfName(e.Dir.GetIno(), e.Name).at == 0 {
 		return false
 	}
 	switch op := req.GetOp().(type) {
@@ -163,6 +163,10 @@ func (c *call) inScope(req *wire.Request) bool {
 		return may(op.Save.GetFile(), mayWrite)
 	case *wire.Request_TakeRanges:
 		return may(op.TakeRanges.GetFile(), mayWrite)
+	case *wire.Request_KeyQuery, *wire.Request_KeyChange, *wire.Request_MultipartQuery:
+		return true // each leaves out what is beyond the scopes
+	case *wire.Request_AbortMultipart:
+		return c.scopeRights(op.AbortMultipart.GetIno())&mayWrite != 0
 	case *wire.Request_EndRangeLeases:
 		return true
 	case *wire.Request_SetAttr:
@@ -228,6 +232,8 @@ func (c *call) taken(dir *wire.Ref, name []byte) bool {
 func (c *call) createInScope(op *wire.Create) bool {
 	r := c.reachOfName(op.GetDir().GetIno(), op.GetName())
 	switch {
+	case len(op.GetMultipart()) > 0:
+		return r.at&auth.Create != 0
 	case op.GetReplace() != wire.Create_NEVER && c.taken(op.Dir, op.Name):
 		return r.at&auth.Modify != 0
 	case op.GetMode()&typeMask == typeDir:

@@ -71,11 +71,27 @@ func (c *call) storeXattrs(n *inode, x xattrs) error {
 	return nil
 }
 
-// dropCapability takes away a program's capabilities, as a write or chown must.
+// dropCapability takes away a program's capabilities, as a chown must.
 func (c *call) dropCapability(n *inode) error {
 	x, err := c.loadXattrs(n)
 	if i, found := x.find([]byte(capabilityXattr)); found && err == nil {
 		return c.storeXattrs(n, slices.Delete(x, i, i+1))
+	}
+	return err
+}
+
+func (a xattr) describesContents() bool { return bytes.HasPrefix(a.name, []byte(wire.ContentsXattrs)) }
+
+// goesWithContents reports whether new contents end the attribute.
+func (a xattr) goesWithContents() bool {
+	return string(a.name) == capabilityXattr || a.describesContents()
+}
+
+// dropWithContents takes away the attributes that a write ends.
+func (c *call) dropWithContents(n *inode) error {
+	x, err := c.loadXattrs(n)
+	if err == nil && slices.ContainsFunc(x, xattr.goesWithContents) {
+		return c.storeXattrs(n, slices.DeleteFunc(x, xattr.goesWithContents))
 	}
 	return err
 }
@@ -96,6 +112,7 @@ func (c *call) mayUseXattr(n *inode, name string, want rights) error {
 		return wire.Invalid
 	case space == "security" && want == mayRead, space != "user" && c.who.Root():
 		return nil
+	case want == mayRead && strings.HasPrefix(name, wire.ContentsXattrs):
 	case space != "user", strings.HasPrefix(name, wire.StateXattrs), n.kind() != typeFile && !n.isDir():
 		return refusal
 	case want == mayWrite && n.isDir() && n.mode&sticky != 0 && !c.owns(n):
@@ -155,7 +172,7 @@ func (c *call) listXattr(op *wire.ListXattr) error {
 	}
 	x, err := c.loadXattrs(n)
 	for _, a := range x {
-		if c.who.Root() || !bytes.HasPrefix(a.name, []byte("trusted.")) {
+		if !a.describesContents() && (c.who.Root() || !bytes.HasPrefix(a.name, []byte("trusted."))) {
 			c.reply.Names = append(c.reply.Names, a.name)
 		}
 	}
@@ -234,6 +251,8 @@ func (c *call) setFirstXattrs(n *inode, ops []*wire.SetXattr) error {
 			err = errXattrTooLarge
 		case n.aclNamed(op.Name) != nil:
 			err = c.setACL(n, op)
+		case xattr{name: op.Name}.describesContents() && len(op.Name) <= MaxName && n.kind() == typeFile:
+			x = x.with(op)
 		default:
 			err = c.mayUseXattr(writable, string(op.Name), mayWrite)
 			x = x.with(op)

@@ -27,6 +27,7 @@ type Proof struct {
 	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Ed25519: the key that the certificate is to be made out to
 	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                          // a bearer token, or else
 	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`              // from a gateway: the one that its client showed
+	Signed        *KeySignature          `protobuf:"bytes,260,opt,name=signed,proto3" json:"signed,omitempty"`                      // from an S3 gateway: a request that its client signed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,10 +83,18 @@ func (x *Proof) GetCertificate() []byte {
 	return nil
 }
 
+func (x *Proof) GetSigned() *KeySignature {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 // A ShortLivedCertificate is signed by the server that answered.
 type ShortLivedCertificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Key           *KeyTerms              `protobuf:"bytes,260,opt,name=key,proto3" json:"key,omitempty"` // if the proof was a signed request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,18 +136,27 @@ func (x *ShortLivedCertificate) GetCertificate() []byte {
 	return nil
 }
 
+func (x *ShortLivedCertificate) GetKey() *KeyTerms {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 var File_issuer_proto protoreflect.FileDescriptor
 
 const file_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\fissuer.proto\x12\ttwinfs.v1\"^\n" +
+	"\fissuer.proto\x12\ttwinfs.v1\x1a\bs3.proto\"\x90\x01\n" +
 	"\x05Proof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12 \n" +
-	"\vcertificate\x18\x03 \x01(\fR\vcertificate\"9\n" +
+	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x120\n" +
+	"\x06signed\x18\x84\x02 \x01(\v2\x17.twinfs.v1.KeySignatureR\x06signed\"a\n" +
 	"\x15ShortLivedCertificate\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate2F\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12&\n" +
+	"\x03key\x18\x84\x02 \x01(\v2\x13.twinfs.v1.KeyTermsR\x03key2F\n" +
 	"\x06Issuer\x12<\n" +
 	"\x06Redeem\x12\x10.twinfs.v1.Proof\x1a .twinfs.v1.ShortLivedCertificateB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
@@ -158,15 +176,19 @@ var file_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_issuer_proto_goTypes = []any{
 	(*Proof)(nil),                 // 0: twinfs.v1.Proof
 	(*ShortLivedCertificate)(nil), // 1: twinfs.v1.ShortLivedCertificate
+	(*KeySignature)(nil),          // 2: twinfs.v1.KeySignature
+	(*KeyTerms)(nil),              // 3: twinfs.v1.KeyTerms
 }
 var file_issuer_proto_depIdxs = []int32{
-	0, // 0: twinfs.v1.Issuer.Redeem:input_type -> twinfs.v1.Proof
-	1, // 1: twinfs.v1.Issuer.Redeem:output_type -> twinfs.v1.ShortLivedCertificate
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: twinfs.v1.Proof.signed:type_name -> twinfs.v1.KeySignature
+	3, // 1: twinfs.v1.ShortLivedCertificate.key:type_name -> twinfs.v1.KeyTerms
+	0, // 2: twinfs.v1.Issuer.Redeem:input_type -> twinfs.v1.Proof
+	1, // 3: twinfs.v1.Issuer.Redeem:output_type -> twinfs.v1.ShortLivedCertificate
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_issuer_proto_init() }
@@ -174,6 +196,7 @@ func file_issuer_proto_init() {
 	if File_issuer_proto != nil {
 		return
 	}
+	file_s3_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -23,6 +23,9 @@ const (
 	// StateXattrs starts the names of the extended attributes that show a file's state.
 	// A mount answers them itself, and the namespace refuses to store them.
 	StateXattrs = "user.twinfs."
+	// ContentsXattrs starts the names of those that describe a file's contents. They are set only
+	// as the file is made, go when it is written to, and are not listed, so no copy inherits them.
+	ContentsXattrs = StateXattrs + "contents."
 )
 
 // CoveredBy reports whether copies, counted by site, are enough for a save that must

@@ -179,7 +179,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36, 0}
+	return file_meta_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Lock_Kind int32
@@ -228,7 +228,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37, 0}
+	return file_meta_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Requests is a batch. One with no requests, lease, awaited or receipts is a ping, answered with a Standing.
@@ -592,6 +592,8 @@ type Request struct {
 	//	*Request_AccountQuery
 	//	*Request_QuotaQuery
 	//	*Request_TrashQuery
+	//	*Request_KeyQuery
+	//	*Request_MultipartQuery
 	//	*Request_OpenSession
 	//	*Request_CloseSession
 	//	*Request_TakeInodes
@@ -612,6 +614,8 @@ type Request struct {
 	//	*Request_EndDelegation
 	//	*Request_TakeRanges
 	//	*Request_EndRangeLeases
+	//	*Request_KeyChange
+	//	*Request_AbortMultipart
 	//	*Request_KeepAlive
 	//	*Request_Upkeep
 	//	*Request_Switchover
@@ -870,6 +874,24 @@ func (x *Request) GetTrashQuery() *TrashQuery {
 	return nil
 }
 
+func (x *Request) GetKeyQuery() *KeyQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_KeyQuery); ok {
+			return x.KeyQuery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetMultipartQuery() *MultipartQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_MultipartQuery); ok {
+			return x.MultipartQuery
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOpenSession() *OpenSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_OpenSession); ok {
@@ -1050,6 +1072,24 @@ func (x *Request) GetEndRangeLeases() *EndRangeLeases {
 	return nil
 }
 
+func (x *Request) GetKeyChange() *KeyChange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_KeyChange); ok {
+			return x.KeyChange
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetAbortMultipart() *AbortMultipart {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AbortMultipart); ok {
+			return x.AbortMultipart
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetKeepAlive() *KeepAlive {
 	if x != nil {
 		if x, ok := x.Op.(*Request_KeepAlive); ok {
@@ -1179,6 +1219,14 @@ type Request_TrashQuery struct {
 	TrashQuery *TrashQuery `protobuf:"bytes,26,opt,name=trash_query,json=trashQuery,proto3,oneof"`
 }
 
+type Request_KeyQuery struct {
+	KeyQuery *KeyQuery `protobuf:"bytes,260,opt,name=key_query,json=keyQuery,proto3,oneof"`
+}
+
+type Request_MultipartQuery struct {
+	MultipartQuery *MultipartQuery `protobuf:"bytes,261,opt,name=multipart_query,json=multipartQuery,proto3,oneof"`
+}
+
 type Request_OpenSession struct {
 	// Changes, which the primary answers once they are committed.
 	OpenSession *OpenSession `protobuf:"bytes,40,opt,name=open_session,json=openSession,proto3,oneof"`
@@ -1260,6 +1308,14 @@ type Request_EndRangeLeases struct {
 	EndRangeLeases *EndRangeLeases `protobuf:"bytes,121,opt,name=end_range_leases,json=endRangeLeases,proto3,oneof"`
 }
 
+type Request_KeyChange struct {
+	KeyChange *KeyChange `protobuf:"bytes,262,opt,name=key_change,json=keyChange,proto3,oneof"`
+}
+
+type Request_AbortMultipart struct {
+	AbortMultipart *AbortMultipart `protobuf:"bytes,263,opt,name=abort_multipart,json=abortMultipart,proto3,oneof"`
+}
+
 type Request_KeepAlive struct {
 	// For the primary, outside any transaction.
 	KeepAlive *KeepAlive `protobuf:"bytes,70,opt,name=keep_alive,json=keepAlive,proto3,oneof"`
@@ -1320,6 +1376,10 @@ func (*Request_QuotaQuery) isRequest_Op() {}
 
 func (*Request_TrashQuery) isRequest_Op() {}
 
+func (*Request_KeyQuery) isRequest_Op() {}
+
+func (*Request_MultipartQuery) isRequest_Op() {}
+
 func (*Request_OpenSession) isRequest_Op() {}
 
 func (*Request_CloseSession) isRequest_Op() {}
@@ -1360,6 +1420,10 @@ func (*Request_TakeRanges) isRequest_Op() {}
 
 func (*Request_EndRangeLeases) isRequest_Op() {}
 
+func (*Request_KeyChange) isRequest_Op() {}
+
+func (*Request_AbortMultipart) isRequest_Op() {}
+
 func (*Request_KeepAlive) isRequest_Op() {}
 
 func (*Request_Upkeep) isRequest_Op() {}
@@ -1384,6 +1448,7 @@ type Expect struct {
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Multipart     bool                   `protobuf:"varint,260,opt,name=multipart,proto3" json:"multipart,omitempty"` // instead, ino must be one of the caller's unfinished uploads
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1446,6 +1511,13 @@ func (x *Expect) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Expect) GetMultipart() bool {
+	if x != nil {
+		return x.Multipart
+	}
+	return false
+}
+
 // Reply has the fields that its request's comment names.
 type Reply struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1473,6 +1545,8 @@ type Reply struct {
 	Upkeep          *UpkeepReply           `protobuf:"bytes,17,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
 	Quotas          *QuotaPage             `protobuf:"bytes,25,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Trash           *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
+	Keys            []*AccessKey           `protobuf:"bytes,260,rep,name=keys,proto3" json:"keys,omitempty"`
+	Multiparts      []*Multipart           `protobuf:"bytes,261,rep,name=multiparts,proto3" json:"multiparts,omitempty"`
 	Status          *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies    *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	OnceCommitted   *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
@@ -1683,6 +1757,20 @@ func (x *Reply) GetQuotas() *QuotaPage {
 func (x *Reply) GetTrash() *TrashPage {
 	if x != nil {
 		return x.Trash
+	}
+	return nil
+}
+
+func (x *Reply) GetKeys() []*AccessKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Reply) GetMultiparts() []*Multipart {
+	if x != nil {
+		return x.Multiparts
 	}
 	return nil
 }
@@ -2725,7 +2813,10 @@ type Create struct {
 	// the directory's names unless it says more.
 	Hold bool `protobuf:"varint,100,opt,name=hold,proto3" json:"hold,omitempty"`
 	// If not zero, a new regular file is leased whole to the session, under this number.
-	RangeLease    uint64 `protobuf:"fixed64,120,opt,name=range_lease,json=rangeLease,proto3" json:"range_lease,omitempty"`
+	RangeLease uint64 `protobuf:"fixed64,120,opt,name=range_lease,json=rangeLease,proto3" json:"range_lease,omitempty"`
+	// If not empty, it begins a Multipart with this label, and takes no name. The name is the
+	// path from dir that the file is meant for, and all that follows ino is ignored.
+	Multipart     []byte `protobuf:"bytes,260,opt,name=multipart,proto3" json:"multipart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2879,6 +2970,13 @@ func (x *Create) GetRangeLease() uint64 {
 	return 0
 }
 
+func (x *Create) GetMultipart() []byte {
+	if x != nil {
+		return x.Multipart
+	}
+	return nil
+}
+
 // EndHold ends the hold on a directory. While a session has one, it may answer plain creates
 // there before they are committed. Whatever could notice that is refused with Held, and the
 // directory in attr. This waits for the holder to commit them. The hold also covers the attributes
@@ -3003,6 +3101,7 @@ type Link struct {
 	File          *Ref                   `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Dir           *Ref                   `protobuf:"bytes,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Join          *Join                  `protobuf:"bytes,260,opt,name=join,proto3" json:"join,omitempty"` // the reply then has a layout too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3058,6 +3157,75 @@ func (x *Link) GetName() []byte {
 	return nil
 }
 
+func (x *Link) GetJoin() *Join {
+	if x != nil {
+		return x.Join
+	}
+	return nil
+}
+
+// Join finishes a Multipart. The file becomes some ranges of itself, one after another, and
+// takes its name as a Create's would.
+type Join struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // it fails with Changed if a part has been added since
+	Ranges        []*Join_Range          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`          // in any order, but not overlapping
+	As            *Create                `protobuf:"bytes,3,opt,name=as,proto3" json:"as,omitempty"`                  // only mode, umask, replace and xattrs are used
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join) Reset() {
+	*x = Join{}
+	mi := &file_meta_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join) ProtoMessage() {}
+
+func (x *Join) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join.ProtoReflect.Descriptor instead.
+func (*Join) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Join) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Join) GetRanges() []*Join_Range {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Join) GetAs() *Create {
+	if x != nil {
+		return x.As
+	}
+	return nil
+}
+
 // Remove is unlink, or with directory, rmdir. A file that loses its last name
 // lives on for as long as someone holds it.
 type Remove struct {
@@ -3071,7 +3239,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3251,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3264,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Remove) GetDir() *Ref {
@@ -3134,7 +3302,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3314,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3327,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Rename) GetFromDir() *Ref {
@@ -3220,7 +3388,7 @@ type AttrChange struct {
 
 func (x *AttrChange) Reset() {
 	*x = AttrChange{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3400,7 @@ func (x *AttrChange) String() string {
 func (*AttrChange) ProtoMessage() {}
 
 func (x *AttrChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3413,7 @@ func (x *AttrChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttrChange.ProtoReflect.Descriptor instead.
 func (*AttrChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AttrChange) GetMode() uint32 {
@@ -3309,7 +3477,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3489,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3502,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetAttr) GetFile() *Ref {
@@ -3371,7 +3539,7 @@ type KeepDigests struct {
 
 func (x *KeepDigests) Reset() {
 	*x = KeepDigests{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3551,7 @@ func (x *KeepDigests) String() string {
 func (*KeepDigests) ProtoMessage() {}
 
 func (x *KeepDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3564,7 @@ func (x *KeepDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepDigests.ProtoReflect.Descriptor instead.
 func (*KeepDigests) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeepDigests) GetGeneration() uint64 {
@@ -3434,7 +3602,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3614,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3627,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetXattr) GetFile() *Ref {
@@ -3529,7 +3697,7 @@ type Save struct {
 
 func (x *Save) Reset() {
 	*x = Save{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3709,7 @@ func (x *Save) String() string {
 func (*Save) ProtoMessage() {}
 
 func (x *Save) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3722,7 @@ func (x *Save) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Save.ProtoReflect.Descriptor instead.
 func (*Save) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Save) GetFile() *Ref {
@@ -3637,7 +3805,7 @@ type TakeRanges struct {
 
 func (x *TakeRanges) Reset() {
 	*x = TakeRanges{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3817,7 @@ func (x *TakeRanges) String() string {
 func (*TakeRanges) ProtoMessage() {}
 
 func (x *TakeRanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3830,7 @@ func (x *TakeRanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeRanges.ProtoReflect.Descriptor instead.
 func (*TakeRanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TakeRanges) GetFile() *Ref {
@@ -3718,7 +3886,7 @@ type EndRangeLeases struct {
 
 func (x *EndRangeLeases) Reset() {
 	*x = EndRangeLeases{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3898,7 @@ func (x *EndRangeLeases) String() string {
 func (*EndRangeLeases) ProtoMessage() {}
 
 func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3911,7 @@ func (x *EndRangeLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRangeLeases.ProtoReflect.Descriptor instead.
 func (*EndRangeLeases) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EndRangeLeases) GetLeases() []*RangeLeaseName {
@@ -3771,7 +3939,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3951,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3964,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Upload) GetId() *BlobID {
@@ -3857,7 +4025,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +4037,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +4050,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -3944,7 +4112,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4124,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4137,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -4032,7 +4200,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4044,7 +4212,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4057,7 +4225,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TestLock) GetFile() *Ref {
@@ -4087,7 +4255,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4267,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4280,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetLock) GetFile() *Ref {
@@ -4147,7 +4315,7 @@ type AskHolder struct {
 
 func (x *AskHolder) Reset() {
 	*x = AskHolder{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4327,7 @@ func (x *AskHolder) String() string {
 func (*AskHolder) ProtoMessage() {}
 
 func (x *AskHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4340,7 @@ func (x *AskHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskHolder.ProtoReflect.Descriptor instead.
 func (*AskHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AskHolder) GetSession() uint64 {
@@ -4193,7 +4361,7 @@ type AnswerHolder struct {
 
 func (x *AnswerHolder) Reset() {
 	*x = AnswerHolder{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4373,7 @@ func (x *AnswerHolder) String() string {
 func (*AnswerHolder) ProtoMessage() {}
 
 func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4386,7 @@ func (x *AnswerHolder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerHolder.ProtoReflect.Descriptor instead.
 func (*AnswerHolder) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AnswerHolder) GetQuestion() uint64 {
@@ -4238,7 +4406,7 @@ type Switchover struct {
 
 func (x *Switchover) Reset() {
 	*x = Switchover{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4418,7 @@ func (x *Switchover) String() string {
 func (*Switchover) ProtoMessage() {}
 
 func (x *Switchover) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4431,7 @@ func (x *Switchover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switchover.ProtoReflect.Descriptor instead.
 func (*Switchover) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Switchover) GetSite() uint32 {
@@ -4284,7 +4452,7 @@ type ForceSingleSite struct {
 
 func (x *ForceSingleSite) Reset() {
 	*x = ForceSingleSite{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4464,7 @@ func (x *ForceSingleSite) String() string {
 func (*ForceSingleSite) ProtoMessage() {}
 
 func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4477,7 @@ func (x *ForceSingleSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceSingleSite.ProtoReflect.Descriptor instead.
 func (*ForceSingleSite) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ForceSingleSite) GetOnlySite() uint32 {
@@ -4328,7 +4496,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4508,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4521,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{45}
 }
 
 // Promote makes the server that is asked primary although the membership cannot
@@ -4367,7 +4535,7 @@ type Promote struct {
 
 func (x *Promote) Reset() {
 	*x = Promote{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4547,7 @@ func (x *Promote) String() string {
 func (*Promote) ProtoMessage() {}
 
 func (x *Promote) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4560,7 @@ func (x *Promote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promote.ProtoReflect.Descriptor instead.
 func (*Promote) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Promote) GetLoseSite() string {
@@ -4402,12 +4570,64 @@ func (x *Promote) GetLoseSite() string {
 	return ""
 }
 
+type Join_Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Join_Range) Reset() {
+	*x = Join_Range{}
+	mi := &file_meta_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Join_Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Join_Range) ProtoMessage() {}
+
+func (x *Join_Range) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Join_Range.ProtoReflect.Descriptor instead.
+func (*Join_Range) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{26, 0}
+}
+
+func (x *Join_Range) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Join_Range) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\"\xfb\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\xfb\x01\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -4444,7 +4664,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xcf\x14\n" +
+	"\aPRIMARY\x10\x03\"\xca\x16\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -4478,7 +4698,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vquota_query\x18\x19 \x01(\v2\x15.twinfs.v1.QuotaQueryH\x00R\n" +
 	"quotaQuery\x128\n" +
 	"\vtrash_query\x18\x1a \x01(\v2\x15.twinfs.v1.TrashQueryH\x00R\n" +
-	"trashQuery\x12;\n" +
+	"trashQuery\x123\n" +
+	"\tkey_query\x18\x84\x02 \x01(\v2\x13.twinfs.v1.KeyQueryH\x00R\bkeyQuery\x12E\n" +
+	"\x0fmultipart_query\x18\x85\x02 \x01(\v2\x19.twinfs.v1.MultipartQueryH\x00R\x0emultipartQuery\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
 	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x128\n" +
 	"\vtake_inodes\x18? \x01(\v2\x15.twinfs.v1.TakeInodesH\x00R\n" +
@@ -4500,7 +4722,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eend_delegation\x18\xa2\x01 \x01(\v2\x18.twinfs.v1.EndDelegationH\x00R\rendDelegation\x128\n" +
 	"\vtake_ranges\x18x \x01(\v2\x15.twinfs.v1.TakeRangesH\x00R\n" +
 	"takeRanges\x12E\n" +
-	"\x10end_range_leases\x18y \x01(\v2\x19.twinfs.v1.EndRangeLeasesH\x00R\x0eendRangeLeases\x125\n" +
+	"\x10end_range_leases\x18y \x01(\v2\x19.twinfs.v1.EndRangeLeasesH\x00R\x0eendRangeLeases\x126\n" +
+	"\n" +
+	"key_change\x18\x86\x02 \x01(\v2\x14.twinfs.v1.KeyChangeH\x00R\tkeyChange\x12E\n" +
+	"\x0fabort_multipart\x18\x87\x02 \x01(\v2\x19.twinfs.v1.AbortMultipartH\x00R\x0eabortMultipart\x125\n" +
 	"\n" +
 	"keep_alive\x18F \x01(\v2\x14.twinfs.v1.KeepAliveH\x00R\tkeepAlive\x12+\n" +
 	"\x06upkeep\x18G \x01(\v2\x11.twinfs.v1.UpkeepH\x00R\x06upkeep\x127\n" +
@@ -4514,15 +4739,15 @@ const file_meta_proto_rawDesc = "" +
 	"get_status\x18P \x01(\v2\x14.twinfs.v1.GetStatusH\x00R\tgetStatus\x12.\n" +
 	"\apromote\x18Q \x01(\v2\x12.twinfs.v1.PromoteH\x00R\apromote\x12>\n" +
 	"\ranswer_holder\x18W \x01(\v2\x17.twinfs.v1.AnswerHolderH\x00R\fanswerHolderB\x04\n" +
-	"\x02op\"p\n" +
+	"\x02op\"\x8f\x01\n" +
 	"\x06Expect\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xeb\n" +
-	"\n" +
+	"generation\x12\x1d\n" +
+	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\"\xcd\v\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4551,6 +4776,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x06upkeep\x18\x11 \x01(\v2\x16.twinfs.v1.UpkeepReplyR\x06upkeep\x12,\n" +
 	"\x06quotas\x18\x19 \x01(\v2\x14.twinfs.v1.QuotaPageR\x06quotas\x12*\n" +
 	"\x05trash\x18\x1a \x01(\v2\x14.twinfs.v1.TrashPageR\x05trash\x12)\n" +
+	"\x04keys\x18\x84\x02 \x03(\v2\x14.twinfs.v1.AccessKeyR\x04keys\x125\n" +
+	"\n" +
+	"multiparts\x18\x85\x02 \x03(\v2\x14.twinfs.v1.MultipartR\n" +
+	"multiparts\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12:\n" +
 	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1d\n" +
@@ -4626,7 +4855,7 @@ const file_meta_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\x06R\tsignature\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x04R\x05until\"\xc4\x04\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\"\xe3\x04\n" +
 	"\x06Create\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
@@ -4646,7 +4875,8 @@ const file_meta_proto_rawDesc = "" +
 	"\adigests\x18\xa0\x01 \x03(\v2\x11.twinfs.v1.DigestR\adigests\x12\x12\n" +
 	"\x04hold\x18d \x01(\bR\x04hold\x12\x1f\n" +
 	"\vrange_lease\x18x \x01(\x06R\n" +
-	"rangeLease\"/\n" +
+	"rangeLease\x12\x1d\n" +
+	"\tmultipart\x18\x84\x02 \x01(\fR\tmultipart\"/\n" +
 	"\aReplace\x12\t\n" +
 	"\x05NEVER\x10\x00\x12\r\n" +
 	"\tOVERWRITE\x10\x01\x12\n" +
@@ -4658,11 +4888,21 @@ const file_meta_proto_rawDesc = "" +
 	"\aReserve\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
-	"\x05brief\x18\x03 \x01(\bR\x05brief\"`\n" +
+	"\x05brief\x18\x03 \x01(\bR\x05brief\"\x86\x01\n" +
 	"\x04Link\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x04file\x12 \n" +
 	"\x03dir\x18\x02 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"\\\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12$\n" +
+	"\x04join\x18\x84\x02 \x01(\v2\x0f.twinfs.v1.JoinR\x04join\"\xb1\x01\n" +
+	"\x04Join\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12-\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x15.twinfs.v1.Join.RangeR\x06ranges\x12!\n" +
+	"\x02as\x18\x03 \x01(\v2\x11.twinfs.v1.CreateR\x02as\x1a7\n" +
+	"\x05Range\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"\\\n" +
 	"\x06Remove\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x1c\n" +
@@ -4802,7 +5042,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_meta_proto_goTypes = []any{
 	(Standing_Role)(0),      // 0: twinfs.v1.Standing.Role
 	(Create_Replace)(0),     // 1: twinfs.v1.Create.Replace
@@ -4834,77 +5074,85 @@ var file_meta_proto_goTypes = []any{
 	(*EndHold)(nil),         // 27: twinfs.v1.EndHold
 	(*Reserve)(nil),         // 28: twinfs.v1.Reserve
 	(*Link)(nil),            // 29: twinfs.v1.Link
-	(*Remove)(nil),          // 30: twinfs.v1.Remove
-	(*Rename)(nil),          // 31: twinfs.v1.Rename
-	(*AttrChange)(nil),      // 32: twinfs.v1.AttrChange
-	(*SetAttr)(nil),         // 33: twinfs.v1.SetAttr
-	(*KeepDigests)(nil),     // 34: twinfs.v1.KeepDigests
-	(*SetXattr)(nil),        // 35: twinfs.v1.SetXattr
-	(*Save)(nil),            // 36: twinfs.v1.Save
-	(*TakeRanges)(nil),      // 37: twinfs.v1.TakeRanges
-	(*EndRangeLeases)(nil),  // 38: twinfs.v1.EndRangeLeases
-	(*Upload)(nil),          // 39: twinfs.v1.Upload
-	(*Edit)(nil),            // 40: twinfs.v1.Edit
-	(*Lock)(nil),            // 41: twinfs.v1.Lock
-	(*TestLock)(nil),        // 42: twinfs.v1.TestLock
-	(*SetLock)(nil),         // 43: twinfs.v1.SetLock
-	(*AskHolder)(nil),       // 44: twinfs.v1.AskHolder
-	(*AnswerHolder)(nil),    // 45: twinfs.v1.AnswerHolder
-	(*Switchover)(nil),      // 46: twinfs.v1.Switchover
-	(*ForceSingleSite)(nil), // 47: twinfs.v1.ForceSingleSite
-	(*GetStatus)(nil),       // 48: twinfs.v1.GetStatus
-	(*Promote)(nil),         // 49: twinfs.v1.Promote
-	(*LeaseRequest)(nil),    // 50: twinfs.v1.LeaseRequest
-	(*Position)(nil),        // 51: twinfs.v1.Position
-	(*Receipt)(nil),         // 52: twinfs.v1.Receipt
-	(*LeaseReply)(nil),      // 53: twinfs.v1.LeaseReply
-	(*Caller)(nil),          // 54: twinfs.v1.Caller
-	(*Delegated)(nil),       // 55: twinfs.v1.Delegated
-	(*AccountQuery)(nil),    // 56: twinfs.v1.AccountQuery
-	(*QuotaQuery)(nil),      // 57: twinfs.v1.QuotaQuery
-	(*TrashQuery)(nil),      // 58: twinfs.v1.TrashQuery
-	(*AccountChange)(nil),   // 59: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 60: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 61: twinfs.v1.TrashChange
-	(*Delegate)(nil),        // 62: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 63: twinfs.v1.EndDelegation
-	(*Upkeep)(nil),          // 64: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 65: twinfs.v1.Ref
-	(*Failure)(nil),         // 66: twinfs.v1.Failure
-	(*Attr)(nil),            // 67: twinfs.v1.Attr
-	(*Layout)(nil),          // 68: twinfs.v1.Layout
-	(*Grant)(nil),           // 69: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 70: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 71: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 72: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 73: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 74: twinfs.v1.TrashPage
-	(*Status)(nil),          // 75: twinfs.v1.Status
-	(*Dependencies)(nil),    // 76: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 77: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 78: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 79: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 80: twinfs.v1.LostChange
-	(*Digest)(nil),          // 81: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 82: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 83: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 84: twinfs.v1.BlobID
+	(*Join)(nil),            // 30: twinfs.v1.Join
+	(*Remove)(nil),          // 31: twinfs.v1.Remove
+	(*Rename)(nil),          // 32: twinfs.v1.Rename
+	(*AttrChange)(nil),      // 33: twinfs.v1.AttrChange
+	(*SetAttr)(nil),         // 34: twinfs.v1.SetAttr
+	(*KeepDigests)(nil),     // 35: twinfs.v1.KeepDigests
+	(*SetXattr)(nil),        // 36: twinfs.v1.SetXattr
+	(*Save)(nil),            // 37: twinfs.v1.Save
+	(*TakeRanges)(nil),      // 38: twinfs.v1.TakeRanges
+	(*EndRangeLeases)(nil),  // 39: twinfs.v1.EndRangeLeases
+	(*Upload)(nil),          // 40: twinfs.v1.Upload
+	(*Edit)(nil),            // 41: twinfs.v1.Edit
+	(*Lock)(nil),            // 42: twinfs.v1.Lock
+	(*TestLock)(nil),        // 43: twinfs.v1.TestLock
+	(*SetLock)(nil),         // 44: twinfs.v1.SetLock
+	(*AskHolder)(nil),       // 45: twinfs.v1.AskHolder
+	(*AnswerHolder)(nil),    // 46: twinfs.v1.AnswerHolder
+	(*Switchover)(nil),      // 47: twinfs.v1.Switchover
+	(*ForceSingleSite)(nil), // 48: twinfs.v1.ForceSingleSite
+	(*GetStatus)(nil),       // 49: twinfs.v1.GetStatus
+	(*Promote)(nil),         // 50: twinfs.v1.Promote
+	(*Join_Range)(nil),      // 51: twinfs.v1.Join.Range
+	(*LeaseRequest)(nil),    // 52: twinfs.v1.LeaseRequest
+	(*Position)(nil),        // 53: twinfs.v1.Position
+	(*Receipt)(nil),         // 54: twinfs.v1.Receipt
+	(*LeaseReply)(nil),      // 55: twinfs.v1.LeaseReply
+	(*Caller)(nil),          // 56: twinfs.v1.Caller
+	(*Delegated)(nil),       // 57: twinfs.v1.Delegated
+	(*AccountQuery)(nil),    // 58: twinfs.v1.AccountQuery
+	(*QuotaQuery)(nil),      // 59: twinfs.v1.QuotaQuery
+	(*TrashQuery)(nil),      // 60: twinfs.v1.TrashQuery
+	(*KeyQuery)(nil),        // 61: twinfs.v1.KeyQuery
+	(*MultipartQuery)(nil),  // 62: twinfs.v1.MultipartQuery
+	(*AccountChange)(nil),   // 63: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 64: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 65: twinfs.v1.TrashChange
+	(*Delegate)(nil),        // 66: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 67: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 68: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 69: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 70: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 71: twinfs.v1.Ref
+	(*Failure)(nil),         // 72: twinfs.v1.Failure
+	(*Attr)(nil),            // 73: twinfs.v1.Attr
+	(*Layout)(nil),          // 74: twinfs.v1.Layout
+	(*Grant)(nil),           // 75: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 76: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 77: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 78: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 79: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 80: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 81: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 82: twinfs.v1.Multipart
+	(*Status)(nil),          // 83: twinfs.v1.Status
+	(*Dependencies)(nil),    // 84: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 85: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 86: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 87: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 88: twinfs.v1.LostChange
+	(*Digest)(nil),          // 89: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 90: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 91: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 92: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
-	50,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
-	51,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
-	52,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
+	52,  // 1: twinfs.v1.Requests.lease:type_name -> twinfs.v1.LeaseRequest
+	53,  // 2: twinfs.v1.Requests.awaited:type_name -> twinfs.v1.Position
+	54,  // 3: twinfs.v1.Requests.receipts:type_name -> twinfs.v1.Receipt
 	9,   // 4: twinfs.v1.Replies.replies:type_name -> twinfs.v1.Reply
 	6,   // 5: twinfs.v1.Replies.standing:type_name -> twinfs.v1.Standing
 	9,   // 6: twinfs.v1.Replies.provisional:type_name -> twinfs.v1.Reply
-	51,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
-	53,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
+	53,  // 7: twinfs.v1.Replies.committed:type_name -> twinfs.v1.Position
+	55,  // 8: twinfs.v1.Replies.lease:type_name -> twinfs.v1.LeaseReply
 	0,   // 9: twinfs.v1.Standing.role:type_name -> twinfs.v1.Standing.Role
-	51,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
-	54,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
+	53,  // 10: twinfs.v1.Standing.position:type_name -> twinfs.v1.Position
+	56,  // 11: twinfs.v1.Request.caller:type_name -> twinfs.v1.Caller
 	8,   // 12: twinfs.v1.Request.expect:type_name -> twinfs.v1.Expect
-	55,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
+	57,  // 13: twinfs.v1.Request.delegated:type_name -> twinfs.v1.Delegated
 	11,  // 14: twinfs.v1.Request.lookup:type_name -> twinfs.v1.Lookup
 	12,  // 15: twinfs.v1.Request.get_attr:type_name -> twinfs.v1.GetAttr
 	13,  // 16: twinfs.v1.Request.access:type_name -> twinfs.v1.Access
@@ -4913,119 +5161,128 @@ var file_meta_proto_depIdxs = []int32{
 	17,  // 19: twinfs.v1.Request.open:type_name -> twinfs.v1.Open
 	18,  // 20: twinfs.v1.Request.get_xattr:type_name -> twinfs.v1.GetXattr
 	19,  // 21: twinfs.v1.Request.list_xattr:type_name -> twinfs.v1.ListXattr
-	42,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
+	43,  // 22: twinfs.v1.Request.test_lock:type_name -> twinfs.v1.TestLock
 	20,  // 23: twinfs.v1.Request.list_stores:type_name -> twinfs.v1.ListStores
-	56,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
-	57,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
-	58,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
-	21,  // 27: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23,  // 28: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22,  // 29: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26,  // 30: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29,  // 31: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	30,  // 32: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	31,  // 33: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	33,  // 34: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	35,  // 35: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	36,  // 36: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	43,  // 37: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	59,  // 38: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	60,  // 39: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	61,  // 40: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	28,  // 41: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	27,  // 42: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	62,  // 43: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	63,  // 44: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	37,  // 45: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	38,  // 46: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	24,  // 47: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	64,  // 48: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	46,  // 49: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	47,  // 50: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	44,  // 51: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	48,  // 52: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	49,  // 53: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	45,  // 54: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	65,  // 55: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	66,  // 56: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	67,  // 57: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	68,  // 58: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	69,  // 59: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 60: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	41,  // 61: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	70,  // 62: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	71,  // 63: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	72,  // 64: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	73,  // 65: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	74,  // 66: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	75,  // 67: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	76,  // 68: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	51,  // 69: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	10,  // 70: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	77,  // 71: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	63,  // 72: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	78,  // 73: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	79,  // 74: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	65,  // 75: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	65,  // 76: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	65,  // 77: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	32,  // 78: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	65,  // 79: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	69,  // 80: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	67,  // 81: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	68,  // 82: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	69,  // 83: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	65,  // 84: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	65,  // 85: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	69,  // 86: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	65,  // 87: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	65,  // 88: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 89: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	80,  // 90: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	65,  // 91: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	36,  // 92: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 93: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	32,  // 94: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	35,  // 95: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	81,  // 96: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	65,  // 97: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	65,  // 98: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	65,  // 99: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	65,  // 100: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	65,  // 101: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	65,  // 102: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	65,  // 103: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	65,  // 104: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	32,  // 105: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	34,  // 106: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	81,  // 107: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	65,  // 108: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	65,  // 109: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	69,  // 110: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	39,  // 111: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	40,  // 112: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	32,  // 113: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	82,  // 114: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	65,  // 115: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	69,  // 116: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	82,  // 117: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	83,  // 118: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	84,  // 119: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	52,  // 120: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 121: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 122: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	65,  // 123: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	41,  // 124: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	65,  // 125: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	41,  // 126: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	69,  // 127: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 128: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 129: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	129, // [129:130] is the sub-list for method output_type
-	128, // [128:129] is the sub-list for method input_type
-	128, // [128:128] is the sub-list for extension type_name
-	128, // [128:128] is the sub-list for extension extendee
-	0,   // [0:128] is the sub-list for field type_name
+	58,  // 24: twinfs.v1.Request.account_query:type_name -> twinfs.v1.AccountQuery
+	59,  // 25: twinfs.v1.Request.quota_query:type_name -> twinfs.v1.QuotaQuery
+	60,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
+	61,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
+	62,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
+	21,  // 29: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23,  // 30: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22,  // 31: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26,  // 32: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29,  // 33: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	31,  // 34: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	32,  // 35: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	34,  // 36: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	36,  // 37: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	37,  // 38: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	44,  // 39: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	63,  // 40: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	64,  // 41: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	65,  // 42: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	28,  // 43: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	27,  // 44: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	66,  // 45: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	67,  // 46: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	38,  // 47: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	39,  // 48: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	68,  // 49: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	69,  // 50: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	24,  // 51: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	70,  // 52: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	47,  // 53: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	48,  // 54: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	45,  // 55: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	49,  // 56: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	50,  // 57: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	46,  // 58: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	71,  // 59: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	72,  // 60: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	73,  // 61: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	74,  // 62: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	75,  // 63: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 64: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	42,  // 65: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	76,  // 66: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	77,  // 67: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	78,  // 68: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	79,  // 69: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	80,  // 70: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	81,  // 71: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	82,  // 72: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	83,  // 73: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	84,  // 74: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	53,  // 75: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	10,  // 76: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	85,  // 77: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	67,  // 78: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	86,  // 79: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	87,  // 80: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	71,  // 81: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	71,  // 82: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	71,  // 83: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	33,  // 84: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	71,  // 85: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	75,  // 86: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	73,  // 87: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	74,  // 88: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	75,  // 89: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	71,  // 90: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	71,  // 91: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	75,  // 92: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	71,  // 93: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	71,  // 94: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 95: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	88,  // 96: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	71,  // 97: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	37,  // 98: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 99: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	33,  // 100: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	36,  // 101: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	89,  // 102: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	71,  // 103: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	71,  // 104: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	71,  // 105: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	71,  // 106: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	30,  // 107: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	51,  // 108: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	26,  // 109: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	71,  // 110: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	71,  // 111: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	71,  // 112: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	71,  // 113: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	33,  // 114: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	35,  // 115: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	89,  // 116: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	71,  // 117: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	71,  // 118: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	75,  // 119: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	40,  // 120: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	41,  // 121: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	33,  // 122: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	90,  // 123: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	71,  // 124: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	75,  // 125: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	90,  // 126: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	91,  // 127: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	92,  // 128: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	54,  // 129: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 130: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 131: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	71,  // 132: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	42,  // 133: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	71,  // 134: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	42,  // 135: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	75,  // 136: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 137: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 138: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	138, // [138:139] is the sub-list for method output_type
+	137, // [137:138] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5040,6 +5297,7 @@ func file_meta_proto_init() {
 	file_quota_proto_init()
 	file_upkeep_proto_init()
 	file_status_proto_init()
+	file_s3_proto_init()
 	file_meta_proto_msgTypes[3].OneofWrappers = []any{
 		(*Request_Lookup)(nil),
 		(*Request_GetAttr)(nil),
@@ -5054,6 +5312,8 @@ func file_meta_proto_init() {
 		(*Request_AccountQuery)(nil),
 		(*Request_QuotaQuery)(nil),
 		(*Request_TrashQuery)(nil),
+		(*Request_KeyQuery)(nil),
+		(*Request_MultipartQuery)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
 		(*Request_TakeInodes)(nil),
@@ -5074,6 +5334,8 @@ func file_meta_proto_init() {
 		(*Request_EndDelegation)(nil),
 		(*Request_TakeRanges)(nil),
 		(*Request_EndRangeLeases)(nil),
+		(*Request_KeyChange)(nil),
+		(*Request_AbortMultipart)(nil),
 		(*Request_KeepAlive)(nil),
 		(*Request_Upkeep)(nil),
 		(*Request_Switchover)(nil),
@@ -5083,16 +5345,16 @@ func file_meta_proto_init() {
 		(*Request_Promote)(nil),
 		(*Request_AnswerHolder)(nil),
 	}
-	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[32].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[36].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[29].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[33].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

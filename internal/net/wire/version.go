@@ -9,8 +9,8 @@ import "time"
 // the journal's records. Raise NewestProtocol with any change that an older build would
 // misread. Raise OldestProtocol with it, unless this build can still do it the old way.
 const (
-	OldestProtocol = 3
-	NewestProtocol = 3
+	OldestProtocol = 4
+	NewestProtocol = 4
 )
 
 // GatewayBeat is how often a gateway tells the metadata servers that it is running.

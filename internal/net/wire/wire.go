@@ -126,6 +126,10 @@ func (r *Request) Class() Class {
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
 		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
 		return Change
+	case *Request_KeyQuery, *Request_MultipartQuery:
+		return Read
+	case *Request_KeyChange, *Request_AbortMultipart:
+		return Change
 	case *Request_KeepAlive, *Request_Upkeep, *Request_Switchover, *Request_ForceSingleSite, *Request_AskHolder:
 		return ForPrimary
 	case *Request_GetStatus, *Request_AnswerHolder, *Request_Promote:

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -25,6 +26,13 @@ type Source func(context.Context) (*wire.Proof, error)
 // certificate from source as needed. From is a guest's or a gateway's. The context covers
 // only the first certificate.
 func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transport.Dialer, error) {
+	dialer, _, err := KeyDialer(ctx, from, source)
+	return dialer, err
+}
+
+// KeyDialer is Dialer, and if the proof is a signed S3 request also returns the terms of its key.
+func KeyDialer(ctx context.Context, from *transport.Dialer, source Source) (*transport.Dialer, *wire.KeyTerms, error) {
+	var terms atomic.Pointer[wire.KeyTerms]
 	cred, err := from.Cred.WithShortLived(func(key ed25519.PublicKey) ([]byte, error) {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
@@ -32,13 +40,17 @@ func Dialer(ctx context.Context, from *transport.Dialer, source Source) (*transp
 		if err != nil {
 			return nil, err
 		}
-		return redeem(ctx, from, &wire.Proof{PublicKey: key, Token: proof.Token, Certificate: proof.Certificate})
+		proof = proof.CloneVT()
+		proof.PublicKey = key
+		issued, err := redeem(ctx, from, proof)
+		terms.CompareAndSwap(nil, issued.GetKey())
+		return issued.GetCertificate(), err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx = context.WithoutCancel(ctx) // for the renewals
-	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, nil
+	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, terms.Load(), nil
 }
 
 type answer struct {
@@ -48,7 +60,7 @@ type answer struct {
 
 // redeem asks the near servers first. One refusal is not the last word: that
 // server may not have heard of a new user yet, or may not reach the issuer.
-func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) ([]byte, error) {
+func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wire.ShortLivedCertificate, error) {
 	metas := from.Grid.Metas()
 	near, _ := from.Grid.SiteIndex(from.Site)
 	answers := make(chan answer, len(metas))
@@ -68,7 +80,7 @@ func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) ([]b
 		case a := <-answers:
 			answered++
 			if a.err == nil {
-				return a.issued.Certificate, nil
+				return a.issued, nil
 			} else if !errors.Is(failure, wire.Unauthorized) {
 				failure = a.err
 			}

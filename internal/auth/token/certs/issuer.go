@@ -34,6 +34,7 @@ const (
 type Issuer struct {
 	cred     *auth.Credential
 	admit    func(auth.Identity) error
+	keys     Keys
 	clocks   Clocks
 	tokens   token.Verifier
 	places   chan struct{}
@@ -48,8 +49,8 @@ type Clocks struct {
 
 // NewIssuer returns an issuer that signs with a metadata server's credential. Admit
 // refuses whoever is unknown or revoked.
-func NewIssuer(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, clocks Clocks, log *slog.Logger) *Issuer {
-	i := &Issuer{settings: Follow(grid, log), cred: cred, admit: admit, clocks: clocks, places: make(chan struct{}, maxAtOnce)}
+func NewIssuer(grid *config.Grid, cred *auth.Credential, admit func(auth.Identity) error, keys Keys, clocks Clocks, log *slog.Logger) *Issuer {
+	i := &Issuer{settings: Follow(grid, log), cred: cred, admit: admit, keys: keys, clocks: clocks, places: make(chan struct{}, maxAtOnce)}
 	i.tokens.Wall = clocks.Wall
 	return i
 }
@@ -63,21 +64,27 @@ func (i *Issuer) Redeem(ctx context.Context, proof *wire.Proof) (*wire.ShortLive
 		return nil, transport.Error(ctx.Err())
 	}
 	peer := transport.Peer(ctx)
-	certificate, err := i.redeem(ctx, peer, proof)
+	issued, err := i.redeem(ctx, peer, proof)
 	if err != nil {
 		if wire.KindOf(err) == wire.Unauthorized {
 			audit.Refusal(peer.Holder(), func() string { return "get a short-lived certificate" }, err)
 		}
 		return nil, transport.Error(err)
 	}
-	return &wire.ShortLivedCertificate{Certificate: certificate}, nil
+	return issued, nil
 }
 
-func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Proof) ([]byte, error) {
+func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Proof) (issued *wire.ShortLivedCertificate, err error) {
 	if err := i.admit(peer); err != nil {
 		return nil, err
 	}
-	id, err := i.identify(ctx, peer, proof)
+	var id auth.Identity
+	issued = new(wire.ShortLivedCertificate)
+	if proof.Signed != nil {
+		id, issued.Key, err = i.identifySigner(peer, proof.Signed)
+	} else {
+		id, err = i.identify(ctx, peer, proof)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +98,8 @@ func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Pro
 	id.ViaGateway = peer.Role == auth.RoleGateway && listed
 	steady, lifetime := i.clocks.Steady(), min(id.Term.Lifetime, MaxLifetime)
 	id.Term = auth.Term{Lifetime: lifetime, Clock: steady.Clock, Ends: steady.Now + int64(lifetime)}
-	return i.cred.SignShortLived(id, proof.PublicKey)
+	issued.Certificate, err = i.cred.SignShortLived(id, proof.PublicKey)
+	return issued, err
 }
 
 // identify returns whom a proof stands for, with the lifetime that the proof has left.

@@ -15,6 +15,8 @@
 //	v centre                   the version of a centre's map
 //	d table source 0 id        the number that a departed directory entry had
 //	h role/name                a holder's certificates
+//	k id                       an access key
+//	K role/name 0 id           an access key, by its owner
 //	n                          the next number to choose
 package accounts
 

@@ -37,6 +37,10 @@ func revoked(holder *wire.Holder, serial string) bool {
 }
 
 func checkRevoked(r kv.Reader, peer auth.Identity) error {
+	if peer.Key != "" {
+		_, _, err := Key(r, peer.Key)
+		return err
+	}
 	holder, err := loadHolder(r, peer.Account())
 	if peer.TokenIssued != 0 {
 		if err == nil && peer.TokenIssued <= holder.TokensRevoked {
@@ -107,6 +111,7 @@ func (e editor) revoke(name, serial string) error {
 	return e.editHolder(name, func(holder *wire.Holder) error {
 		if serial == "" {
 			holder.Certificates, holder.UnlistedRevoked, holder.TokensRevoked = nil, true, e.now
+			e.revokeKeys(name)
 		} else if c := certificateOf(holder, serial); c != nil {
 			c.Revoked = true
 		} else {

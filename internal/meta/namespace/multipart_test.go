@@ -1,0 +1,163 @@
+package namespace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (c *client) beginUpload(dir, name string) *wire.Ref {
+	c.Helper()
+	return c.ok(&wire.Create{Dir: c.ref(dir), Name: []byte(name), Multipart: []byte("label")}).Attr.Ref()
+}
+
+func (c *client) addPart(upload *wire.Ref, text string) error {
+	c.Helper()
+	req := c.request(c.appendOf(upload, nil, text))
+	req.Expect = &wire.Expect{Ino: upload.Ino, Multipart: true}
+	_, err := c.send(req)
+	return err
+}
+
+func (c *client) joinOf(upload *wire.Ref, dir, name string, generation uint64, ranges ...*wire.Join_Range) *wire.Link {
+	as := &wire.Create{Mode: 0o666, Umask: 0o022, Replace: wire.Create_OVERWRITE}
+	return &wire.Link{File: upload, Dir: c.ref(dir), Name: []byte(name), Join: &wire.Join{Generation: generation, Ranges: ranges, As: as}}
+}
+
+func TestAnUploadCountsAgainstQuotasUntilItIsJoined(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 20, 10)
+	ada, bob := g.root.as(1, 10), g.root.as(2, 10)
+	old := ada.ok(ada.putOf("p/f", "old", wire.Create_NEVER)).Attr
+	ada.ok(ada.chmodOf("p/f", 0o640))
+
+	upload := ada.beginUpload("p", "f")
+	g.must(ada.addPart(upload, "world-"))
+	g.must(ada.addPart(upload, "hello-"))
+	failsWith(t, ada.addPart(upload, "far too much"), wire.OverQuota)
+	failsWith(t, bob.addPart(upload, "x"), wire.Gone)
+	bob.refused(wire.AccessDenied, &wire.Open{File: upload, Read: true})
+	bob.refused(wire.Gone, &wire.AbortMultipart{Ino: upload.Ino})
+	bob.refused(wire.Gone, bob.joinOf(upload, "p", "stolen", 2))
+	equal(t, "Bob's uploads", len(bob.ok(&wire.MultipartQuery{}).Multiparts), 0)
+	ada.refused(wire.NotFound, &wire.Link{File: upload, Dir: ada.ref("p"), Name: []byte("plain")})
+	g.reclaimAll()
+	g.projectUses("p", 15, 3)
+	g.check()
+
+	ada.refused(wire.Changed, ada.joinOf(upload, "p", "f", 1))
+	made := ada.ok(ada.joinOf(upload, "p", "f", 2, &wire.Join_Range{Offset: 6, Length: 6}, &wire.Join_Range{Length: 5})).Attr
+	equal(t, "the size", ada.stat("p/f").Size, 11)
+	equal(t, "the mode", made.Mode, typeFile|0o640)
+	equal(t, "the generation's having risen", made.Generation > old.Generation, true)
+	g.projectUses("p", 11, 2)
+	failsWith(t, ada.addPart(upload, "late"), wire.Gone)
+	equal(t, "Ada's uploads", len(ada.ok(&wire.MultipartQuery{}).Multiparts), 0)
+}
+
+func TestAJoinNeedsTheRightsOfAPut(t *testing.T) {
+	g := newGrid(t)
+	g.root.create("closed", typeDir|0o755)
+	ada, bob := g.root.as(1, 10), g.root.as(2, 20)
+	bob.create("his", 0o644)
+	ada.refused(wire.AccessDenied, &wire.Create{Dir: ada.ref("closed"), Name: []byte("f"), Multipart: []byte("label")})
+	ada.refused(wire.Invalid, &wire.Create{Dir: ada.ref("."), Name: []byte("a/../f"), Multipart: []byte("label")})
+	upload := ada.beginUpload(".", "f")
+	ada.refused(wire.AccessDenied, ada.joinOf(upload, "closed", "f", 0))
+	ada.refused(wire.AccessDenied, ada.joinOf(upload, ".", "his", 0))
+	ada.refused(wire.IsDirectory, ada.joinOf(upload, ".", "closed", 0))
+	equal(t, "the mode", ada.ok(ada.joinOf(upload, ".", "f", 0)).Attr.Mode, typeFile|0o644)
+}
+
+func TestAnUploadExpiresAWeekAfterItsLastPart(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	idle, busy, aborted := c.beginUpload(".", "a"), c.beginUpload(".", "b"), c.beginUpload(".", "c")
+	g.must(c.addPart(idle, "x"))
+	c.ok(&wire.AbortMultipart{Ino: aborted.Ino})
+	g.env.Now += int64(MultipartLife - time.Hour)
+	g.must(c.addPart(busy, "x"))
+	g.env.Now += int64(2 * time.Hour)
+	var due []Multipart
+	IdleMultiparts(g.keys, g.env.Now, func(m Multipart) bool { due = append(due, m); return true })
+	equal(t, "the uploads that are due", len(due), 1)
+	for _, m := range append(due, Multipart{Ino: busy.Ino}) {
+		g.finish(func(tx kv.Txn) (bool, error) { return ExpireMultipart(tx, g.env, m) })
+	}
+	g.reclaimAll()
+	equal(t, "the inodes, with the root", g.count(inodeTable), 2)
+	g.must(c.addPart(busy, "x"))
+}
+
+func TestAnAttributeOfTheContentsGoesWithThem(t *testing.T) {
+	const name = wire.ContentsXattrs + "x"
+	c := newGrid(t).root
+	put := func() {
+		create := c.putOf("f", "text", wire.Create_OVERWRITE)
+		create.Xattrs = []*wire.SetXattr{{Name: []byte(name), Value: []byte("v")}}
+		c.ok(create)
+		equal(t, "the attribute", string(c.xattr("f", name)), "v")
+	}
+	put()
+	equal(t, "the attributes listed", len(c.ok(&wire.ListXattr{File: c.ref("f")}).Names), 0)
+	c.refused(wire.NotPermitted, &wire.SetXattr{File: c.ref("f"), Name: []byte(name)})
+	c.ok(c.appendOf(c.ref("f"), nil, "more"))
+	equal(t, "the attribute after a write", string(c.xattr("f", name)), "")
+	put()
+	c.ok(c.putOf("f", "other", wire.Create_OVERWRITE))
+	equal(t, "the attribute after an overwrite", string(c.xattr("f", name)), "")
+}
+
+func TestAnAccessKeyAllowsNoMoreThanItsMaker(t *testing.T) {
+	g := newGrid(t)
+	change := func(op *wire.AccountChange) { g.root.ok(op) }
+	for _, name := range []string{"ada", "bob"} {
+		change(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: name}}})
+	}
+	add := func(id string) *wire.KeyChange {
+		return &wire.KeyChange{Add: &wire.AccessKey{Id: id, Secret: id + id, Root: "/"}}
+	}
+	const first, scoped, given = "AAAAAAAAAAAAAAAA", "BBBBBBBBBBBBBBBB", "CCCCCCCCCCCCCCCC"
+	ada, bob := g.connect(auth.RoleUser, "ada"), g.connect(auth.RoleUser, "bob")
+	ada.ok(add(first))
+	equal(t, "the secret that is shown", ada.ok(&wire.KeyQuery{}).Keys[0].Secret, "")
+	bob.refused(wire.Exists, add(first))
+	bob.refused(wire.NotFound, &wire.KeyChange{Revoke: first})
+	bob.refused(wire.Unauthorized, &wire.KeyQuery{User: "ada"})
+	g.root.as(1, 1).refused(wire.Unauthorized, add(given)) // a mount's user who has no account
+	g.root.ok(&wire.KeyChange{User: "ada", Add: add(given).Add})
+
+	connectAs := func(peer auth.Identity) *client {
+		c := &client{grid: g, peer: peer, last: new(uint64)}
+		reply := c.ok(&wire.OpenSession{})
+		c.session, c.secret = reply.Session, reply.Secret
+		return c
+	}
+	scopes, err := auth.NewScopes(map[string]auth.Access{"/": auth.Read})
+	g.must(err)
+	token := connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Subject: "s", TokenIssued: 1, Scopes: scopes})
+	token.ok(add(scoped))
+	token.refused(wire.NotFound, &wire.KeyChange{Revoke: first})
+	withKey := func(id string) *client {
+		_, who, err := Key(g.keys, id)
+		g.must(err)
+		return connectAs(who)
+	}
+	reader, writer, other := withKey(scoped), withKey(first), withKey(given)
+	reader.refused(wire.AccessDenied, reader.createOf("f", 0o644))
+	writer.create("f", 0o644)
+	writer.refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
+
+	revoke := func(serial string) {
+		change(&wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: &wire.AccountChange_Revoke{Holder: "user/ada", Serial: serial}}})
+	}
+	revoke(ada.peer.Serial)
+	writer.refused(wire.Unauthorized, lookupOf("f"))
+	other.stat("f")
+	revoke("")
+	other.refused(wire.Unauthorized, lookupOf("f"))
+	reader.refused(wire.Unauthorized, lookupOf("f"))
+}

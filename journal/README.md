@@ -114,6 +114,8 @@ Read that first: entries use its words, and those of [the glossary](../docs/glos
 
 ## Access
 
+- [s3-access-keys](s3-access-keys.md): an S3 gateway holds no secrets, and is in the one binary.
+- [multipart-uploads](multipart-uploads.md): parts are appended to a file with no name, and joined by giving its extents new offsets.
 - [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
 - [commands-through-the-mount](commands-through-the-mount.md): a deployment starts closed, and a centre's users need no credential.
 - [following-a-directory](following-a-directory.md): 40,000 accounts follow LDAP by their entries' ids, one small change each.

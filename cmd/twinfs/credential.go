@@ -218,8 +218,7 @@ func exists(r *registry, role auth.Role, name string) (bool, error) {
 	case auth.RoleGuest:
 		return name == config.Guest, nil
 	case auth.RoleGateway:
-		_, listed := r.grid.Gateway(name)
-		return listed, nil
+		return slices.ContainsFunc(r.grid.AllGateways(), func(w config.Gateway) bool { return w.Name == name }), nil
 	}
 	node, listed := r.grid.Node(name)
 	return listed && node.Role == string(role), nil

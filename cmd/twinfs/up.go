@@ -29,9 +29,9 @@ func upCommand(*app) *cobra.Command {
 		Short: "Run a whole grid on this machine",
 		Long: `Run a whole grid on this machine, until Ctrl-C.
 
-Each of two sites gets two metadata servers, some stores, a mount and a gateway; a
-witness stands apart. Each is its own process, and traffic between sites passes an
-emulated link. Run again on the same folder, the grid resumes with its data.`,
+Each of two sites gets two metadata servers, some stores, a mount, a gateway and an
+S3 gateway; a witness stands apart. Each is its own process, and traffic between sites
+passes an emulated link. Run again on the same folder, the grid resumes with its data.`,
 		Example: "  twinfs up\n  twinfs up --dir /tmp/slow-grid --rtt 30ms --loss 1 --mbit 1000",
 		Args:    argCount(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -117,6 +117,7 @@ func printReady(w io.Writer, grid *config.Grid, mounts []string) {
 	certificate, _ := grid.WebCertificate(gateway.Name)
 	steps = append(steps, fmt.Sprintf("curl --cacert %s --cert %s %s/",
 		shellPath(certificate), shellPath(grid.Credential(config.Admin)), gateway.URL()))
+	steps = append(steps, program+" s3 key create")
 	steps = append(steps, program+" lab kill "+grid.Sites[0], program+" status", program+" lab start "+grid.Sites[0])
 	fmt.Fprintf(w, "ready: %s and %s are in sync; the console is at http://%s\n\nIn another terminal, try:\n  %s\n\nCtrl-C stops the grid.\n",
 		grid.Sites[0], grid.Sites[1], grid.Console, strings.Join(steps, "\n  "))
@@ -129,11 +130,15 @@ func shellPath(path string) string {
 	if rel, err := filepath.Rel(here, path); err == nil && filepath.IsLocal(rel) {
 		prefix, path = "$PWD/", rel
 	}
-	if strings.ContainsAny(path, " \t\n'\"\\$`&|;<>()*?[]{}#~!") {
-		path = "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
-	}
 	if prefix != "" && strings.ContainsAny(here, " \t\n*?[") {
 		prefix = `"$PWD"/`
 	}
-	return prefix + path
+	return prefix + shellWord(path)
+}
+
+func shellWord(word string) string {
+	if strings.ContainsAny(word, " \t\n'\"\\$`&|;<>()*?[]{}#~!") {
+		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+	}
+	return word
 }

@@ -97,7 +97,7 @@ func Create(g *config.Grid, lifetime time.Duration) (*auth.Authority, error) {
 // and the guest, if it has no file yet.
 func IssueMissing(g *config.Grid, authority *auth.Authority, lifetime time.Duration) error {
 	clients := []config.Node{{Name: config.Admin, Role: string(auth.RoleAdmin)}, {Name: config.Guest, Role: string(auth.RoleGuest)}}
-	for _, w := range g.Gateways {
+	for _, w := range g.AllGateways() {
 		clients = append(clients, config.Node{Name: w.Name, Role: string(auth.RoleGateway), Site: w.Site})
 	}
 	for _, n := range append(clients, g.Nodes...) {

@@ -35,7 +35,7 @@ func (s *survey) lastCalls() map[caller]*wire.PeerBuild {
 // gateways have no heartbeat but their calls to the metadata servers.
 func (s *survey) gateways() (nodes []Node) {
 	calls := s.lastCalls()
-	for _, w := range s.grid.Gateways {
+	for _, w := range s.grid.AllGateways() {
 		n := Node{Name: w.Name, Site: w.Site, Role: "gateway", State: Down}
 		switch call := calls[caller{n.Role, n.Name}]; {
 		case len(s.answers) == 0:

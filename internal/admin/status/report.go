@@ -50,6 +50,8 @@ type Report struct {
 	Console  string `json:"console"`
 	// Gateways has the URL of each, by name.
 	Gateways map[string]string `json:"gateways,omitempty"`
+	// S3 has the URL of each S3 gateway, by name.
+	S3 map[string]string `json:"s3"`
 
 	Saves Saves `json:"saves"`
 	// ResumesWith is set if the grid is read-only for want of voters. Starting all of any
@@ -137,7 +139,10 @@ func (s *survey) report() *Report {
 	}
 	r.Link, r.Conflict = s.link(), s.conflict()
 	r.LostChanges = lostChangesOf(best)
-	r.Gateways = map[string]string{}
+	r.Gateways, r.S3 = map[string]string{}, map[string]string{}
+	for _, w := range s.grid.S3 {
+		r.S3[w.Name] = w.URL()
+	}
 	for _, w := range s.grid.Gateways {
 		r.Gateways[w.Name] = w.URL()
 	}

@@ -50,6 +50,9 @@ func (r *Report) WriteText(out io.Writer) error {
 	for _, name := range slices.Sorted(maps.Keys(r.Gateways)) {
 		gateways = append(gateways, fmt.Sprintf("%s (%s)", r.Gateways[name], name))
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.S3)) {
+		gateways = append(gateways, fmt.Sprintf("%s (%s)", r.S3[name], name))
+	}
 	section("Gateways", gateways...)
 	section("Version", r.versions()...)
 	fmt.Fprintln(w)

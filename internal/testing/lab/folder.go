@@ -65,6 +65,9 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 			// It lets the administrator in, so that the grid's owner needs no setting up.
 			grid.Gateways = append(grid.Gateways, config.Gateway{Name: site + "-gateway", Site: site, Admins: true})
 		}
+		if _, ok := grid.S3Gateway(site + "-s3"); !ok {
+			grid.S3 = append(grid.S3, config.Gateway{Name: site + "-s3", Site: site, Admins: true})
+		}
 	}
 	if have := len(grid.Stores()); o.Stores != 0 && have > 2*o.Stores {
 		return nil, fmt.Errorf("the grid in %s has %d stores at each site, which hold its data; leave out --stores, or choose another --dir",
@@ -118,6 +121,9 @@ func assignPorts(grid *config.Grid, reserved *ports.Set) (err error) {
 	}
 	for i := range grid.Gateways {
 		addresses = append(addresses, &grid.Gateways[i].Address, &grid.Gateways[i].Metrics)
+	}
+	for i := range grid.S3 {
+		addresses = append(addresses, &grid.S3[i].Address, &grid.S3[i].Metrics)
 	}
 	var lost []*string
 	for _, address := range addresses {

@@ -175,6 +175,11 @@ func newLab(grid *config.Grid, o Options, reserved *ports.Set) (*lab, error) {
 		p.web, p.metrics = w.Address, w.Metrics
 		l.gateways = append(l.gateways, p)
 	}
+	for _, w := range grid.S3 {
+		p := l.newProcess(w.Name, w.Site, "s3", "serve", w.Name)
+		p.web, p.metrics = w.Address, w.Metrics
+		l.gateways = append(l.gateways, p)
+	}
 	if err := l.addMounts(o, reserved); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,151 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	vgw "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+// joinAttempts allows for late parts, and for directories that are pruned as they are made.
+const joinAttempts = 4
+
+func (backend) CompleteMultipartUpload(ctx context.Context, in *awss3.CompleteMultipartUploadInput) (s3response.CompleteMultipartUploadResult, string, error) {
+	out, err := answer(ctx, func(x *exchange) (out s3response.CompleteMultipartUploadResult, _ error) {
+		var r record
+		err := x.withUpload(*in.Bucket, *in.Key, *in.UploadId, func(u *upload) (err error) {
+			for range joinAttempts {
+				if r, err = x.complete(u, in); !errors.Is(err, client.ErrChanged) && err != errParentGone {
+					return err
+				}
+			}
+			return slowDown("the upload or the object keeps changing; try again")
+		})
+		if _, ended := err.(s3err.NoSuchUploadError); ended {
+			r, err = x.completed(in, err)
+		}
+		out = s3response.CompleteMultipartUploadResult{Bucket: in.Bucket, Key: in.Key, ETag: &r.ETag}
+		if r.Checksum.Value != "" {
+			out.ChecksumType = &r.Checksum.Type
+			r.Checksum.putIn(&out)
+		}
+		return out, err
+	})
+	return out, "", err
+}
+
+// completed answers a client that asks again, because it did not hear that its upload was finished.
+func (x *exchange) completed(in *awss3.CompleteMultipartUploadInput, otherwise error) (record, error) {
+	bucket, err := x.bucket(*in.Bucket)
+	if err != nil {
+		return record{}, err
+	}
+	o, err := x.find(bucket, *in.Key)
+	if etag, _ := vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); o == nil || uploadID(o.Upload) != *in.UploadId || o.ETag != etag {
+		return record{}, cmp.Or(err, otherwise)
+	}
+	return o.record, x.unlessStale(nil)
+}
+
+func (x *exchange) complete(u *upload, in *awss3.CompleteMultipartUploadInput) (record, error) {
+	t, err := x.target(*in.Bucket, *in.Key)
+	if err != nil {
+		return record{}, err
+	}
+	all, version, err := x.readParts(u.Multipart)
+	if err != nil {
+		return record{}, err
+	}
+	parts, err := chooseParts(all, in)
+	if err != nil {
+		return record{}, err
+	}
+	r := record{Upload: u.ID, headers: u.Headers}
+	if r.ETag, err = vgw.ComputeMultipartETagFromPartETags(in.MultipartUpload.Parts); err != nil {
+		return record{}, err
+	}
+	if r.Checksum, err = joinChecksums(u.Checksum, parts, in); err != nil {
+		return record{}, err
+	}
+	join := client.JoinOptions{Of: version, IfVersion: t.ifVersion}
+	for _, p := range parts {
+		join.Ranges = append(join.Ranges, client.Range{Offset: p.offset, Length: p.Size})
+	}
+	_, err = x.place(t, newFile(r, u.Tags), func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error) {
+		join.As = n
+		return u.Join(x.ctx, dir, name, join)
+	})
+	return r, err
+}
+
+// chooseParts returns the parts that a client has listed, if they are as it says.
+func chooseParts(all map[int32]part, in *awss3.CompleteMultipartUploadInput) (parts []part, _ error) {
+	var size int64
+	for i, listed := range in.MultipartUpload.Parts {
+		number, etag := aws.ToInt32(listed.PartNumber), aws.ToString(listed.ETag)
+		p, found := all[number]
+		switch sum := checksumIn(listed); {
+		case listed.PartNumber == nil || listed.ETag == nil:
+			return nil, s3err.GetAPIError(s3err.ErrMalformedXML)
+		case i > 0 && number <= parts[i-1].Number:
+			return nil, s3err.GetAPIError(s3err.ErrInvalidPartOrder)
+		case !found || !vgw.AreEtagsSame(etag, p.ETag), sum.Value != "" && sum.Value != p.Checksum.Value:
+			return nil, s3err.GetInvalidPartErr(*in.UploadId, number, etag)
+		case i > 0 && parts[i-1].Size < minPartSize:
+			return nil, s3err.GetEntityTooSmallErr(parts[i-1].Size, minPartSize)
+		}
+		parts, size = append(parts, p), size+p.Size
+	}
+	if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
+		return nil, s3err.GetIncorrectMpObjectSizeErr(size, *in.MpuObjectSize)
+	}
+	return parts, nil
+}
+
+// joinChecksums makes the object's checksum from those of its parts, and holds it to any that the client gave.
+func joinChecksums(sum checksum, parts []part, in *awss3.CompleteMultipartUploadInput) (_ checksum, err error) {
+	given := checksumIn(in)
+	switch {
+	case sum.Algorithm == "" && given.Value != "":
+		return sum, invalid("the upload was not begun with a checksum algorithm, so its checksum cannot be checked")
+	case sum.Algorithm == "":
+		return sum, nil
+	case in.ChecksumType != "" && in.ChecksumType != sum.Type:
+		return sum, s3err.GetChecksumTypeMismatchOnMpErr(sum.Type)
+	case sum.Type == types.ChecksumTypeFullObject:
+		sum.Value = parts[0].Checksum.Value
+		for i := 1; i < len(parts) && err == nil; i++ {
+			sum.Value, err = utils.AddCRCChecksum(sum.Algorithm, sum.Value, parts[i].Checksum.Value, parts[i].Size)
+		}
+	default:
+		sum.Value, err = compositeChecksum(sum.Algorithm, parts)
+	}
+	if bare, _, _ := strings.Cut(sum.Value, "-"); err == nil && given.Value != "" && given.Value != sum.Value && given.Value != bare {
+		err = s3err.GetChecksumBadDigestErr(given.Algorithm)
+	}
+	return sum, err
+}
+
+func compositeChecksum(algorithm types.ChecksumAlgorithm, parts []part) (string, error) {
+	composite, err := utils.NewCompositeChecksumReader(utils.HashType(strings.ToLower(string(algorithm))))
+	if err != nil {
+		return "", err
+	}
+	for _, p := range parts {
+		if err := composite.Process(p.Checksum.Value); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%s-%d", composite.Sum(), len(parts)), nil
+}

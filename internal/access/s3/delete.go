@@ -1,0 +1,136 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awss3 "github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	vgw "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// callsAtOnce is how many calls to the grid one request may have in flight.
+const callsAtOnce = 64
+
+func (backend) DeleteObject(ctx context.Context, in *awss3.DeleteObjectInput) (*awss3.DeleteObjectOutput, error) {
+	return answer(ctx, func(x *exchange) (*awss3.DeleteObjectOutput, error) {
+		bucket, err := x.bucket(*in.Bucket)
+		if err != nil {
+			return nil, err
+		}
+		conditions := vgw.ObjectDeletePreconditions{IfMatch: in.IfMatch, IfMatchLastModTime: in.IfMatchLastModifiedTime, IfMatchSize: in.IfMatchSize}
+		deleted, err := x.delete(bucket, *in.Key, conditions)
+		if deleted {
+			x.prune(bucket, *in.Key)
+		}
+		return new(awss3.DeleteObjectOutput), err
+	})
+}
+
+// delete reports whether there was an object. As in S3, it is no error if there was none.
+func (x *exchange) delete(bucket *client.Dir, key string, conditions vgw.ObjectDeletePreconditions) (bool, error) {
+	if !isPath(key) {
+		return false, nil
+	}
+	var o *object
+	var err error
+	if isFolderKey(key) || conditions != (vgw.ObjectDeletePreconditions{}) {
+		if o, err = x.find(bucket, key); o == nil {
+			return false, x.unlessStale(err)
+		}
+		if aws.ToString(conditions.IfMatch) == "*" {
+			conditions.IfMatch = nil
+		}
+		if err := vgw.EvaluateObjectDeletePreconditions(o.ETag, o.info.ModTime(), o.size(), conditions); err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case isFolderKey(key):
+		err = x.deleteFolder(bucket, key, o.entry)
+	case o != nil:
+		err = bucket.RemoveVersion(x.ctx, key, o.info.Version())
+	default:
+		err = bucket.RemoveVersion(x.ctx, key, client.Version{})
+	}
+	if x.isAbsent(err) || errors.Is(err, wire.IsDirectory) {
+		return false, x.unlessStale(nil)
+	}
+	return err == nil, err
+}
+
+// unlessStale keeps a stale "not found" from passing for a deletion.
+func (x *exchange) unlessStale(err error) error {
+	if err == nil && x.isStale() {
+		return client.ErrStale
+	}
+	return err
+}
+
+func (backend) DeleteObjects(ctx context.Context, in *awss3.DeleteObjectsInput) (s3response.DeleteResult, error) {
+	return answer(ctx, func(x *exchange) (out s3response.DeleteResult, _ error) {
+		bucket, err := x.bucket(*in.Bucket)
+		if err != nil {
+			return out, err
+		}
+		objects := in.Delete.Objects
+		if len(objects) > maxListed {
+			return out, s3err.GetAPIError(s3err.ErrMalformedXML)
+		}
+		failures := make([]error, len(objects))
+		inParallel(len(objects), func(i int) { failures[i] = x.deleteListed(bucket, objects[i]) })
+		oneBelow := map[string]string{} // for each directory that has lost a key
+		for i, o := range objects {
+			if failures[i] != nil {
+				refusal, _ := translate(failures[i])
+				why := refusal.BaseError()
+				out.Error = append(out.Error, types.Error{Key: o.Key, VersionId: o.VersionId, Code: &why.Code, Message: &why.Description})
+				continue
+			}
+			out.Deleted = append(out.Deleted, types.DeletedObject{Key: o.Key, VersionId: o.VersionId})
+			if key := aws.ToString(o.Key); isPath(key) {
+				oneBelow[path.Dir(strings.TrimSuffix(key, "/"))] = key
+			}
+		}
+		var keys []string
+		for _, key := range oneBelow {
+			keys = append(keys, key)
+		}
+		inParallel(len(keys), func(i int) { x.prune(bucket, keys[i]) })
+		return out, nil
+	})
+}
+
+func (x *exchange) deleteListed(bucket *client.Dir, o types.ObjectIdentifier) error {
+	if version := aws.ToString(o.VersionId); version != "" && version != "null" {
+		return invalid("objects have no version ids")
+	}
+	conditions := vgw.ObjectDeletePreconditions{IfMatchLastModTime: o.LastModifiedTime, IfMatchSize: o.Size}
+	if o.ETag != nil {
+		conditions.IfMatch = vgw.TrimEtag(o.ETag)
+	}
+	_, err := x.delete(bucket, aws.ToString(o.Key), conditions)
+	return err
+}
+
+// inParallel calls do with each number below n.
+func inParallel(n int, do func(int)) {
+	var group errgroup.Group
+	group.SetLimit(callsAtOnce)
+	for i := range n {
+		group.Go(func() error {
+			do(i)
+			return nil
+		})
+	}
+	group.Wait()
+}

@@ -1,0 +1,223 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/gofiber/fiber/v3"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// The same headers as the HTTPS gateway's.
+const (
+	staleHeader      = "Twinfs-Stale"
+	errorHeader      = "Twinfs-Error"
+	generationHeader = "Twinfs-Generation"
+	sitesHeader      = "Twinfs-Sites"
+)
+
+var answered = monitor.New.NewCounterVec(prometheus.CounterOpts{
+	Name: "twinfs_s3_requests_total", Help: "Requests that the S3 gateway answered.",
+}, []string{"method", "status"})
+
+// An exchange is one request whose signature is good. It lasts until its response has been sent.
+type exchange struct {
+	ctx  context.Context
+	http *fasthttp.RequestCtx
+	grid *client.Client
+	root string // the directory that has the buckets
+	user string
+
+	cleanUps []func() // run last first
+
+	staleBefore uint64      // the client's count of stale answers at the start
+	stale       atomic.Bool // something that was read is flagged
+	failure     error       // as the grid gave it, for the log
+
+	lastBucket struct {
+		name string
+		dir  *client.Dir
+	}
+}
+
+type exchangeKey struct{}
+
+// Close is called by the HTTP server.
+func (x *exchange) Close() error {
+	for _, cleanUp := range slices.Backward(x.cleanUps) {
+		cleanUp()
+	}
+	x.cleanUps = nil
+	return nil
+}
+
+func (x *exchange) atEnd(cleanUp func()) { x.cleanUps = append(x.cleanUps, cleanUp) }
+
+// handle comes before all of versitygw's routes.
+func (s *server) handle(c fiber.Ctx) error {
+	x, err := s.begin(c)
+	if err == nil {
+		err = c.Next()
+	} else {
+		refusal, _ := translate(err)
+		c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
+		err = c.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(c)))
+	}
+	request, response := c.Request(), c.Response()
+	// What is left of a refused body must not be taken for the next request.
+	if response.StatusCode() >= 400 && request.Header.ContentLength() == -1 {
+		response.SetConnectionClose()
+	}
+	// A stored page must not run as one: it would share cookies with any gateway on this host.
+	response.Header.Set("Content-Security-Policy", "sandbox allow-downloads")
+	response.Header.Set("X-Content-Type-Options", "nosniff")
+	response.Header.SetServer("twinfs")
+
+	level, method, user, failure := slog.LevelDebug, "other", "", err
+	if x != nil {
+		user, failure = x.user, x.failure
+		response.Header.Set(staleHeader, map[bool]string{false: "0", true: "1"}[x.isStale()])
+	}
+	if slices.Contains([]string{"GET", "HEAD", "PUT", "POST", "DELETE"}, c.Method()) {
+		method = strings.Clone(c.Method())
+	}
+	if status := response.StatusCode(); status >= 500 && status != http.StatusNotImplemented {
+		level = slog.LevelWarn
+	}
+	answered.WithLabelValues(method, strconv.Itoa(response.StatusCode())).Inc()
+	s.log.Log(s.requests, level, "request", "user", user, "method", method, "path", c.Path(), "status", response.StatusCode(), "error", failure)
+	return err
+}
+
+// begin returns no exchange for a request that is not signed.
+func (s *server) begin(c fiber.Ctx) (*exchange, error) {
+	if err := checkRequest(c); err != nil {
+		return nil, err
+	}
+	signature := signatureOf(c)
+	if signature == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithCancel(s.requests)
+	v, err := s.pool.enter(ctx, signature)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, staleBefore: v.client.StaleAnswers()}
+	x.atEnd(func() {
+		cancel()
+		if errors.Is(x.failure, wire.Unauthorized) {
+			s.pool.distrust(v)
+		}
+		s.pool.leave(v)
+	})
+	x.http.SetUserValue(exchangeKey{}, x)
+	return x, nil
+}
+
+// unsupportedHeaders begin the names of those that versitygw would ignore, though their sender relies on them.
+var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source"}
+
+// checkRequest refuses what must not reach versitygw.
+func checkRequest(c fiber.Ctx) error {
+	header, query := &c.Request().Header, c.Request().URI().QueryArgs()
+	for name := range header.All() {
+		lower := strings.ToLower(string(name))
+		if slices.ContainsFunc(unsupportedHeaders, func(prefix string) bool { return strings.HasPrefix(lower, prefix) }) {
+			return notImplemented("the header " + lower)
+		}
+	}
+	if c.Method() == fiber.MethodPost && len(header.MultipartFormBoundary()) > 0 {
+		return notImplemented("uploading through a form; use a presigned PUT")
+	}
+	if version := string(query.Peek("versionId")); version != "" && version != "null" {
+		return invalid("objects have no version ids")
+	}
+	upload := isUpload(c)
+	for name := range query.All() {
+		switch name := string(name); {
+		case name == "partNumber", name == "uploadId", name == "x-id", strings.HasPrefix(strings.ToLower(name), "x-amz-"):
+		case upload && !slices.Contains([]string{"tagging", "acl", "retention", "legal-hold", "AWSAccessKeyId", "Signature", "Expires"}, name):
+			return notImplemented("the parameter " + name) // it would be taken for a PUT of the object itself
+		default:
+			upload = false
+		}
+	}
+	switch length := header.ContentLength(); {
+	case upload:
+	case length == -1:
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	case length > maxDocument:
+		return s3err.GetMaxMessageLengthExceeded(maxDocument)
+	}
+	return nil
+}
+
+// isUpload reports whether a request is a PUT to an object, and not a copy.
+func isUpload(c fiber.Ctx) bool {
+	_, key, _ := strings.Cut(strings.TrimPrefix(c.Path(), "/"), "/")
+	return c.Method() == fiber.MethodPut && strings.Trim(key, "/") != "" && c.Get("X-Amz-Copy-Source") == ""
+}
+
+// isStale errs on the safe side: the count is of all the key's requests.
+func (x *exchange) isStale() bool { return x.stale.Load() || x.grid.StaleAnswers() != x.staleBefore }
+
+func (x *exchange) note(info *client.Info) {
+	if info.Stale() {
+		x.stale.Store(true)
+	}
+}
+
+// describe adds what S3 has no headers for.
+func (x *exchange) describe(info *client.Info) {
+	x.http.Response.Header.Set(generationHeader, strconv.FormatUint(info.Generation(), 10))
+	x.http.Response.Header.Set(sitesHeader, strings.Join(info.Sites(), ","))
+}
+
+func (x *exchange) reads() bool { return x.http.IsGet() || x.http.IsHead() }
+
+// answer runs one of the backend's methods for the request that ctx stands for, and makes an S3 error of its failure.
+func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T, _ error) {
+	x, _ := ctx.Value(exchangeKey{}).(*exchange)
+	if x == nil {
+		return result, s3err.GetAPIError(s3err.ErrAccessDenied)
+	}
+	done, err := do(x)
+	if errors.Is(err, client.ErrStale) {
+		x.stale.Store(true)
+	}
+	switch stale := x.isStale(); {
+	case stale && x.reads() && string(x.http.Request.Header.Peek(staleHeader)) == "refuse":
+		err = wire.Errorf(wire.StaleRefused, "the answer may be older than the last change")
+	case err == nil:
+		return done, nil
+	case stale && !x.reads() && !errors.Is(err, client.ErrUnknownOutcome):
+		err = wire.Errorf(wire.ReadOnly, "this site cannot reach the lease holder; try again, or at the other site")
+	}
+	x.failure = err
+	refusal, word := translate(err)
+	if word != "" {
+		x.http.Response.Header.Set(errorHeader, word)
+	}
+	return result, refusal
+}
+
+// act is answer for a method with no result.
+func act(ctx context.Context, do func(*exchange) error) error {
+	_, err := answer(ctx, func(x *exchange) (struct{}, error) { return struct{}{}, do(x) })
+	return err
+}

@@ -1,0 +1,125 @@
+package s3
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// S3 has no directories: a prefix exists while some key has it. So a directory that was made only
+// to hold a key goes with the last of them. One that anybody asked for stays, with its rights and quota.
+
+// folderXattr has the folderKind of a directory that was made through S3, as JSON.
+const folderXattr = "user.s3.folder"
+
+type folderKind string
+
+const (
+	plainFolder    folderKind = ""         // made by another way in: it is listed as an object while it is empty
+	impliedFolder  folderKind = "implied"  // made to hold a key: it is no object
+	explicitFolder folderKind = "explicit" // made by a PUT of its own key: it is always listed
+)
+
+func (k folderKind) xattrs() map[string][]byte { return map[string][]byte{folderXattr: marshal(k)} }
+
+func newDirectory(xattrs map[string][]byte) client.NewFile {
+	return client.NewFile{Mode: fs.ModeDir | 0o777, Umask: umask, Xattrs: xattrs}
+}
+
+func (x *exchange) kindOfFolder(entry *client.Entry) (kind folderKind, err error) {
+	err = x.readXattr(entry, folderXattr, &kind)
+	return kind, err
+}
+
+// nearestDir returns the last directory on the way to a key that exists, and the rest of the way.
+func (x *exchange) nearestDir(bucket *client.Dir, key string) (dir *client.Dir, rest string, err error) {
+	for above := path.Dir(key); above != "."; above = path.Dir(above) {
+		dir, err := bucket.OpenDir(x.ctx, above)
+		if !errors.Is(err, fs.ErrNotExist) || errors.Is(err, client.ErrStale) {
+			return dir, strings.TrimPrefix(key, above+"/"), err
+		}
+	}
+	return bucket, key, nil
+}
+
+// inParent makes the directories that a key lacks, and has place put something at its last name.
+// If that fails, they go again.
+func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *client.Dir, name string) error) error {
+	dir, rest, err := x.nearestDir(bucket, key)
+	names := strings.Split(rest, "/")
+	for i := 0; err == nil && i < len(names)-1; i++ {
+		if _, err = dir.Make(x.ctx, names[i], newDirectory(impliedFolder.xattrs())); err == nil || errors.Is(err, fs.ErrExist) {
+			dir, err = dir.OpenDir(x.ctx, names[i])
+		}
+	}
+	if err == nil {
+		err = place(dir, names[len(names)-1])
+	}
+	if err != nil && len(names) > 1 && !errors.Is(err, client.ErrUnknownOutcome) {
+		x.prune(bucket, key)
+	}
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale) {
+		return errParentGone
+	}
+	return err
+}
+
+var errParentGone = slowDown("the key's directory was removed just as the object was saved; try again")
+
+// prune removes the implied directories above a key, as far as they are empty. If it
+// cannot, all that is left is an empty directory, so it reports nothing.
+func (x *exchange) prune(bucket *client.Dir, key string) {
+	for above := path.Dir(strings.TrimSuffix(key, "/")); above != "."; above = path.Dir(above) {
+		entry, err := bucket.Lookup(x.ctx, above)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil || !entry.Info().IsDir() {
+			return
+		}
+		if kind, err := x.kindOfFolder(entry); err != nil || kind != impliedFolder {
+			return
+		}
+		if err := bucket.RemoveDir(x.ctx, above); err != nil && !absent(err) {
+			return
+		}
+	}
+}
+
+func (x *exchange) putFolder(bucket *client.Dir, key string) error {
+	return x.inParent(bucket, strings.TrimSuffix(key, "/"), func(dir *client.Dir, name string) error {
+		_, err := dir.Make(x.ctx, name, newDirectory(explicitFolder.xattrs()))
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		entry, err := dir.Lookup(x.ctx, name)
+		if err != nil {
+			return err
+		} else if !entry.Info().IsDir() {
+			return wire.Errorf(wire.NotDirectory, "%s is an object, so it cannot be a folder too", name)
+		}
+		if kind, err := x.kindOfFolder(entry); err != nil || kind != impliedFolder {
+			return err
+		}
+		return entry.SetXattr(x.ctx, folderXattr, marshal(explicitFolder))
+	})
+}
+
+// deleteFolder deletes the object that a directory is. One that still has keys in it stays for them.
+func (x *exchange) deleteFolder(bucket *client.Dir, key string, entry *client.Entry) error {
+	name := strings.TrimSuffix(key, "/")
+	if err := bucket.RemoveDir(x.ctx, name); !errors.Is(err, wire.NotEmpty) {
+		return err
+	}
+	if kind, err := x.kindOfFolder(entry); err != nil || kind != explicitFolder {
+		return err
+	}
+	if err := entry.SetXattr(x.ctx, folderXattr, marshal(impliedFolder)); err != nil {
+		return err
+	}
+	bucket.RemoveDir(x.ctx, name) // in case its last key went meanwhile, and found it explicit
+	return nil
+}

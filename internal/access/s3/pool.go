@@ -1,0 +1,285 @@
+package s3
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/auth/token/certs"
+	"github.com/twinfs/twinfs/internal/base/monitor"
+	"github.com/twinfs/twinfs/internal/base/wait"
+	"github.com/twinfs/twinfs/internal/net/limits"
+	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// What one user may have of a gateway at once.
+const (
+	userRequests = 128 // at work; as many again may wait
+	userClients  = 16  // one for each key and day
+	clientMemory = 64 << 20
+)
+
+// Redeeming a signature takes a connection to a metadata server, and a refusal takes four.
+const (
+	maxArrivals  = 64
+	keyArrivals  = 4
+	arrivalLimit = 15 * time.Second
+)
+
+const (
+	idleLimit    = time.Minute
+	contentCache = 256 << 20
+)
+
+var errCrowded = slowDown("the gateway has too many users just now")
+
+// An account is what the requests of one user share.
+type account struct {
+	name     string
+	requests int // at work or waiting; guarded by pool.mu
+	atWork   *semaphore.Weighted
+}
+
+// A pooledClient is the client that acts for one key on one day.
+type pooledClient struct {
+	keyDay
+	terms   *wire.KeyTerms
+	expires time.Time
+	account *account
+	client  *client.Client
+
+	requests int // guarded by pool.mu, as is used
+	used     time.Time
+}
+
+// A pool keeps the clients. One that is idle gives way to a newcomer.
+type pool struct {
+	dialer     *transport.Dialer
+	maxClients int
+	arrivals   *limits.Pool // by key
+	admissions singleflight.Group
+	contents   *client.Cache // shared by all clients
+
+	mu      sync.Mutex
+	newest  map[keyDay]*pooledClient
+	clients map[*pooledClient]bool // also those that have expired, until they are idle
+	closed  bool
+}
+
+func newPool(dialer *transport.Dialer, maxClients int) *pool {
+	return &pool{
+		dialer: dialer, maxClients: maxClients, contents: client.NewCache(contentCache),
+		arrivals: limits.NewPool(maxArrivals, limits.ForAll(limits.Limit{Account: keyArrivals})),
+		newest:   map[keyDay]*pooledClient{}, clients: map[*pooledClient]bool{},
+	}
+}
+
+// Ready implements monitor.Subject. A gateway is of use even at a cut-off site.
+func (p *pool) Ready() error { return p.dialer.Cred.Identity().CheckExpiry() }
+
+// Figures implements monitor.Subject.
+func (p *pool) Figures(sheet monitor.Sheet) {
+	p.mu.Lock()
+	clients := len(p.clients)
+	p.mu.Unlock()
+	sheet.Gauge("twinfs_s3_clients", "Access keys in use at the S3 gateway.", float64(clients))
+}
+
+// signingKey returns nil for a key that has not been redeemed.
+func (p *pool) signingKey(of keyDay) []byte {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if v := p.newest[of]; v != nil {
+		return v.terms.SigningKey
+	}
+	return nil
+}
+
+func (p *pool) current(of keyDay) *pooledClient {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if v := p.newest[of]; v != nil && time.Now().Before(v.expires) {
+		return v
+	}
+	return nil
+}
+
+// enter checks a request's signature, and waits for its user's turn. Only then does it
+// count against the user, until leave, so a forger can use up nothing of theirs.
+func (p *pool) enter(ctx context.Context, s *signature) (*pooledClient, error) {
+	v := p.current(s.keyDay)
+	if v == nil {
+		if err := p.arrive(ctx, s); err != nil {
+			return nil, err
+		}
+		if v = p.current(s.keyDay); v == nil {
+			return nil, errCrowded
+		}
+	}
+	if err := s.check(v.terms.SigningKey); err != nil {
+		return nil, err
+	}
+	if err := p.claim(v); err != nil {
+		return nil, err
+	}
+	if err := v.account.atWork.Acquire(ctx, 1); err != nil {
+		p.unclaim(v)
+		return nil, errCrowded
+	}
+	return v, nil
+}
+
+func (p *pool) leave(v *pooledClient) {
+	v.account.atWork.Release(1)
+	p.unclaim(v)
+}
+
+func (p *pool) claim(v *pooledClient) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case !p.clients[v]:
+		return errCrowded
+	case v.account.requests >= 2*userRequests:
+		return slowDown("you have too many requests under way")
+	}
+	v.account.requests++
+	v.requests++
+	return nil
+}
+
+func (p *pool) unclaim(v *pooledClient) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v.account.requests--
+	v.requests--
+	v.used = time.Now()
+}
+
+// arrive has a request's signature redeemed, unless another of its key's is first. Each is
+// judged by itself, so that a forged one cannot fail those that wait with it.
+func (p *pool) arrive(ctx context.Context, s *signature) error {
+	signed, mismatch, err := s.proof()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, arrivalLimit)
+	defer cancel()
+	who := limits.Of(s.key)
+	if p.arrivals.Acquire(ctx, who, 1) != nil {
+		return errCrowded
+	}
+	defer p.arrivals.Release(who, 1)
+	if p.current(s.keyDay) != nil {
+		return nil
+	}
+	dialer, terms, err := certs.KeyDialer(ctx, p.dialer, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Signed: signed}, nil })
+	switch {
+	case wire.FailureOf(err).GetDetail() == certs.BadSignature:
+		return mismatch
+	case errors.Is(err, wire.Unauthorized):
+		return s3err.APIError{Code: "InvalidAccessKeyId", Description: err.Error(), HTTPStatusCode: 403}
+	case err != nil:
+		return err
+	}
+	_, err, _ = p.admissions.Do(s.key+s.day, func() (any, error) { return nil, p.admit(ctx, s.keyDay, dialer, terms) })
+	return err
+}
+
+func (p *pool) admit(ctx context.Context, of keyDay, dialer *transport.Dialer, terms *wire.KeyTerms) error {
+	if p.current(of) != nil {
+		return nil
+	}
+	c, err := client.Dial(transport.WithDialer(ctx, dialer), "", client.Options{Cache: p.contents, MemoryBytes: clientMemory})
+	if err != nil {
+		return err
+	}
+	id := dialer.Cred.Identity()
+	loser, err := p.add(&pooledClient{
+		keyDay: of, terms: terms, expires: id.Expires, client: c, used: time.Now(),
+		account: &account{name: id.Account(), atWork: semaphore.NewWeighted(userRequests)},
+	})
+	if loser != nil {
+		loser.client.Close()
+	}
+	return err
+}
+
+// add returns the client that lost its place, which on failure is the newcomer.
+func (p *pool) add(v *pooledClient) (loser *pooledClient, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own := 0
+	for other := range p.clients {
+		if other.account.name == v.account.name {
+			own, v.account = own+1, other.account
+		}
+	}
+	if own >= userClients || len(p.clients) >= p.maxClients {
+		for other := range p.clients {
+			givesWay := other.requests == 0 && (own < userClients || other.account == v.account)
+			if givesWay && (loser == nil || other.used.Before(loser.used)) {
+				loser = other
+			}
+		}
+		if loser == nil {
+			return v, errCrowded
+		}
+	}
+	if p.closed {
+		return v, errCrowded
+	}
+	if loser != nil {
+		p.remove(loser)
+	}
+	p.clients[v], p.newest[v.keyDay] = true, v
+	return loser, nil
+}
+
+func (p *pool) remove(v *pooledClient) {
+	delete(p.clients, v)
+	if p.newest[v.keyDay] == v {
+		delete(p.newest, v.keyDay)
+	}
+}
+
+// distrust makes a client's key be redeemed again at its next request, since the servers have refused it.
+func (p *pool) distrust(v *pooledClient) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v.expires = time.Time{}
+}
+
+// tidy closes idle clients, until ctx ends.
+func (p *pool) tidy(ctx context.Context) {
+	for wait.Sleep(ctx, idleLimit/4) {
+		p.dismiss(func(v *pooledClient) bool { return v.requests == 0 && time.Since(v.used) > idleLimit })
+	}
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.dismiss(func(*pooledClient) bool { return true })
+}
+
+func (p *pool) dismiss(leaves func(*pooledClient) bool) {
+	var closing sync.WaitGroup
+	defer closing.Wait()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for v := range p.clients {
+		if leaves(v) {
+			p.remove(v)
+			closing.Go(func() { v.client.Close() })
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"strings"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	vgw "github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
+	"github.com/versity/versitygw/s3err"
+	"github.com/versity/versitygw/s3response"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+// A target is where an object is to be saved, and on what condition.
+type target struct {
+	bucket    *client.Dir
+	key       string
+	ifAbsent  bool
+	ifVersion client.Version
+}
+
+// target checks a key and the request's conditions, which the primary will check again.
+func (x *exchange) target(bucketName, key string) (t target, err error) {
+	t.key = key
+	if err := checkNewKey(key); err != nil {
+		return t, err
+	}
+	if t.bucket, err = x.bucket(bucketName); err != nil {
+		return t, err
+	}
+	header := func(name string) *string {
+		return utils.GetStringPtr(strings.Trim(string(x.http.Request.Header.Peek(name)), `"`))
+	}
+	ifMatch, ifNoneMatch := header("If-Match"), header("If-None-Match")
+	if ifMatch == nil && ifNoneMatch == nil {
+		return t, nil
+	}
+	old, err := x.find(t.bucket, key)
+	if err != nil {
+		return t, err
+	}
+	etag := ""
+	if old != nil {
+		etag, t.ifVersion = old.ETag, old.info.Version()
+		if aws.ToString(ifMatch) == "*" {
+			etag = "*"
+		}
+	}
+	t.ifAbsent = ifNoneMatch != nil
+	return t, vgw.EvaluateObjectPutPreconditions(etag, ifMatch, ifNoneMatch, old != nil)
+}
+
+// place has save put a new file at the target.
+func (x *exchange) place(t target, n client.NewFile, save func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error)) (info *client.Info, err error) {
+	if t.ifAbsent {
+		n.Replace = client.Never
+	}
+	err = x.inParent(t.bucket, t.key, func(dir *client.Dir, name string) (err error) {
+		info, err = save(dir, name, n)
+		return err
+	})
+	if t.ifAbsent && errors.Is(err, fs.ErrExist) {
+		return nil, s3err.GetPreconditionFailedErr(s3err.ConditionIfNoneMatch)
+	} else if err != nil {
+		return nil, err
+	}
+	x.describe(info)
+	return info, nil
+}
+
+var uploadBuffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+
+// put saves an object whole. Nothing is changed, and no directory is made, until all of it has come and been checked.
+func (x *exchange) put(t target, contents *body, h headers, tags map[string]string) (*client.Info, record, error) {
+	dir, rest, err := x.nearestDir(t.bucket, t.key)
+	if err != nil {
+		return nil, record{}, err
+	}
+	first, _, deeper := strings.Cut(rest, "/")
+	replace := client.Overwrite
+	if deeper {
+		replace = client.Never // the name is only a stand-in, so nothing is to be checked
+	}
+	upload, err := dir.Upload(x.ctx, first, client.NewFile{Replace: replace})
+	if err != nil {
+		return nil, record{}, err
+	}
+	defer upload.Abort()
+	buffer := uploadBuffers.Get().(*[128 << 10]byte)
+	defer uploadBuffers.Put(buffer)
+	if _, err := io.CopyBuffer(upload, contents, buffer[:]); err != nil {
+		return nil, record{}, err
+	}
+	r := record{ETag: contents.etag(), Checksum: contents.checksum(), headers: h}
+	info, err := x.place(t, newFile(r, tags), func(dir *client.Dir, name string, n client.NewFile) (*client.Info, error) {
+		entry, err := upload.CommitAs(dir, name, n, t.ifVersion)
+		if err != nil {
+			return nil, err
+		}
+		return entry.Info(), nil
+	})
+	return info, r, err
+}
+
+func (backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
+	return answer(ctx, func(x *exchange) (out s3response.PutObjectOutput, _ error) {
+		tags, tagsErr := vgw.ParseObjectTags(aws.ToString(in.Tagging))
+		contents, bodyErr := newBody(sent{in.Body}, *in.ContentLength, checksumAsked(in, in.ChecksumAlgorithm, in.Body))
+		t, err := x.target(*in.Bucket, *in.Key)
+		if err := cmp.Or(tagsErr, bodyErr, err); err != nil {
+			return out, err
+		}
+		if isFolderKey(t.key) {
+			out.ETag = emptyETag
+			return out, x.putEmptyFolder(t, contents)
+		}
+		h := headersOf(in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata)
+		_, r, err := x.put(t, contents, h, tags)
+		out.ETag, out.ChecksumType = r.ETag, r.Checksum.Type
+		r.Checksum.putIn(&out)
+		return out, err
+	})
+}
+
+func (x *exchange) putEmptyFolder(t target, contents *body) error {
+	if contents.size != 0 {
+		return s3err.GetAPIError(s3err.ErrDirectoryObjectContainsData)
+	}
+	if _, err := io.Copy(io.Discard, contents); err != nil {
+		return err
+	}
+	return x.putFolder(t.bucket, t.key)
+}
+
+// openSource opens what a copy is of.
+func (x *exchange) openSource(header string, conditions vgw.PreConditions) (o *openObject, bucket, key string, err error) {
+	bucket, key, version, err := vgw.ParseCopySource(header)
+	if err != nil {
+		return nil, "", "", err
+	} else if version != "" && version != "null" {
+		return nil, "", "", invalid("objects have no version ids")
+	}
+	if o, err = x.open(bucket, key, conditions); err != nil {
+		return nil, "", "", err
+	}
+	x.atEnd(o.close)
+	if o.info.Stale() { // the copy would pass for current
+		return nil, "", "", client.ErrStale
+	}
+	return o, bucket, key, nil
+}
+
+func (backend) CopyObject(ctx context.Context, in s3response.CopyObjectInput) (s3response.CopyObjectOutput, error) {
+	return answer(ctx, func(x *exchange) (out s3response.CopyObjectOutput, err error) {
+		out.CopyObjectResult, err = x.copy(in)
+		return out, err
+	})
+}
+
+func (x *exchange) copy(in s3response.CopyObjectInput) (*s3response.CopyObjectResult, error) {
+	source, bucket, key, err := x.openSource(*in.CopySource, vgw.PreConditions{
+		IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
+		IfModSince: in.CopySourceIfModifiedSince, IfUnmodeSince: in.CopySourceIfUnmodifiedSince,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if source.size() > maxPutSize {
+		return nil, s3err.GetCopySourceObjectTooLargeErr(maxPutSize)
+	}
+	h := source.headers
+	if in.MetadataDirective == types.MetadataDirectiveReplace {
+		h = headersOf(in.ContentType, in.ContentEncoding, in.ContentDisposition, in.ContentLanguage, in.CacheControl, in.Expires, in.Metadata)
+	} else if bucket == *in.Bucket && key == *in.Key {
+		return nil, s3err.GetAPIError(s3err.ErrInvalidCopyDest)
+	}
+	var tags map[string]string
+	if in.TaggingDirective == types.TaggingDirectiveReplace {
+		tags, err = vgw.ParseObjectTags(aws.ToString(in.Tagging))
+	} else {
+		err = x.readXattr(source.entry, tagsXattr, &tags)
+	}
+	contents, bodyErr := newBody(source.section(0, source.size()), source.size(), checksum{Algorithm: cmp.Or(in.ChecksumAlgorithm, source.Checksum.Algorithm)})
+	t, targetErr := x.target(*in.Bucket, *in.Key)
+	if err := cmp.Or(err, bodyErr, targetErr); err != nil {
+		return nil, err
+	}
+	if isFolderKey(t.key) {
+		return &s3response.CopyObjectResult{ETag: new(emptyETag), LastModified: new(source.info.ModTime())}, x.putEmptyFolder(t, contents)
+	}
+	info, r, err := x.put(t, contents, h, tags)
+	if err != nil {
+		return nil, err
+	}
+	out := &s3response.CopyObjectResult{ETag: &r.ETag, LastModified: new(info.ModTime().UTC()), ChecksumType: r.Checksum.Type}
+	r.Checksum.putIn(out)
+	return out, nil
+}

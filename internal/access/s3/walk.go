@@ -1,0 +1,195 @@
+package s3
+
+import (
+	"errors"
+	"io/fs"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/twinfs/twinfs/client"
+)
+
+// walkLimit bounds the work of one page, which may pass over any number of files that it does not list.
+const walkLimit = 45 * time.Second
+
+// A walk finds one page of a listing, in S3's order: by the bytes of the whole key. It
+// starts where the last page ended, so a page costs the same wherever it is.
+type walk struct {
+	x         *exchange
+	prefix    string
+	delimiter string
+	after     string // the last key or common prefix that has been listed, on this page or before
+	room      int
+	deadline  time.Time
+
+	keys      []string
+	entries   []*client.Entry // one for each key
+	prefixes  []string
+	truncated bool
+}
+
+func (x *exchange) walk(bucket *client.Dir, prefix, delimiter, after string, most int) (*walk, error) {
+	w := &walk{x: x, prefix: prefix, delimiter: delimiter, after: after, room: min(most, maxListed), deadline: time.Now().Add(walkLimit)}
+	base := prefix[:strings.LastIndex(prefix, "/")+1]
+	if most <= 0 || base != "" && !isPath(base) {
+		return w, nil
+	}
+	if base == "" {
+		return w, w.contents(bucket, "")
+	}
+	top, err := x.lookUp(bucket, strings.TrimSuffix(base, "/"))
+	switch {
+	case x.isAbsent(err) || err == nil && !top.Info().IsDir():
+		return w, nil
+	case err != nil:
+		return nil, err
+	}
+	x.note(top.Info())
+	return w, w.folder(top, base)
+}
+
+// commonPrefix returns what a key is rolled up into, if it is.
+func commonPrefix(key, prefix, delimiter string) (string, bool) {
+	i := strings.Index(key[len(prefix):], delimiter)
+	if delimiter == "" || i < 0 {
+		return "", false
+	}
+	return key[:len(prefix)+i+len(delimiter)], true
+}
+
+// add lists a key that has the prefix, or its common prefix, unless that has been listed.
+func (w *walk) add(key string, entry *client.Entry) {
+	common, rolled := commonPrefix(key, w.prefix, w.delimiter)
+	if rolled {
+		key = common
+	}
+	switch {
+	case key <= w.after:
+		return
+	case w.room == 0:
+		w.truncated = true
+		return
+	case rolled:
+		w.prefixes = append(w.prefixes, key)
+	default:
+		w.keys, w.entries = append(w.keys, key), append(w.entries, entry)
+	}
+	w.after = key
+	w.room--
+}
+
+// folder lists a directory, whose key ends in a slash, and what is in it.
+func (w *walk) folder(entry *client.Entry, key string) error {
+	if key <= w.after && !strings.HasPrefix(w.after, key) {
+		return nil
+	}
+	dir, err := entry.Dir(w.x.ctx)
+	if err != nil {
+		return err
+	}
+	if key > w.after && strings.HasPrefix(key, w.prefix) {
+		listed, err := w.isListed(entry, dir)
+		if err != nil {
+			return err
+		} else if listed {
+			w.add(key, entry)
+		}
+	}
+	return w.contents(dir, key)
+}
+
+// isListed reports whether a directory is listed as an object.
+func (w *walk) isListed(entry *client.Entry, dir *client.Dir) (bool, error) {
+	if kind, err := w.x.kindOfFolder(entry); err != nil || kind != plainFolder {
+		return kind == explicitFolder, err
+	}
+	return dir.IsEmpty(w.x.ctx)
+}
+
+// contents lists what is in the directory whose keys begin with base.
+func (w *walk) contents(dir *client.Dir, base string) error {
+	// A directory's keys begin with its name and a slash, and so come after "NAME-2" and "NAME.txt".
+	// Those that wait are each a prefix of the next, so the last is always due first.
+	var waiting []*client.Info
+	visitDue := func(due func(name string) bool) error {
+		for len(waiting) > 0 && !w.truncated && due(waiting[len(waiting)-1].Name()) {
+			last := waiting[len(waiting)-1]
+			waiting = waiting[:len(waiting)-1]
+			if err := w.visit(dir, last, base+last.Name()+"/"); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for info, err := range w.names(dir, base) {
+		if err == nil {
+			err = visitDue(func(name string) bool { return name+"/" < info.Name() })
+		}
+		if err != nil || w.truncated {
+			return err
+		}
+		if info.IsDir() {
+			waiting = append(waiting, info)
+		} else if err := w.visit(dir, info, base+info.Name()); err != nil || w.truncated {
+			return err
+		}
+	}
+	return visitDue(func(string) bool { return true })
+}
+
+// visit lists one entry of a directory. What the caller may not look into is left out.
+func (w *walk) visit(dir *client.Dir, info *client.Info, key string) (err error) {
+	if time.Now().After(w.deadline) {
+		return slowDown(`the listing passes over too many files; give a longer prefix, or the delimiter "/"`)
+	}
+	w.x.note(info)
+	entry := dir.Entry(info)
+	switch _, rolled := commonPrefix(key, w.prefix, w.delimiter); {
+	case info.IsDir() && !rolled:
+		err = w.folder(entry, key)
+	case info.IsDir(), info.Mode().IsRegular():
+		w.add(key, entry)
+	case info.Type() == fs.ModeSymlink && key > w.after: // one to a directory could lead round in a circle
+		if entry, err = w.x.lookUp(dir, info.Name()); err == nil && entry.Info().Mode().IsRegular() {
+			w.add(key, entry)
+		}
+	}
+	if w.x.isAbsent(err) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
+
+// names yields, in order of name, the entries of a directory that can have keys for this page.
+func (w *walk) names(dir *client.Dir, base string) iter.Seq2[*client.Info, error] {
+	var start, first string // what names must start with, and where the last page ended
+	if strings.HasPrefix(w.prefix, base) {
+		start = w.prefix[len(base):]
+	}
+	if strings.HasPrefix(w.after, base) {
+		first, _, _ = strings.Cut(w.after[len(base):], "/")
+	}
+	first = max(first, start)
+	return func(yield func(*client.Info, error) bool) {
+		// Listing after the first name leaves out that name, and any directory whose keys come later than its name does.
+		for n := max(len(start), 1); n <= len(first) && strings.HasPrefix(first, start); n++ {
+			if n < len(first) && first[n] > '/' || !isName(first[:n]) {
+				continue
+			}
+			switch entry, err := dir.Lookup(w.x.ctx, first[:n]); {
+			case w.x.isAbsent(err):
+			case err != nil:
+				yield(nil, err)
+				return
+			case !yield(entry.Info(), nil):
+				return
+			}
+		}
+		for info, err := range dir.ReadDirAfter(w.x.ctx, ".", first) {
+			if err == nil && !strings.HasPrefix(info.Name(), start) || !yield(info, err) {
+				return
+			}
+		}
+	}
+}

@@ -14,6 +14,9 @@ const (
 	// promptAnswer is how soon a recall must be answered. A client that always took nearly a
 	// lease would otherwise cost as much as one that never answers.
 	promptAnswer = wire.CacheLease * 3 / 4
+	// longestDrain is how long a delegation's holder that keeps renewing its lease has to send what it has
+	// answered. On a full link that may be queued behind its saves, and it cannot be taken back.
+	longestDrain = 5 * time.Second
 	// maxDisturbed is how many other clients at work a delegation may cost their cached paths.
 	maxDisturbed = 2
 	// maxLateAccounts bounds Stats.Late.
@@ -25,16 +28,18 @@ type recall struct {
 	subject        wire.Subject
 	holder         *Holder // nil for a hold that an earlier primary may have granted
 	sent, deadline time.Duration
+	drains         bool         // it is of a delegation
 	ranges         *rangeRecall // if set, it stands for the last three
 }
 
 // A Change is a transaction that is about to be numbered.
 type Change[C any] struct {
-	Job     C
-	Touched []wire.Subject
-	Record  uint64 // that it would be part of
-	By      uint64 // tells its client from others
-	Resumed bool   // it has been returned by Resume, and has had its turn
+	Job        C
+	Touched    []wire.Subject
+	Record     uint64       // that it would be part of
+	By         uint64       // tells its client from others
+	Resumed    bool         // it has been returned by Resume, and has had its turn
+	Delegation wire.Subject // of the one that it ends, if any
 
 	awaits []*rangeRecall // for one that takes no turn
 }
@@ -53,7 +58,7 @@ func (t *Table[C]) Admit(now time.Duration, c Change[C]) bool {
 	defer t.mu.Unlock()
 	admitted := true
 	for _, s := range c.Touched {
-		t.recall(now, s)
+		t.recall(now, s, s == c.Delegation)
 		recalling := len(t.recalls[s]) > 0
 		t.history.note(now, s, c.Record, c.By, recalling)
 		if recalling || t.queued[s] > 0 && !c.Resumed {
@@ -75,7 +80,7 @@ func (t *Table[C]) putAside(c Change[C]) {
 
 // recall takes back every callback on a subject. A client whose lease has ended is not
 // waited for: it will hear of this before it hears of a renewal.
-func (t *Table[C]) recall(now time.Duration, s wire.Subject) {
+func (t *Table[C]) recall(now time.Duration, s wire.Subject, drains bool) {
 	for _, id := range t.callbacks.holdersOf(s) {
 		h := t.holders[id]
 		t.forget(h, s)
@@ -87,10 +92,15 @@ func (t *Table[C]) recall(now time.Duration, s wire.Subject) {
 		if s.IsHold() {
 			deadline = h.lastLeaseEnd + holdGrace
 		}
-		t.await(now, &recall{subject: s, holder: h, sent: now, deadline: deadline})
+		t.await(now, &recall{subject: s, holder: h, sent: now, deadline: deadline, drains: drains})
 	}
-	// Whoever held the directory under the last primary must first find this one.
-	if _, known := t.history.last(s); s.IsHold() && !known {
+	switch _, known := t.history.last(s); {
+	case known:
+	case drains:
+		// Its holder may have been waiting for a primary that takes changes for just as long as this client has.
+		t.await(now, &recall{subject: s, sent: now, deadline: now + wire.CacheLease + holdGrace})
+	case s.IsHold():
+		// Whoever held the directory under the last primary must first find this one.
 		t.await(now, &recall{subject: s, sent: now, deadline: t.began + wire.CacheLease + holdGrace})
 	}
 }
@@ -107,6 +117,9 @@ func (t *Table[C]) expired(now time.Duration, r *recall) bool {
 	deadline := r.deadline
 	if r.subject.IsHold() && t.queued[r.subject.HeldEntries()] > 0 {
 		deadline += wire.CacheLease
+	}
+	if r.drains {
+		deadline = max(deadline, min(r.holder.lastLeaseEnd+holdGrace, r.sent+longestDrain))
 	}
 	return now >= deadline
 }

@@ -252,3 +252,33 @@ func BenchmarkTenThousandMounts(b *testing.B) {
 		b.ReportMetric(float64(table.Stats().Callbacks), "callbacks")
 	}
 }
+
+func (s *story) admitsEndOfDelegation() bool {
+	s.record++
+	return s.table.Admit(s.now, Change[string]{Job: "end", Touched: []wire.Subject{holdA}, Record: s.record, Delegation: holdA})
+}
+
+func TestADelegationOutlastsABacklogWhileItsHolderSpeaks(t *testing.T) {
+	s := newStory(t)
+	ada := s.mount("ada")
+	s.caches(ada, holdA)
+	s.want("another's look", s.admitsEndOfDelegation(), false)
+	for range longestDrain/(wire.CacheLease/2) - 1 {
+		s.wait(wire.CacheLease / 2)
+		s.say(ada, &wire.LeaseRequest{Renewal: 2})
+		s.resumes()
+	}
+	s.wait(wire.CacheLease / 2)
+	s.resumes("end")
+}
+
+// The primary may have taken no changes for long, so its own age says nothing of the holder's chances.
+func TestADelegationIsHonouredForATermAfterItsRecall(t *testing.T) {
+	s := newStory(t)
+	s.want("another's look", s.admitsEndOfDelegation(), false)
+	s.wait(wire.CacheLease)
+	s.resumes()
+	s.wait(holdGrace)
+	s.resumes("end")
+	s.want("the same change, resumed", s.admitsEndOfDelegation(), true)
+}

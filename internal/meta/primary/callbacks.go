@@ -84,6 +84,9 @@ type jobCallbacks struct {
 func (c *jobCallbacks) Admit(touched []wire.Subject) bool {
 	j := c.job
 	change := leases.Change[*job]{Job: j, Touched: touched, Record: c.record, By: j.from.Number, Resumed: j.resumed}
+	if j.endsDelegation != 0 {
+		change.Delegation = wire.HoldSubject(j.endsDelegation)
+	}
 	j.putAside = !c.leases.Admit(c.now(), change)
 	return !j.putAside
 }

@@ -115,7 +115,7 @@ func (p *Primary) submit(c Call, repairs int) {
 	}
 	began := time.Now()
 	p.sequencer.submit(&job{
-		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional,
+		from: c.From, who: c.Person(), save: wire.SaveIn(c.Request), provisional: provisional, endsDelegation: c.GetEndDelegation().GetId(),
 		run: func(tx kv.Txn, env namespace.Env) {
 			env.Peer, env.NoInline = c.From.Peer, !p.admission.Take(c.Request)
 			reply, sites = p.rules.Change(tx, env, c.Request), env.Sites

@@ -65,10 +65,11 @@ func (s *sequencer) inFlight() bool { return len(s.announced) > 0 }
 
 // A job is one transaction.
 type job struct {
-	from *Client       // nil for the server's own
-	who  limits.Person // fairqueue.Server for the server's own
-	save *wire.Save    // if it has one
-	run  func(kv.Txn, namespace.Env)
+	from           *Client       // nil for the server's own
+	who            limits.Person // fairqueue.Server for the server's own
+	save           *wire.Save    // if it has one
+	endsDelegation uint64        // the one that it is to end, if any
+	run            func(kv.Txn, namespace.Env)
 	// done is called once: with nil when all that run read and wrote is committed,
 	// with wire.WrongServer if nothing was changed, or else with wire.Deposed.
 	done func(error)

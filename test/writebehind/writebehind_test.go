@@ -139,7 +139,7 @@ func copiesKeepTheirTimes(t *testing.T, g *gridtest.Grid) {
 		ln -s 1 t/link; chmod 4711 t/1; chmod 444 t/a/2; find t -exec touch -h -d '2001-02-03 04:05:06' {} +; tar cf t.tar t`)
 	const describe = `find t -printf '%p %y %m %T@ %l\n' | sort; cat t/1 t/a/2 t/a/b/3 t/large | cksum`
 	want := shell(t, source, describe)
-	for _, tool := range []string{"cp -a " + source + "/t .", "tar xpf " + source + "/t.tar"} {
+	for _, tool := range []string{"cp -a " + source + "/t .", "tar xpf " + source + "/t.tar", "cp -a " + source + "/t u; mv u t; chmod +0 t/a/2; cmp t/a/2 " + source + "/t/a/2"} {
 		dir, strict := delegated(t, g)
 		shell(t, dir, tool)
 		for _, through := range []string{dir, strict} {

@@ -123,7 +123,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 		e.vnodes.release(v)
 		v = e.vnodes.acquire(opened.Attr.GetIno(), true)
 	}
-	readable := opened.Grant.GetRead() || opened.Created && opened.Grant.GetIno() == 0 // a session's grant covers what it makes
+	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
 	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created}
 	h.access.bind(opened)
 	v.mu.Lock()

@@ -406,7 +406,7 @@ func (w *writeBehind) tryRead(ctx context.Context, u *user, d *delegation, req *
 				return forServer
 			}
 		case trial.Verdict == namespace.Answered && req.GetOpen() != nil:
-			trial.Reply.Grant = d.dirs[req.Refs()[0].Ino].grant
+			trial.Reply.Grant = d.grantFor(req.Refs()[0].Ino)
 			if trial.Reply.Grant == nil {
 				return forServer
 			}
@@ -415,6 +415,19 @@ func (w *writeBehind) tryRead(ctx context.Context, u *user, d *delegation, req *
 			return trial
 		}
 	}
+}
+
+// grantFor returns the grant for an open that the shadow has allowed, or nil if a server had better answer.
+// For a file it would say where the contents are, so it is spared only if it would have to wait.
+func (d *delegation) grantFor(ino uint64) *wire.Grant {
+	last, isFile := d.shadow.LastChange(ino)
+	switch {
+	case !isFile:
+		return d.dirs[ino].grant
+	case last > d.committed && d.session.Numbered(ino):
+		return d.session.Grant()
+	}
+	return nil
 }
 
 // makeWay is for a request that a delegation was in the way of. It reports false if that is not this client's.

@@ -291,10 +291,11 @@ func (t *Trial) read(c *call, req *wire.Request) error {
 		if dir, _ := c.load(op.ReadDir.Dir); !op.ReadDir.Attrs && dir != nil && c.surelyPermits(dir, mayRead) {
 			return c.read(req)
 		}
-	case *wire.Request_Open: // of a directory, whose grant the caller has
-		if dir, _ := c.load(op.Open.File); op.Open.Read && !op.Open.Write && !op.Open.Execute && dir != nil && dir.isDir() && c.surelyPermits(dir, mayRead) {
-			var err error
-			c.reply.Attr, err = c.attr(dir, c.r.Get)
+	case *wire.Request_Open: // with no grant or layout, which the caller may be able to do without
+		o := op.Open
+		n, err := c.load(o.File)
+		if err == nil && o.Read && !o.Write && !o.Execute && o.Held == nil && (n.isDir() || n.kind() == typeFile) && c.surelyPermits(n, mayRead) {
+			c.reply.Attr, err = c.attr(n, c.r.Get)
 			return err
 		}
 	}

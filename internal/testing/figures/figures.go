@@ -38,6 +38,8 @@ var Experiments = []Experiment{
 		About: "One file of 2 GiB, by dd, and appends to files of two sizes."},
 	{Name: "programs", run: programs,
 		About: "cp -a, tar, rsync -a, git clone, unzip, zarr and rm -rf on 200 files of 4 KiB in five directories, and python -m venv."},
+	{Name: "write-behind", run: writeBehind,
+		About: "Through mounts with --write-behind: the same programs, publishing by rename, and rm -rf of 16,000 files in 1,640 directories."},
 	{Name: "tools", run: tools,
 		About: "twinfs cp and rm of 100,000 files. Earlier builds also have cp -r, tar and rsync of 100 through a mount."},
 	{Name: "metadata", run: metadata,

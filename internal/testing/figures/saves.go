@@ -151,15 +151,47 @@ func largeFile(t *trial) {
 func programs(t *trial) {
 	t.onGrid(func(g grid) {
 		for _, p := range places {
-			var times []bench.ToolTime
-			g.bench(&times, "tools", flag("on", g.mount(p.name, 1)), flag("from", g.mount(p.other, 1)), flag("files", t.scale(200)), "--dirs=5")
-			for _, took := range times {
-				if !took.Missing {
-					t.record(took.Tool+": "+p.label, "ms a file", took.MsPerFile())
-				}
-			}
+			programsAt(g, p)
 		}
 	}, "--centres=1")
+}
+
+// programsAt runs the named programs, or else all.
+func programsAt(g grid, p place, names ...string) {
+	var times []bench.ToolTime
+	words := []string{"tools", flag("on", g.mount(p.name, 1)), flag("from", g.mount(p.other, 1)), flag("files", g.scale(200)), "--dirs=5"}
+	g.bench(&times, append(words, names...)...)
+	for _, took := range times {
+		if !took.Missing {
+			g.record(took.Tool+": "+p.label, "ms a file", took.MsPerFile())
+		}
+	}
+}
+
+func writeBehind(t *trial) {
+	source, tops := t.tempDir("/dev/shm"), t.scale(40)
+	defer os.RemoveAll(source)
+	for top := range tops {
+		t.makeTree(fmt.Sprint(source, "/", top), 40, 10)
+	}
+	t.onGrid(func(g grid) {
+		for _, p := range places {
+			g.twinfs("cp", "-r", source, "twinfs:/tree-"+p.name)
+		}
+		for _, p := range places {
+			on, from := g.mount(p.name, 1), g.mount(p.other, 1)
+			programsAt(g, p, "cp", "tar", "rsync", "git")
+			one := g.load("save", on, from, append(small, "--publish", "--workers=1", "--dirs=1", flag("files", t.scale(100)))...)
+			t.record("publish: "+p.label, "ms a file", 1000/one.rate("saved"))
+			many := g.load("save", on, from, "--publish", "--workers=64", "--dirs=1", flag("files", t.scale(200_000)), "--limit=2s")
+			t.record("64 writers publish in one directory: "+p.label, "files a second", many.rate("saved"))
+
+			// The sync waits until the last removal is safe.
+			took := timed(func() { t.exec("sh", "-c", `rm -rf "$0/$1" && sync "$0"`, on, "tree-"+p.name) })
+			t.record("rm -rf: "+p.label, "files a second", float64(400*tops)/took.Seconds())
+			t.exec("test", "!", "-e", from+"/tree-"+p.name)
+		}
+	}, "--centres=1", "--write-behind")
 }
 
 func tools(t *trial) {

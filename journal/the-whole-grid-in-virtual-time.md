@@ -24,10 +24,27 @@ Taking turns was not enough. These were found by comparing two runs' turns, or b
 | a `select` sets its timers in the order of its channels' addresses | channels are numbered |
 | pools, weak caches and timers' clean-up depend on when the collector runs | pools are kept, and maps draw nothing from the seed's stream |
 | what a package draws during `init` | it comes from a fixed stream; before that, 4 seeds of 15 went differently |
-| gRPC retries in a loop that never blocks | a goroutine that spins is made to yield |
+| gRPC retries in a loop that never blocks | a goroutine that spins is made to sleep for a nanosecond |
 
 After that, all 78 seeds that were run twice scheduled every goroutine alike. So a failing seed should always fail again; the two that were
 replayed on another machine, from a new build, did.
+
+At first a spinner only yielded. But timers that are due fire only when every goroutine blocks, and the reader that gRPC waited for was behind one. One seed in 500
+then never ended. The first guess, that a simulated reset reached writers before readers, was wrong, and the next 2,336 seeds showed it.
+
+## What a seed costs
+The profile is flat: no function of ours has 4%. Most of the time goes in cache misses, page faults and the collector. These are the same eight
+seeds, which made the same 167,939 calls each time, on two rented machines for each row.
+
+| | seconds of a processor |
+|---|---|
+| at first, with 1 GiB for a seed | 263, 260 |
+| with huge pages, stacks that start at 16 KiB, and the checker's read buffers reused | 178, 196 |
+| and `-memory 3072` | 156, 144 |
+| and profile-guided optimization, with `GOAMD64=v3` (not kept) | 149, 152 |
+
+Over thousands of seeds the gain did not show: they averaged 23 s before it, and 25 s after. By then there were longer faults and more checks, and the machines were others,
+whose speeds differ by up to twice. TLS handshakes take 6%. They were left real.
 
 ## What it found
 | bug | cure |
@@ -49,6 +66,13 @@ The last two were also met, and were cured, through other tests. These were foun
 | The Go client gave `ESTALE` for a file that it had opened at a site that was cut off. | The same; and if it was freed before the open, `EIO`, as on a mount. |
 | Calls took over 60 s while a site's disks hung, and 12 s while one follower's did. | [Look-ups move or fail, and a stuck primary refuses changes.](a-disk-that-hangs.md#later-several-disks-that-hang) |
 | An `fsync` succeeded though another descriptor's bytes had been lost in a recalled save. | It fails once, as on Linux. |
+| `status` said two-site, the other site died 0.2 s later, and the grid stayed read-only. The returning site's second server had not got its vote back. | The first waits up to a lease for it. Waiting only for one that the primary had heard from did not cure the seed: it had not been heard yet. |
+| A server whose sequencer met a rotten block exited, and did not fetch another database. | The database's own error is added to the reader's. |
+| An open gave `EIO` if its site was cut off just after the look-up, though the site had the name's previous file. | It gives `ESTALE`, so the name is looked up again. |
+| A save took 3.4 s through a failover, since a store tried the link's dead coordinator twice. | It goes straight to the other. |
+| A read took 3.3 s with one store dead, since it tried that again before one whose old connection had been reset. | A store that gives no answer is tried last. |
+| Pebble retried a failed compaction, or a scan of a rotten table, at once and until it was closed. | Each failure waits 10 ms. |
+| With syncs of 1.7 s, a server took over 30 s to stop. | After 15 s it leaves the rest to its next start. |
 
 ## Planted bugs
 Seeds were drawn as usual, with no choice of faults, but for the one row that says so. Each count is one short run.
@@ -84,17 +108,26 @@ changed keys, the list of stores in a large grid, stores that are too busy, and 
   all but one seed: a deletion's pack can go before the bytes' own. Asking the store's engine was rejected, as it is what is being judged.
 - `site-fills` waits for five removals. The light load seldom has a name to remove: 5 seeds of 8 made only 3 or 4 in a minute, and none was
   refused. So seeds with that fault get the busy load, with which none of 160 failed so.
+- A create in a held directory was still counted as a confirmed change if other clients also used its name.
+- A mount that is frozen loses its unsaved bytes if another client changes them, and its locks if it sleeps for long enough. Both are documented,
+  and the judge called their `EIO` an error. It now excuses just those cases.
+- A read that had been opened with no flag, and whose only copies then went out of reach, was blamed on the cut-off site.
 - The model of shared files does not know that an append may pass another mount's across a write between them, nor that it misses an unsaved
   write whose lease a fault has ended. Such appends are not made. The second differs from a local disk, though no byte is lost.
 
 ## The last run, and what is open
-The goal was 20,000 seeds and 1,000 hours with no failure. It has not been met: a seed costs 35 to 45 s of a small machine's core, and the
-profile is flat. The last run, just before the cure for two hung disks, had 3,090 seeds, 151 hours and 51 million calls. Six seeds failed. The
-results of six more machines, about 500 seeds, were lost, probably because they held failures' traces. No seed lost a confirmed change.
-These kinds of failure, from that run and those near it, are open. About one seed in 300 meets one, so CI will too.
+The goal is 20,000 seeds and 1,000 hours with no failure, after the last fix. It has not been met. These runs were each of new seeds, on the code of the moment.
+No seed in any of them lost a confirmed change, or got a wrong answer.
+
+| run | seeds | failed | of which the judge or the simulation was wrong |
+|---|--:|--:|--:|
+| the first | 3,090 | 6 | not counted |
+| the second | about 3,000 | 22 | 12 |
+| the third | 2,336 | 40, of which 28 by one bug that a new fault had found | 9 |
+
+These were seen earlier, and never explained:
 
 | seen | what is known |
 |---|---|
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
-| A mount's `close` gives `EIO` after the mount was paused (1 seed of 2,336). | Another client had changed the same bytes once its lease had run out. [posix.md](../docs/posix.md) says that this fails, but no fault that only pauses a mount allows it. Either the later bytes should win in silence, or the judge should excuse just that case. Neither has been changed. |
 | A save is marked single-site outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](a-disk-that-hangs.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |

@@ -56,7 +56,7 @@ func EachEntry(r kv.Reader, store uint32, after uint64, visit func(Entry) bool) 
 // present disk has found the copy and it has not been condemned since.
 func (k *txnContext) committable(r *wire.Receipt) (Copy, bool) {
 	s, serial := k.store(r.Copy.GetStore()), r.Copy.GetSerial()
-	if s == nil || s.State != Up || s.doubts(serial) || serial>>wire.IncarnationShift > s.Incarnation {
+	if s == nil || s.State != Up || s.doubts(serial) || serial>>wire.IncarnationShift > s.Incarnation || k.seemsDrained(s) {
 		return Copy{}, false
 	}
 	if _, known := k.entry(s.ID, serial); !known {
@@ -64,6 +64,20 @@ func (k *txnContext) committable(r *wire.Receipt) (Copy, bool) {
 	}
 	d, ok := k.orphan(BlobName{r.Ino, IDOf(r.Blob)}, s.ID, serial)
 	return s.copy(serial), ok && !d.damaged && d.condemned == 0
+}
+
+// seemsDrained is true of every store that an operator has been told is drained, so that an
+// upload which was under way cannot land there. It looks at few entries: erring costs only another upload.
+func (k *txnContext) seemsDrained(s *Store) bool {
+	if !s.Draining {
+		return false
+	}
+	live, left := false, 64
+	k.eachEntry(s.ID, everything, func(e Entry) bool {
+		live, left = !e.Dead(), left-1
+		return !live && left > 0
+	})
+	return !live
 }
 
 func (s *Store) copy(serial uint64) Copy {

@@ -150,6 +150,7 @@ func TestSaveTrustsNothing(t *testing.T) {
 		"one site":       {func(w *world, u *wire.Upload, _ *wire.Edit) { u.Receipts[1] = w.put(north2, nameOf(u), []byte("data")) }, wire.NeedsCopy},
 		"wiped store":    {func(w *world, _ *wire.Upload, _ *wire.Edit) { w.restart(south1, 0) }, wire.NeedsCopy},
 		"store given up": {func(w *world, _ *wire.Upload, _ *wire.Edit) { w.giveUp(south1) }, wire.NeedsCopy},
+		"store drained":  {func(w *world, _ *wire.Upload, _ *wire.Edit) { w.alter(Drain, south1) }, wire.NeedsCopy},
 		"store down":     {func(w *world, _ *wire.Upload, _ *wire.Edit) { w.alter(MarkDown, south1) }, wire.NeedsCopy},
 		"older disk":     {func(w *world, _ *wire.Upload, _ *wire.Edit) { w.restart(south1, w.serial[south1]-1); w.survey(south1) }, wire.NeedsCopy},
 		"condemned":      {func(w *world, _ *wire.Upload, _ *wire.Edit) { w.sweep(south1); w.condemn(south1) }, wire.NeedsCopy},

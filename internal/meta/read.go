@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/cluster/membership"
@@ -37,6 +38,8 @@ func (r *readers) answerRead(c call) {
 		c.refuse(wire.WrongServer)
 	case view.Needs() == 0:
 		c.answer(reply)
+	case r.stall.lasted(env.Committed.Seq, began) > stalledAfter:
+		c.refuse(errStalled)
 	default:
 		r.tasks.Go(func() {
 			ctx, cancel := context.WithTimeout(c.from.Ctx, membership.Lease+time.Second)
@@ -49,6 +52,30 @@ func (r *readers) answerRead(c call) {
 			c.answer(reply)
 		})
 	}
+}
+
+// stalledAfter is longer than it takes to drop a server whose disk hangs, and for the primary to
+// stop taking changes if it cannot.
+const stalledAfter = 20 * time.Second
+
+var errStalled = wire.Errorf(wire.Unreachable, "the answer depends on a change that cannot be committed, since too many disks hang")
+
+// A commitStall times how long reads have been waiting for one record. Without it each would
+// be sent from server to server for its whole minute.
+type commitStall struct {
+	mu        sync.Mutex
+	committed uint64
+	since     time.Duration
+}
+
+// lasted is told of each read that must wait, and of the last record that is committed.
+func (s *commitStall) lasted(committed uint64, now time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if committed != s.committed || s.since == 0 {
+		s.committed, s.since = committed, now
+	}
+	return now - s.since
 }
 
 // answerStale shows the whole journal, committed or not, or it would hide the last

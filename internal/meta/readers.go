@@ -30,6 +30,7 @@ type readers struct {
 
 	queue chan []call
 	cold  coldness
+	stall commitStall
 }
 
 // start starts their goroutines. There are more of them than processors, since some wait for the disk.

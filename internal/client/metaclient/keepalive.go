@@ -27,6 +27,7 @@ type sessionKeeper struct {
 	do       doFunc
 	lost     func() []*wire.LostChange
 	log      *slog.Logger
+	wake     wait.Notifier
 	reported atomic.Pointer[report] // nil unless the last KeepAlive was answered
 
 	mu        sync.Mutex
@@ -37,6 +38,7 @@ func (k *sessionKeeper) setOpenFiles(list func() []*wire.Hold) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.openFiles = list
+	k.wake.Notify() // until a mount has reported its root, a silence would soon end its session
 }
 
 func (k *sessionKeeper) listOpenFiles() []*wire.Hold {
@@ -58,8 +60,14 @@ type report struct {
 }
 
 func (k *sessionKeeper) keepAlive(ctx context.Context, idleRenewal time.Duration) {
-	// A little under the period, so that an idle primary needs no ping as well.
-	for wait.Sleep(ctx, wait.Coarse(keepAliveEvery-3*tick-rand.N(4*tick))) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-k.wake:
+		// A little under the period, so that an idle primary needs no ping as well.
+		case <-time.After(wait.Coarse(keepAliveEvery - 3*tick - rand.N(4*tick))):
+		}
 		if !k.renewalDue(idleRenewal) {
 			continue
 		}

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,7 +132,16 @@ func storeRots(n *Injector) {
 
 // scrub restarts a store with a fast scrub, and waits for what that finds to be mended.
 func (n *Injector) scrub(store string) {
+	began := n.workload.Now()
 	n.restartWith(func(t *config.Tuning) { t.ScrubRate, t.ScrubRest = 1<<30, 500*time.Millisecond }, store)
+	// Rot that is yet to be found leaves status healthy, and the next fault might take the only good copy.
+	const slack = 2 * time.Second // the age is rounded down, and was reported a moment ago
+	n.awaitStatus("a whole pass of the scrub", func(r *status.Report) bool {
+		return slices.ContainsFunc(r.Nodes, func(s status.Node) bool {
+			return s.Name == store && s.State == status.Up && s.ScrubAgeSeconds != nil &&
+				time.Duration(*s.ScrubAgeSeconds)*time.Second+slack < time.Duration(n.workload.Now()-began)
+		})
+	})
 	n.outlastLeases()
 	n.AwaitHealth()
 	n.restart(store)

@@ -72,6 +72,9 @@ The last two were also met, and were cured, through other tests. These were foun
 | A save took 3.4 s through a failover, since a store tried the link's dead coordinator twice. | It goes straight to the other. |
 | A read took 3.3 s with one store dead, since it tried that again before one whose old connection had been reset. | A store that gives no answer is tried last. |
 | Pebble retried a failed compaction, or a scan of a rotten table, at once and until it was closed. | Each failure waits 10 ms. |
+| A save that was under way landed on a store just as its drain ended. The store was removed, and the file was left at one site. | A draining store that is empty takes no more copies. |
+| With three of the four servers' disks bad, reads that depended on an uncommitted change went from server to server for over a minute. | They fail once the commits have stood still for 20 s. |
+| A mount that was paused in its first 2 s lost its session, and an open file that had been removed. | It reports at once. |
 | With syncs of 1.7 s, a server took over 30 s to stop. | After 15 s it leaves the rest to its next start. |
 
 ## Planted bugs
@@ -111,19 +114,22 @@ changed keys, the list of stores in a large grid, stores that are too busy, and 
 - A create in a held directory was still counted as a confirmed change if other clients also used its name.
 - A mount that is frozen loses its unsaved bytes if another client changes them, and its locks if it sleeps for long enough. Both are documented,
   and the judge called their `EIO` an error. It now excuses just those cases.
+- The faults that rot a store did not wait for the scrub to find all of it. Once the next fault wiped the other site first, and 21 files had no good copy left.
+  They now wait for a whole pass. Unlike the others, that seed did lose files, to two faults that no promise covers together.
 - A read that had been opened with no flag, and whose only copies then went out of reach, was blamed on the cut-off site.
 - The model of shared files does not know that an append may pass another mount's across a write between them, nor that it misses an unsaved
   write whose lease a fault has ended. Such appends are not made. The second differs from a local disk, though no byte is lost.
 
 ## The last run, and what is open
 The goal is 20,000 seeds and 1,000 hours with no failure, after the last fix. It has not been met. These runs were each of new seeds, on the code of the moment.
-No seed in any of them lost a confirmed change, or got a wrong answer.
+None lost a confirmed change, but for the one above that destroyed both copies.
 
 | run | seeds | failed | of which the judge or the simulation was wrong |
 |---|--:|--:|--:|
 | the first | 3,090 | 6 | not counted |
 | the second | about 3,000 | 22 | 12 |
 | the third | 2,336 | 40, of which 28 by one bug that a new fault had found | 9 |
+| the fourth | 3,532 | 13 | 9 |
 
 These were seen earlier, and never explained:
 

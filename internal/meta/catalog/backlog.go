@@ -143,7 +143,11 @@ func (f *file) requeue(b *Blob, before, after condition) {
 	if before == after {
 		return
 	}
-	f.short.replace(before.short, after.short)
+	if b.retired() {
+		f.kept.short.replace(before.short, after.short)
+	} else {
+		f.short.replace(before.short, after.short)
+	}
 	t := f.totals()
 	t.bytes += b.Size * (after.short.underReplicated - before.short.underReplicated)
 	t.inline += b.Size * (after.short.undestaged - before.short.undestaged)
@@ -252,12 +256,17 @@ func EachQueued(r kv.Reader, need Need, span Span, visit func(QueueEntry) bool) 
 	return k.close()
 }
 
-// EachBlob visits a file's blobs, without the copies that have been given up.
+// EachBlob visits a file's blobs and its earlier versions', without the copies that have been given up.
 func EachBlob(r kv.Reader, ino uint64, visit func(*Blob) bool) error {
 	f, _ := reading(r).open(ino)
-	f.eachBlob(func(b *Blob) bool {
+	more := true
+	visitKnown := func(b *Blob) bool {
 		b.Copies = slices.DeleteFunc(b.Copies, func(c Copy) bool { return f.store(c.Store) == nil || f.store(c.Store).GivenUp() })
-		return visit(b)
-	})
+		more = visit(b)
+		return more
+	}
+	if f.eachBlob(visitKnown); more {
+		f.eachRetired(visitKnown)
+	}
 	return f.close()
 }

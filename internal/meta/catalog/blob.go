@@ -65,7 +65,12 @@ type Blob struct {
 	born  uint64 // the version of the first layout that lists it; zero for a file's first blobs
 	live  uint64 // bytes that extents use
 	place uint64 // in the queue for its need
+
+	retiredUnder uint64 // the version whose deadlist has it, or zero
 }
+
+// retired reports whether only earlier versions can use the blob.
+func (b *Blob) retired() bool { return b.retiredUnder != 0 }
 
 // Need is what a blob lacks, and names the queue that it waits in. It depends on
 // the blob's record alone, so a change of mode rewrites nothing.

@@ -6,7 +6,7 @@
 // Invariants, all of which Check recomputes:
 //
 //   - A file's extents do not overlap, and each lies within a blob of that file.
-//     A blob exists for as long as an extent uses it.
+//     A blob exists for as long as an extent uses it, or an earlier version may.
 //   - Every copy of a blob, and every dead copy, is in its store's index.
 //   - A blob that is short of a copy is in the queue for its Need, put there by
 //     the transaction that caused the need, and is counted in the totals.
@@ -24,6 +24,9 @@
 //	E ino page             a further page of the tree of extents
 //	B ino session number   a further blob
 //	Y ino session number   an inline blob's bytes
+//	V ino version          an earlier version: the root of its extents
+//	R ino session number   a retired blob, which only earlier versions use
+//	W ino version item     a deadlist: a page or a blob that was retired while that version was the newest
 //	S store                a store
 //	A name                 a store's number
 //	I store serial         the index: which blob a copy is of
@@ -73,6 +76,9 @@ type Env struct {
 	NoInline bool
 	// LeastGeneration is the lowest number that a save may give a generation.
 	LeastGeneration uint64
+	// KeepAs, unless it is zero, is the number under which a save keeps the generation that
+	// it replaces, as an earlier version. It is higher than any that the file has had.
+	KeepAs uint64
 }
 
 // Contents sums up a file's contents. The namespace keeps it in the inode. The

@@ -34,7 +34,7 @@ func Check(r kv.Reader) error {
 	c.require(c.want == *c.totals(), "the totals are %+v, and should be %+v", *c.totals(), c.want)
 
 	// Every key that should exist was looked up, so equal counts leave no room for others.
-	for _, kind := range []byte("EBYQID") {
+	for _, kind := range []byte("EBYQIDRW") {
 		var n uint64
 		c.scan([]byte{kind}, 1, func(_, _ []byte) bool {
 			n++
@@ -102,14 +102,42 @@ func (c *checker) checkFile(ino uint64) {
 	})
 	c.require(len(used) == 0, "inode %d uses %d blobs that it does not have", ino, len(used))
 	c.require(blobs == f.blobs && short == f.short, "inode %d: its counts of blobs are wrong", ino)
-	c.want.files.replace(tally{}, short.asOne())
+	c.checkRetired(f)
+	c.want.files.replace(tally{}, f.shortAsOne())
 	if f.review != 0 {
 		c.requireKey(queueKey(fragmented, f.review), appendUints(newValue(12), ino))
 	}
 }
 
+// checkRetired counts what is on a file's deadlists. CheckVersion shows that it is enough.
+func (c *checker) checkRetired(f *file) {
+	var retired uint64
+	var short tally
+	f.eachRetired(func(b *Blob) bool {
+		c.expect['R']++
+		c.requireKey(deadlistKey(f.ino, b.retiredUnder, b.ID.Session, b.ID.Number), nil)
+		c.require(b.live == 0 && f.blob(b.ID) == nil, "blob %v is retired, and is in use", b.BlobName)
+		retired++
+		short.replace(tally{}, b.condition().short)
+		c.checkBlob(f, b)
+		return true
+	})
+	if f.kept.retired > 0 {
+		c.scan(deadlistKey(f.ino, 0), inoPrefix, func(key, _ []byte) bool {
+			if page, _ := deadlisted(key); page != 0 {
+				c.readPage(f.ino, page)
+				c.expect['E']++
+				c.expect['W']++
+				retired++
+			}
+			return true
+		})
+	}
+	c.require(retired == f.kept.retired && short == f.kept.short, "inode %d: its counts of what is retired are wrong", f.ino)
+}
+
 func (c *checker) checkBlob(f *file, b *Blob) {
-	c.expect['B'] += packBits(b != f.first)
+	c.expect['B'] += packBits(b != f.first && !b.retired())
 	if b.Inline != 0 {
 		c.expect['Y']++
 		f.inlineBytes(b)
@@ -132,7 +160,7 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 			(!store.GivenUp() || store.doubts(held.Serial) || store.ReadOnly && held.Damaged), "blob %v has not learned the state of %s", b.BlobName, store.Name)
 		c.require(b == f.first || f.holders.has(held.Store), "inode %d does not know that it has a copy on %s", f.ino, store.Name)
 	}
-	if surveyed := f.survey.sites; surveyed != 0 && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {
+	if surveyed := f.survey.sites; surveyed != 0 && !b.retired() && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {
 		c.require(c.whole(b, surveyed) || b.live == c.pending[b.BlobName], "inode %d is taken to be whole, and blob %v is not", f.ino, b.ID)
 	}
 }

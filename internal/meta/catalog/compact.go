@@ -207,7 +207,7 @@ func CommitMerge(tx kv.Txn, env Env, m *Merge, receipts []*wire.Receipt) error {
 	}
 	b := &Blob{BlobName: BlobName{m.Ino, IDOf(receipts[0].Blob)}, Size: m.Size, Checksum: receipts[0].Checksum}
 	for _, r := range receipts {
-		if !b.matches(r) || f.blob(b.ID) != nil {
+		if !b.matches(r) || f.anyBlob(b.ID) != nil {
 			return wire.Errorf(wire.Damaged, "the stores disagree about merged blob %v of inode %d", b.ID, m.Ino)
 		}
 		if c, ok := f.committable(r); ok && !b.soundOn(c.Store) {

@@ -17,10 +17,10 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err er
 	receipts = slices.SortedStableFunc(slices.Values(receipts), func(a, b *wire.Receipt) int { return cmp.Compare(a.Ino, b.Ino) })
 	for len(receipts) > 0 {
 		f, _ := k.open(receipts[0].Ino)
-		wasShort, changed := f.short.underReplicated > 0, false
+		wasShort, changed := f.shortAsOne().underReplicated > 0, false
 		for ; len(receipts) > 0 && receipts[0].Ino == f.ino; receipts = receipts[1:] {
 			r := receipts[0]
-			if b := f.blob(IDOf(r.Blob)); b != nil && b.matches(r) {
+			if b := f.anyBlob(IDOf(r.Blob)); b != nil && b.matches(r) {
 				if c, ok := k.committable(r); ok {
 					f.addCopy(env, b, c)
 					changed = true
@@ -29,7 +29,7 @@ func AddCopies(tx kv.Txn, env Env, receipts []*wire.Receipt) (mended int, err er
 		}
 		if changed {
 			f.flush()
-			mended += int(packBits(wasShort && f.short.underReplicated == 0))
+			mended += int(packBits(wasShort && f.shortAsOne().underReplicated == 0))
 		}
 	}
 	return mended, k.close()

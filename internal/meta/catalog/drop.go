@@ -13,7 +13,8 @@ const (
 )
 
 // Drop removes a bounded part of a file that nobody can read any more, and
-// reports whether all of it is gone. Pages may be left for Release.
+// reports whether all of it is gone. Pages may be left for Release. Its earlier
+// versions must have been dropped.
 func Drop(tx kv.Txn, _ Env, ino uint64, c *Contents) (done bool, err error) {
 	if c.Generation == 0 {
 		return true, nil
@@ -41,7 +42,7 @@ func (f *file) dropSome() (done bool) {
 	for _, b := range blobs {
 		f.remove(b)
 	}
-	if f.blobs > 0 {
+	if swept := f.sweep(); f.blobs > 0 || !swept {
 		f.flush()
 		return false
 	}
@@ -59,6 +60,8 @@ type release struct {
 	uses  []use    // falls in the use of blobs
 	pages []uint64 // subtrees that are no longer in the file
 }
+
+func (r release) isSweep() bool { return len(r.uses) == 0 && len(r.pages) == 0 }
 
 // releaseOrDefer releases the first blobs now and queues the rest.
 func (f *file) releaseOrDefer(uses []use) {
@@ -119,7 +122,7 @@ func Release(tx kv.Txn, place uint64) error {
 	var below []uint64
 	for _, id := range r.pages {
 		p := k.readPage(r.ino, id)
-		tx.Delete(pageKey(r.ino, id))
+		f.freePage(id)
 		for _, c := range p.children {
 			below = append(below, c.id)
 		}
@@ -130,6 +133,9 @@ func Release(tx kv.Txn, place uint64) error {
 	f.deferRelease(nil, below)
 	if exists {
 		f.releaseOrDefer(f.uses)
+		if r.isSweep() && !f.sweep() {
+			f.deferSweep()
+		}
 		f.flush()
 	}
 	return k.close()

@@ -304,7 +304,7 @@ func (f *file) fitRoot() {
 func (f *file) flushPages() {
 	for _, id := range f.freed {
 		if id != 0 {
-			f.tx.Delete(pageKey(f.ino, id))
+			f.freePage(id)
 		}
 	}
 	f.flushChildren(f.root)
@@ -319,8 +319,12 @@ func (f *file) flushChildren(p *page) {
 			continue
 		}
 		f.flushChildren(c.page)
+		if c.id != 0 && c.page.dirty && f.sharesPage(c.id) {
+			f.freePage(c.id)
+			c.id = 0
+		}
 		if c.id == 0 {
-			c.id = f.nextPlace() // never used again, so a detached page keeps its key
+			c.id, p.dirty = f.nextPlace(), true // never used again, so a detached page keeps its key
 		}
 		if c.page.dirty {
 			f.tx.Put(pageKey(f.ino, c.id), c.page.append(newValue(16+10*c.page.len()), f.ino))

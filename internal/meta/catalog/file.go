@@ -15,6 +15,7 @@ type head struct {
 	short   tally    // of its blobs
 	holders storeSet // every store that has had a copy of a blob other than first
 	survey  survey
+	kept    kept
 	first   *Blob // one of its blobs, or nil
 	root    *page // of its extents
 }
@@ -22,10 +23,13 @@ type head struct {
 func (h *head) encode(ino uint64) []byte {
 	plain := h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
 	v := appendUints(newValue(64+10*h.root.len()), h.version, h.blobs,
-		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil))
+		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != kept{}))
 	if !plain {
 		v = h.short.append(appendUints(v, h.churn, h.review))
 		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.signature), string(h.holders))
+	}
+	if h.kept != (kept{}) {
+		v = h.kept.append(v)
 	}
 	if h.first != nil {
 		v = h.first.append(v)
@@ -34,9 +38,9 @@ func (h *head) encode(ino uint64) []byte {
 }
 
 func (d *decoder) head(ino uint64) (h head) {
-	var site0, site1, plain, hasBlob bool
+	var site0, site1, plain, hasBlob, hasKept bool
 	d.uints(&h.version, &h.blobs)
-	d.bits(&site0, &site1, &plain, &hasBlob)
+	d.bits(&site0, &site1, &plain, &hasBlob, &hasKept)
 	h.savedAt = wire.Sites(packBits(site0, site1))
 	if !plain {
 		d.uints(&h.churn, &h.review)
@@ -44,11 +48,21 @@ func (d *decoder) head(ino uint64) (h head) {
 		h.survey = survey{wire.Sites(d.upTo(uint64(wire.BothSites))), d.Uint(), d.Uint()}
 		h.holders = d.Bytes()
 	}
+	if hasKept {
+		h.kept = d.kept()
+	}
 	if hasBlob {
 		h.first = d.blob(ino)
 	}
 	h.root = d.page(ino)
 	return h
+}
+
+// shortAsOne is what the file counts for in the totals, its earlier versions included.
+func (h *head) shortAsOne() tally {
+	all := h.short
+	all.replace(tally{}, h.kept.short)
+	return all.asOne()
 }
 
 // file is one inode's part of the catalog, open for one call.
@@ -83,7 +97,7 @@ func (k *txnContext) open(ino uint64) (*file, bool) {
 	if !k.load(headKey(ino), func(d *decoder) { h = d.head(ino) }) {
 		return k.newFile(ino), false
 	}
-	return &file{txnContext: k, ino: ino, head: h, counted: h.short.asOne()}, true
+	return &file{txnContext: k, ino: ino, head: h, counted: h.shortAsOne()}, true
 }
 
 // openContents is open for a caller that has the inode.
@@ -101,7 +115,7 @@ func (k *txnContext) openContents(ino uint64, c Contents) *file {
 // openBlob returns a blob and its file. The blob is nil if it is dead.
 func (k *txnContext) openBlob(name BlobName) (*file, *Blob) {
 	f, _ := k.open(name.Ino)
-	return f, f.blob(name.ID)
+	return f, f.anyBlob(name.ID)
 }
 
 // flush writes the head and the changed pages, and brings the totals up to date.
@@ -112,7 +126,7 @@ func (f *file) flush() {
 }
 
 func (f *file) recount() {
-	if now := f.short.asOne(); now != f.counted {
+	if now := f.shortAsOne(); now != f.counted {
 		f.totals().files.replace(f.counted, now)
 		f.counted = now
 	}
@@ -210,10 +224,15 @@ func (f *file) change(b *Blob, do func()) {
 }
 
 func (f *file) put(b *Blob) {
-	if b != f.first {
-		for _, c := range b.Copies {
-			f.holders = f.holders.with(c.Store, true)
-		}
+	if b == f.first {
+		return
+	}
+	for _, c := range b.Copies {
+		f.holders = f.holders.with(c.Store, true)
+	}
+	if b.retired() {
+		f.tx.Put(retiredKey(f.ino, b.ID), b.append(appendUints(newValue(56), b.retiredUnder)))
+	} else {
 		f.tx.Put(blobKey(f.ino, b.ID), b.append(newValue(48)))
 	}
 }
@@ -221,15 +240,26 @@ func (f *file) put(b *Blob) {
 // remove ends a blob that layouts from the present version on do not have. Inline
 // bytes go at once, since readers got them with the layout.
 func (f *file) remove(b *Blob) {
-	if f.blobs == 0 {
-		invariant.Panicf("inode %d is losing blob %v, and counts none", f.ino, b.ID)
-	}
 	f.requeue(b, b.condition(), condition{})
 	for _, c := range b.Copies {
 		f.buryCopy(b, c)
 	}
 	if b.Inline != 0 {
 		f.tx.Delete(inlineKey(f.ino, b.ID))
+	}
+	f.unlist(b)
+}
+
+// unlist takes a blob's record out of the place where it is.
+func (f *file) unlist(b *Blob) {
+	if b.retired() {
+		f.tx.Delete(retiredKey(f.ino, b.ID))
+		f.tx.Delete(deadlistKey(f.ino, b.retiredUnder, b.ID.Session, b.ID.Number))
+		f.kept.retired--
+		return
+	}
+	if f.blobs == 0 {
+		invariant.Panicf("inode %d is losing blob %v, and counts none", f.ino, b.ID)
 	}
 	f.blobs--
 	if b == f.first {
@@ -252,13 +282,16 @@ func (f *file) release(uses []use) {
 		}
 		wasted := b.mostlyDead()
 		b.live += uint64(u.bytes)
-		if b.live == 0 {
+		switch {
+		case b.live == 0 && f.sharesBlob(b):
+			f.retire(b)
+		case b.live == 0:
 			f.remove(b)
-			continue
-		}
-		f.put(b)
-		if !wasted && b.mostlyDead() {
-			f.askForReview()
+		default:
+			f.put(b)
+			if !wasted && b.mostlyDead() {
+				f.askForReview()
+			}
 		}
 	}
 }

@@ -18,7 +18,11 @@ const (
 // holds or follows from.
 func Layout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.Layout, error) {
 	f := reading(peekingStores{r}).openContents(ino, c)
-	layout := &wire.Layout{Version: f.version, Sites: uint32(f.sites(env))}
+	return f.layout(f.sites(env), from)
+}
+
+func (f *file) layout(sites wire.Sites, from uint64) (*wire.Layout, error) {
+	layout := &wire.Layout{Version: f.version, Sites: uint32(sites)}
 	extents, inline := firstPageExtents, uint64(firstPageInline)
 	if from > 0 {
 		extents, inline = laterPageExtents, laterPageInline
@@ -31,9 +35,9 @@ func Layout(r kv.Reader, env Env, ino uint64, c Contents, from uint64) (*wire.La
 		}
 		index, ok := listed[e.Blob]
 		if !ok {
-			b := f.blob(e.Blob)
+			b := f.anyBlob(e.Blob)
 			if b == nil {
-				f.broken(blobKey(ino, e.Blob))
+				f.broken(blobKey(f.ino, e.Blob))
 				return false
 			}
 			blob := f.asKnown(b).Wire()

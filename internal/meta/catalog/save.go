@@ -19,6 +19,10 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 		return nil
 	}
 	s := saving{file: writing(tx).openContents(ino, *c), env: env, size: c.Size}
+	var replaced []byte
+	if env.KeepAs != 0 {
+		replaced = s.asVersion()
+	}
 	err := s.prepare(session, uploads, edits)
 	switch {
 	case s.err != nil:
@@ -35,6 +39,9 @@ func Save(tx kv.Txn, env Env, ino, session uint64, c *Contents, uploads []*wire.
 	}
 	if s.split {
 		s.askForReview()
+	}
+	if env.KeepAs != 0 {
+		s.keep(env.KeepAs, replaced)
 	}
 	s.commit(uploads)
 	if err := s.close(); err != nil {
@@ -72,7 +79,7 @@ func (s *saving) prepare(session uint64, uploads []*wire.Upload, edits []*wire.E
 		if err != nil {
 			return err
 		}
-		if s.isFresh(b.ID) || s.blob(b.ID) != nil {
+		if s.isFresh(b.ID) || s.anyBlob(b.ID) != nil {
 			return wire.Errorf(wire.Invalid, "upload %v is committed twice", b.ID)
 		}
 		inline += len(u.Inline)
@@ -261,13 +268,17 @@ func (s *saving) dropsAllThatIsShort() bool {
 	return short == 0
 }
 
+func (f *file) beginGeneration(env Env) {
+	f.version = max(f.version+1, env.Record)
+	f.savedAt = env.Sites
+	if env.Sites != wire.BothSites {
+		f.totals().behind |= wire.BothSites &^ env.Sites
+	}
+}
+
 func (s *saving) commit(uploads []*wire.Upload) {
 	first := s.version == 0
-	s.version = max(s.version+1, s.env.Record)
-	s.savedAt = s.env.Sites
-	if s.env.Sites != wire.BothSites {
-		s.totals().behind |= wire.BothSites &^ s.env.Sites
-	}
+	s.beginGeneration(s.env)
 	s.releaseOrDefer(slices.DeleteFunc(s.uses, func(u use) bool { return s.isFresh(u.id) }))
 	for i, b := range s.fresh {
 		if b.live > 0 {

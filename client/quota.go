@@ -22,6 +22,7 @@ type Quota struct {
 	// Only for a project.
 	Path     string
 	Trash    time.Duration // how long deleted files are kept; zero if they are not
+	Versions bool          // earlier versions are kept too, for as long
 	Counting bool          // some of its files have yet to be counted
 }
 
@@ -84,7 +85,7 @@ func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, 
 			all = append(all, Quota{
 				Kind: strings.ToLower(q.Kind.String()), ID: q.Id, Bytes: q.Bytes, Files: q.Files,
 				DeletedBytes: q.DeletedBytes, DeletedFiles: q.DeletedFiles, MaxBytes: q.MaxBytes, MaxFiles: q.MaxFiles,
-				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Counting: q.Counting,
+				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Versions: q.Versions, Counting: q.Counting,
 			})
 		}
 		from = reply.Quotas.GetNext()

@@ -13,7 +13,7 @@ import (
 	"github.com/twinfs/twinfs/internal/client/agent"
 )
 
-// The commands quota, trash, status and whoami also serve the users of a shared mount, who
+// The commands quota, trash, versions, status and whoami also serve the users of a shared mount, who
 // know the mount's paths and have no credential.
 
 // lacksCredential reports whether the user has nothing with which to reach a grid. One who

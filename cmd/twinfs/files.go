@@ -79,7 +79,7 @@ var remedies = []struct {
 	{client.ErrUnreachable, "`twinfs status` says what is down"},
 	{client.ErrDamaged, "tell the grid's administrator"},
 	{syscall.ENOSPC, "free some space and run the command again"},
-	{syscall.EDQUOT, "see `twinfs quota`, then delete files, empty the trash or ask for more"},
+	{syscall.EDQUOT, "see `twinfs quota`, then delete files, empty the trash, discard versions or ask for more"},
 	{syscall.EXDEV, "copy it with `twinfs cp -r`, then remove it"},
 	{wire.Unauthorized, "run `twinfs login`, or use another token or --credential"},
 	{fs.ErrNotExist, "check the path"},

@@ -99,6 +99,7 @@ type quotaRow struct {
 	DeletedBytes int64   `json:"deleted_bytes"`
 	DeletedFiles int64   `json:"deleted_files"`
 	TrashSeconds float64 `json:"trash_seconds"`
+	Versions     bool    `json:"versions"`
 	Counting     bool    `json:"counting"`
 }
 
@@ -121,7 +122,7 @@ func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON
 		if !asJSON {
 			fmt.Fprintln(table, quotaCells(q, name))
 		} else if err := writeJSON(out, quotaRow{
-			q.Kind, name, q.ID, q.Bytes, q.MaxBytes, q.Files, q.MaxFiles, q.DeletedBytes, q.DeletedFiles, q.Trash.Seconds(), q.Counting,
+			q.Kind, name, q.ID, q.Bytes, q.MaxBytes, q.Files, q.MaxFiles, q.DeletedBytes, q.DeletedFiles, q.Trash.Seconds(), q.Versions, q.Counting,
 		}); err != nil {
 			return err
 		}
@@ -152,6 +153,9 @@ func quotaCells(q client.Quota, name string) string {
 	}
 	if q.Trash > 0 {
 		notes = append(notes, "trash keeps "+human.Duration(q.Trash))
+	}
+	if q.Versions {
+		notes = append(notes, "with earlier versions")
 	}
 	return strings.Join([]string{
 		q.Kind, human.Printable(name), human.Bytes(q.Bytes), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),

@@ -18,21 +18,15 @@ func init() { register(groupFiles, trashCommand) }
 func trashCommand(a *app) *cobra.Command {
 	off := a.commandOnMount(&cobra.Command{
 		Use:     "off DIR",
-		Short:   "Stop keeping what is deleted; what the trash has stays until it expires",
+		Short:   "Stop keeping what is deleted, and earlier versions; what the trash has stays until it expires",
 		Example: "  twinfs trash off /projects/lhc",
 		Args:    argCount(1, 1),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
-		dir, err := c.OpenDir(ctx, gridPath(args[0]))
+		project, err := existingProject(ctx, c, gridPath(args[0]))
 		if err != nil {
 			return err
 		}
-		// SetTrash would make any other directory a project.
-		if around, err := projectsAround(ctx, c, dir.Path()); err != nil {
-			return err
-		} else if len(around) == 0 || around[0].Path != dir.Path() {
-			return fmt.Errorf("%s is not a project; `twinfs quota` lists them", dir.Path())
-		}
-		return c.SetTrash(ctx, dir.Path(), 0)
+		return c.SetTrash(ctx, project, 0)
 	})
 	empty := &cobra.Command{
 		Use:     "empty PATH",
@@ -52,8 +46,21 @@ func trashCommand(a *app) *cobra.Command {
 		trashOnCommand(a), off, trashListCommand(a), trashRestoreCommand(a), empty)
 	cmd.Long = "List and restore files that were deleted or renamed over, in projects whose trash is on.\n" +
 		"Paths are the grid's, or those on a mount, whose users need no credential.\n" +
-		"The trash does NOT keep the old contents of a file that is overwritten or truncated in place."
+		"For the old contents of a file that is overwritten or truncated in place, see `twinfs versions`."
 	return cmd
+}
+
+// existingProject returns a project's path, for a change that would make any other directory a project.
+func existingProject(ctx context.Context, c *client.Client, name string) (string, error) {
+	dir, err := c.OpenDir(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	around, err := projectsAround(ctx, c, dir.Path())
+	if err == nil && (len(around) == 0 || around[0].Path != dir.Path()) {
+		err = fmt.Errorf("%s is not a project; `twinfs quota` lists them", dir.Path())
+	}
+	return dir.Path(), err
 }
 
 // parseAge is time.ParseDuration with days.

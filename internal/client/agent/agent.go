@@ -5,7 +5,8 @@
 // Invariants:
 //   - The kernel says who is calling. Nothing that a caller sends can change that.
 //   - A caller gets no more than the mount gives the same user, and is refused if the mount would refuse.
-//   - Only the requests that quota and trash need are passed on, with none of the caller's envelope.
+//   - Only the requests that quota, trash and versions need are passed on, with nothing of the caller's
+//     envelope but its condition, and only about inodes that a look-up has led to.
 //   - Each user has a bounded number of connections, and each connection one bounded request at a time.
 //
 // The socket is abstract, and its name is random, so that nobody can take it first. Callers

@@ -45,6 +45,8 @@ type Server struct {
 	socket  string
 	web     *http.Server
 	serving sync.WaitGroup
+
+	signatures signatures
 }
 
 // Start serves until Close.
@@ -132,12 +134,15 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 	if err := s.admit(&sent); err != nil {
 		return nil, err
 	}
+	caller, refs := s.caller(r), sent.Refs()
+	if err := s.signatures.check(r.Context(), s.o.Router, caller, refs[0], refs[1], sent.Expect.GetDir()); err != nil {
+		return nil, err
+	}
 	do := s.o.Router.Do
 	if r.URL.Query().Has(beforeChange) && sent.Class() == wire.Read {
 		do = s.o.Router.DoBeforeChange
 	}
-	caller := s.caller(r)
-	reply, err := do(r.Context(), &wire.Request{Caller: caller, Op: sent.Op})
+	reply, err := do(r.Context(), &wire.Request{Caller: caller, Expect: sent.Expect, Op: sent.Op})
 	if err == nil && s.o.Dialer.Cred.Identity().Role == auth.RoleAdmin && caller.Uid != 0 {
 		reply = withoutPrivilege(reply, caller)
 	}
@@ -147,11 +152,13 @@ func (s *Server) forward(r *http.Request) (*wire.Reply, error) {
 // admit leaves out all that the servers allow by the credential and not by the caller.
 func (s *Server) admit(request *wire.Request) error {
 	switch op := request.Op.(type) {
-	case *wire.Request_Lookup, *wire.Request_GetAttr, *wire.Request_ReadLink, *wire.Request_QuotaQuery, *wire.Request_TrashQuery:
+	case *wire.Request_Lookup, *wire.Request_GetAttr, *wire.Request_ReadLink,
+		*wire.Request_QuotaQuery, *wire.Request_TrashQuery, *wire.Request_HistoryQuery:
 		return nil
 	case *wire.Request_KeyQuery:
 		return nil
-	case *wire.Request_TrashChange, *wire.Request_KeyChange:
+	case *wire.Request_TrashChange, *wire.Request_KeyChange,
+		*wire.Request_VersionChange, *wire.Request_Rename, *wire.Request_Link, *wire.Request_Remove:
 		if s.o.ReadOnly {
 			return wire.Errorf(wire.ReadOnly, "the mount is read-only; use one that is not")
 		}

@@ -116,6 +116,8 @@ func (c *Cache) Changing(now time.Time, req *wire.Request) {
 			c.changingSubject(now, wire.InodeSubject(dir.GetIno()))
 			c.changingSubject(now, wire.EntriesSubject(dir.GetIno()))
 		}
+	case *wire.Request_VersionChange:
+		c.changingInode(now, op.VersionChange.GetFile().GetIno())
 	case *wire.Request_Save:
 		c.changingInode(now, op.Save.GetFile().GetIno())
 	}

@@ -16,9 +16,10 @@ const renewAfter = 2 * time.Minute
 // An access is a handle's right to its file: who opened it, and the grant that
 // stands in for the permission check from then on.
 type access struct {
-	router *metaclient.Router
-	caller *wire.Caller
-	read   bool
+	router  *metaclient.Router
+	caller  *wire.Caller
+	read    bool
+	version int64 // as in Flags
 
 	mu    sync.Mutex
 	file  *wire.Ref // nil until it exists
@@ -79,7 +80,7 @@ func (p *access) forSession(ctx context.Context, s *metaclient.Session) *wire.Gr
 func (p *access) reopen(ctx context.Context, from int64) (openReply, error) {
 	asked := time.Now()
 	open := &wire.Open{File: p.ref(), Held: p.held(), From: uint64(from)}
-	reply, err := p.router.Do(ctx, &wire.Request{Caller: p.caller, Op: &wire.Request_Open{Open: open}})
+	reply, err := p.router.Do(ctx, openRequest(p.caller, open, p.version))
 	if err != nil {
 		return openReply{}, err
 	}
@@ -87,4 +88,13 @@ func (p *access) reopen(ctx context.Context, from int64) (openReply, error) {
 	p.grant, p.got = reply.Grant, time.Now()
 	p.mu.Unlock()
 	return openReplyOf(reply, from).askedAt(asked), nil
+}
+
+// openRequest asks to open a file, or one of its earlier versions.
+func openRequest(caller *wire.Caller, open *wire.Open, version int64) *wire.Request {
+	if version == 0 {
+		return &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}}
+	}
+	earlier := &wire.OpenVersion{File: open.File, Version: version, Held: open.Held, From: open.From}
+	return &wire.Request{Caller: caller, Op: &wire.Request_OpenVersion{OpenVersion: earlier}}
 }

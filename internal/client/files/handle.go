@@ -24,6 +24,8 @@ type Flags struct {
 	// Replace, for a private handle, starts it with an empty file. Others see the old
 	// contents until its first save, which takes the place of whatever is there then.
 	Replace bool
+	// Version, for a private handle that only reads, names an earlier version to read instead.
+	Version int64
 	Stale   bool // the look-up that found the file possibly was
 }
 
@@ -66,12 +68,12 @@ func (e *Engine) Open(ctx context.Context, caller *wire.Caller, file *wire.Ref, 
 	// reply is on its way cannot be missing from both.
 	v := e.vnodes.acquire(file.GetIno(), f.Private)
 	asked := time.Now()
-	open := &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}
+	open := openRequest(caller, &wire.Open{File: file, Read: f.Read, Write: write, Execute: f.Execute}, f.Version)
 	ask := e.router.Do
 	if f.Private { // it shows where its generation is, and could not find that again from an old layout
 		ask = e.router.DoAfresh
 	}
-	reply, err := ask(ctx, &wire.Request{Caller: caller, Op: &wire.Request_Open{Open: open}})
+	reply, err := ask(ctx, open)
 	if e.siteLacks(reply, err) && !f.Stale && !write {
 		err = errFoundWhileCurrent
 	}
@@ -125,6 +127,7 @@ func (v *vnode) join(ctx context.Context, caller *wire.Caller, opened *wire.Repl
 	}
 	readable := opened.Grant.GetRead() || opened.Grant != nil && opened.Grant.Ino == 0 // a session's grant covers what it makes
 	h := &Handle{vnode: v, access: newAccess(v.engine.router, caller, readable), flags: f, created: opened.Created}
+	h.access.version = f.Version
 	h.access.bind(opened)
 	v.mu.Lock()
 	h.doubts = v.doubts

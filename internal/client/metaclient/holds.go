@@ -371,6 +371,10 @@ func visit(req *wire.Request, v visitor) {
 		named(op.Link.GetDir(), op.Link.GetName())
 	case *wire.Request_TrashChange:
 		named(op.TrashChange.GetDir(), op.TrashChange.GetName())
+	case *wire.Request_HistoryQuery:
+		fileOrDirectory(op.HistoryQuery.GetDir())
+	case *wire.Request_VersionChange:
+		file(op.VersionChange.GetFile())
 	case *wire.Request_ReadDir:
 		fileOrDirectory(op.ReadDir.GetDir())
 	case *wire.Request_GetAttr:

@@ -15,7 +15,7 @@ type head struct {
 	short   tally    // of its blobs
 	holders storeSet // every store that has had a copy of a blob other than first
 	survey  survey
-	kept    kept
+	kept    versionsHead
 	first   *Blob // one of its blobs, or nil
 	root    *page // of its extents
 }
@@ -23,12 +23,12 @@ type head struct {
 func (h *head) encode(ino uint64) []byte {
 	plain := h.churn == 0 && h.review == 0 && h.short == tally{} && len(h.holders) == 0 && h.survey == survey{}
 	v := appendUints(newValue(64+10*h.root.len()), h.version, h.blobs,
-		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != kept{}))
+		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != versionsHead{}))
 	if !plain {
 		v = h.short.append(appendUints(v, h.churn, h.review))
 		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.signature), string(h.holders))
 	}
-	if h.kept != (kept{}) {
+	if h.kept != (versionsHead{}) {
 		v = h.kept.append(v)
 	}
 	if h.first != nil {

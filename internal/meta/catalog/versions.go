@@ -23,8 +23,8 @@ const (
 	maxRevertBlobs   = MaxUploads
 )
 
-// kept is what a file's head says of its earlier versions. Most files have the zero value.
-type kept struct {
+// versionsHead is what a file's head says of its earlier versions. Most files have the zero value.
+type versionsHead struct {
 	newest  uint64 // the number of the last version to be kept; zero if none is left
 	version uint64 // of its layout: no blob that was born later is in any version
 	place   uint64 // the last given out by then: no page with a higher number is in any version
@@ -32,11 +32,11 @@ type kept struct {
 	short   tally  // of the retired blobs
 }
 
-func (k *kept) append(v []byte) []byte {
+func (k *versionsHead) append(v []byte) []byte {
 	return k.short.append(appendUints(v, k.newest, k.version, k.place, k.retired))
 }
 
-func (d *decoder) kept() (k kept) {
+func (d *decoder) kept() (k versionsHead) {
 	d.uints(&k.newest, &k.version, &k.place, &k.retired)
 	k.short = d.tally()
 	return k

@@ -25,6 +25,7 @@ func Check(r kv.Reader, report func(ino uint64, fault string)) {
 			recount.Add(n.charge())
 		}
 	})
+	c.checkHistory(recount)
 	recount.Compare(r, func(fault string) { report(0, fault) })
 	r.Scan([]byte{trashTable}, []byte{trashTable + 1}, func(key, _ []byte) bool {
 		n, err := loadInode(r, trashedIno(key))
@@ -107,6 +108,11 @@ func (c checker) checkInode(n *inode) {
 		err := catalog.CheckContents(c.r, n.ino, n.contents)
 		c.require(n.ino, err == nil, "%v", err)
 	}
+	if n.kept != (keptVersions{}) {
+		var versions uint32
+		c.within(versionTable, n.ino, func(_, _ []byte) { versions++ })
+		c.require(n.ino, versions == n.kept.count, "it has %d versions and counts %d", versions, n.kept.count)
+	}
 }
 
 func (c checker) checkNames(n *inode) {
@@ -173,4 +179,35 @@ func (c checker) checkEntry(dir uint64, adopted *inode, name, value []byte) {
 	known := n.links > 0 && n.parent == dir && bytes.Equal(n.name, name) || n.links > 1 && c.has(aliasKey(ino, dir, name))
 	c.require(dir, known && kind == n.kind(), "its entry %q disagrees with inode %d", name, ino)
 	c.require(ino, adopted == nil || n.links > 1 || !n.misplacedIn(adopted), "it is not in its directory's project")
+}
+
+// checkHistory checks the former entries and the versions, and counts them.
+func (c checker) checkHistory(recount quota.Recount) {
+	count := func(ino uint64, key []byte, r record) {
+		recount.Add(r.charge())
+		c.require(ino, c.has(r.expiryKey(key)), "a part of its history would never expire")
+	}
+	c.eachKey(formerTable, func(dir uint64, tail, value []byte) {
+		k := key(formerTable, dir, tail)
+		if e, err := decodeFormer(k, value); c.require(dir, err == nil, "%v", err) {
+			count(dir, k, e.record)
+		}
+	})
+	c.eachKey(versionTable, func(ino uint64, tail, value []byte) {
+		k := key(versionTable, ino, tail)
+		v, err := decodeVersion(k, value)
+		if err == nil {
+			count(ino, k, v.record)
+			err = catalog.CheckVersion(c.r, ino, uint64(v.until), v.contents)
+		}
+		c.require(ino, err == nil, "an earlier version is damaged: %v", err)
+		n, err := loadAnyInode(c.r, ino)
+		c.require(ino, err == nil && n.kept.count > 0, "it has a version that it does not count")
+	})
+	c.eachKey(expiryTable, func(_ uint64, tail, _ []byte) {
+		c.require(0, len(tail) > 8 && c.has(tail[8:]), "something is due to expire, and does not exist")
+	})
+	catalog.EachVersion(c.r, func(ino, number uint64) {
+		c.require(ino, c.has(versionKey(ino, int64(number))), "the catalog has a version that the namespace lacks")
+	})
 }

@@ -147,22 +147,25 @@ func (c *call) tryOpen(n *inode) *wire.Reply {
 func (c *call) attach(n, dir *inode, name []byte) error {
 	c.tx.Put(entryKey(dir.ino, name), codec.NewWriter(12).Ino(n.ino).Uint32(n.kind()>>12))
 	n.links++
-	if n.links == 1 {
-		n.parent, n.name = dir.ino, name
-	} else {
-		c.tx.Put(aliasKey(n.ino, dir.ino, name), nil)
-	}
 	if n.misplacedIn(dir) {
 		n.join(c.tx, dir.project)
+	}
+	if n.links == 1 {
+		n.parent, n.name, n.stamps.named = dir.ino, name, c.stamp(n)
+	} else {
+		c.tx.Put(aliasKey(n.ino, dir.ino, name), encodeNamed(c.stamp(n)))
 	}
 	return c.count(place{dir, name, n}, +1)
 }
 
-// detach takes a name from the file that has it. The caller stores the file.
-func (c *call) detach(p place) error {
+// detach takes a name from the file that has it, for a move or for good. The caller stores the file.
+func (c *call) detach(p place, why ending) error {
 	n := p.file
 	if n.links == 0 {
 		invariant.Panicf("inode %d has a name in directory %d, and counts none", n.ino, p.dir.ino)
+	}
+	if err := c.keepEntry(p, why); err != nil {
+		return err
 	}
 	c.tx.Delete(entryKey(p.dir.ino, p.name))
 	n.links--
@@ -171,8 +174,9 @@ func (c *call) detach(p place) error {
 	case n.parent != p.dir.ino || !bytes.Equal(n.name, p.name):
 		c.tx.Delete(aliasKey(n.ino, p.dir.ino, p.name))
 	default: // another name takes its place in the inode
-		c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, _ []byte) bool {
+		c.r.Scan(key(aliasTable, n.ino, nil), key(aliasTable, n.ino+1, nil), func(key, value []byte) bool {
 			n.parent, n.name = binary.BigEndian.Uint64(key[keyHead:]), bytes.Clone(key[keyHead+8:])
+			n.stamps.named = decodeNamed(value)
 			return false
 		})
 		c.tx.Delete(aliasKey(n.ino, n.parent, n.name))

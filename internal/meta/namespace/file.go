@@ -113,7 +113,7 @@ func (c *call) applySave(n *inode, op *wire.Save, writable, privileged bool) err
 	}
 	if writes {
 		stored := n.contents.Stored
-		if err := catalog.Save(c.tx, c.env.Env, n.ino, c.session, &n.contents, op.Uploads, op.Edits); err != nil {
+		if err := c.saveContents(n, op); err != nil {
 			c.reply.Attr = &wire.Attr{Ino: n.ino}
 			return err
 		}

@@ -49,6 +49,9 @@ type inode struct {
 	inUse     bool         // an orphan that is known to be open
 	charged   quota.Charge // what it counts for as it is stored
 
+	stamps stamps       // see history.go
+	kept   keptVersions // see versions.go
+
 	access     acl.List // nil unless it says more than the mode
 	hasXattrs  bool
 	reclaiming bool // its contents are partly dropped, so it counts as gone
@@ -77,6 +80,8 @@ const (
 	isHeld
 	hasDigests
 	wasDelegated
+	hasStamps
+	hasKept
 	endOfFlags
 )
 
@@ -96,6 +101,7 @@ func (n *inode) encode() []byte {
 		flag(hasXattrs, n.hasXattrs) | flag(isReclaiming, n.reclaiming) |
 		flag(hasProject, n.project != 0) | flag(isTrashed, n.trashed()) | flag(isInUse, n.inUse) | flag(isHeld, n.heldBy != 0)
 	flags |= flag(hasDigests, n.currentDigests() != nil) | flag(wasDelegated, n.delegation != 0)
+	flags |= flag(hasStamps, n.stamps != stamps{}) | flag(hasKept, n.kept != keptVersions{})
 	w := codec.NewWriter(64 + len(n.name) + len(n.target))
 	w = w.Uint(flags).Uint32(n.mode).Uint32(n.uid).Uint32(n.gid).Ino(n.parent).Bytes(n.name)
 	// The three times are usually close. Differences that overflow wrap back.
@@ -123,6 +129,12 @@ func (n *inode) encode() []byte {
 	}
 	if n.delegation != 0 {
 		w = w.Ino(n.delegation)
+	}
+	if flags&hasStamps != 0 {
+		w = n.stamps.append(w, n.ctime)
+	}
+	if flags&hasKept != 0 {
+		w = n.kept.append(w, n.ctime)
 	}
 	switch n.kind() {
 	case typeFile:
@@ -174,6 +186,12 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	if flags&wasDelegated != 0 {
 		n.delegation = r.Ino()
 	}
+	if flags&hasStamps != 0 {
+		n.stamps = readStamps(&r, n.ctime)
+	}
+	if flags&hasKept != 0 {
+		n.kept = readKept(&r, n.ctime)
+	}
 	switch n.kind() {
 	case typeFile:
 		contents, rest, err := catalog.DecodeContents(r.Rest())
@@ -192,12 +210,17 @@ func decodeInode(ino uint64, value []byte) (*inode, error) {
 	return n, r.Close("inode")
 }
 
-func loadInode(r kv.Reader, ino uint64) (*inode, error) {
+// loadAnyInode is loadInode, even for one that is being reclaimed.
+func loadAnyInode(r kv.Reader, ino uint64) (*inode, error) {
 	value, ok := r.Get(inodeKey(ino))
 	if !ok {
 		return nil, wire.Gone
 	}
-	n, err := decodeInode(ino, value)
+	return decodeInode(ino, value)
+}
+
+func loadInode(r kv.Reader, ino uint64) (*inode, error) {
+	n, err := loadAnyInode(r, ino)
 	if err == nil && n.reclaiming {
 		err = wire.Gone
 	}

@@ -9,10 +9,13 @@ const (
 	inodeTable     = 'i' // ino: an inode
 	entryTable     = 'd' // directory, name: the inode's number and type
 	activityTable  = 't' // directory: what changes with every entry
-	aliasTable     = 'n' // ino, directory, name: a name other than the one in the inode
+	aliasTable     = 'n' // ino, directory, name: a name other than the one in the inode, and since when
 	xattrTable     = 'x' // ino: its extended attributes, apart from ACLs
 	orphanTable    = 'z' // ino: an inode with no name; a value says that it is in use
 	trashTable     = 'b' // project, time of deletion, ino: an inode in the trash
+	formerTable    = 'j' // directory, name, a zero byte, when it ended, ino: a former entry
+	versionTable   = 'u' // ino, when it was replaced: an earlier version
+	expiryTable    = 'p' // project, time, the key of a former entry or a version: when that is due
 	multipartTable = 'm' // user, ino: an unfinished multipart upload
 	adoptionTable  = 'w' // project, directory: the last of its entries to have been adopted
 

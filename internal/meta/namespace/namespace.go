@@ -199,6 +199,10 @@ func (c *call) read(req *wire.Request) (err error) {
 	case *wire.Request_KeyQuery:
 		c.reply.Keys, err = accounts.Keys(c.r, c.env.Peer, c.who, op.KeyQuery)
 		return err
+	case *wire.Request_HistoryQuery:
+		return c.historyQuery(op.HistoryQuery)
+	case *wire.Request_OpenVersion:
+		return c.openVersion(op.OpenVersion)
 	case *wire.Request_ListStores:
 		if c.env.Lister != nil {
 			return c.env.Lister.ListStores(c.r, op.ListStores, c.reply)
@@ -261,6 +265,8 @@ func (c *call) change(req *wire.Request) (result, error) {
 		return result{}, c.abortMultipart(op.AbortMultipart)
 	case *wire.Request_KeyChange:
 		return result{}, accounts.ChangeKeys(c.tx, c.env.Peer, c.who, c.env.Now, op.KeyChange)
+	case *wire.Request_VersionChange:
+		return c.versionChange(op.VersionChange)
 	case *wire.Request_AccountChange:
 		return result{show: showAccount}, accounts.Change(c.tx, c.env.Peer, c.env.Now, op.AccountChange)
 	}

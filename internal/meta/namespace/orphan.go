@@ -75,6 +75,10 @@ func Reclaim(tx kv.Txn, env catalog.Env, ino uint64) (done bool, err error) {
 	if n.inUse {
 		return false, SetInUse(tx, ino, false)
 	}
+	if n.kept.count > 0 {
+		n.reclaiming = true
+		return false, quota.Transact(tx, func(tx *quota.Txn) error { return n.discardVersions(tx) })
+	}
 	if n.kind() == typeFile {
 		if done, err := catalog.Drop(tx, env, ino, &n.contents); err != nil {
 			return false, err

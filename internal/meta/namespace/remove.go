@@ -57,7 +57,7 @@ func (c *call) unlink(p place) error {
 			return c.refuseAsHeld(p.file)
 		}
 	}
-	err := c.detach(p)
+	err := c.detach(p, removed)
 	switch {
 	case err != nil:
 	case p.file.links == 0:
@@ -99,11 +99,11 @@ func (c *call) rename(op *wire.Rename) error {
 		return err
 	}
 
-	if err := c.detach(from); err != nil {
+	if err := c.detach(from, moved); err != nil {
 		return err
 	}
 	if op.Exchange {
-		if err := c.detach(to); err != nil {
+		if err := c.detach(to, moved); err != nil {
 			return err
 		}
 		if err := c.attach(to.file, from.dir, from.name); err != nil {

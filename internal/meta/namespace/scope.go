@@ -155,6 +155,12 @@ func (c *call) inScope(req *wire.Request) bool {
 		return may(file, mayRead) || strings.HasPrefix(string(op.GetXattr.GetName()), "system.") && sees(file)
 	case *wire.Request_ListXattr:
 		return may(op.ListXattr.GetFile(), mayRead)
+	case *wire.Request_HistoryQuery:
+		return sees(op.HistoryQuery.GetDir()) && (len(op.HistoryQuery.GetName()) > 0 || may(op.HistoryQuery.GetDir(), mayRead))
+	case *wire.Request_OpenVersion:
+		return c.pastInScope(op.OpenVersion.GetFile().GetIno())
+	case *wire.Request_VersionChange:
+		return c.pastInScope(op.VersionChange.GetFile().GetIno())
 	case *wire.Request_TestLock:
 		return may(op.TestLock.GetFile(), mayRead|mayWrite)
 	case *wire.Request_SetLock:
@@ -185,6 +191,12 @@ func (c *call) inScope(req *wire.Request) bool {
 		return c.renameInScope(op.Rename)
 	}
 	return false
+}
+
+// pastInScope keeps what a file once held from a token that may only read it, such as one that shares it.
+func (c *call) pastInScope(ino uint64) bool {
+	const needed = auth.Read | auth.Modify
+	return c.env.Peer.Scopes == nil || c.reachOfInode(ino).at&needed == needed
 }
 
 func (c *call) lookupInScope(op *wire.Lookup) bool {

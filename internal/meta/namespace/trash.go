@@ -46,8 +46,7 @@ func (c *call) dispose(n *inode) error {
 			return err
 		}
 		if project.Trash {
-			// By the later of two clocks, so that one set back does not shorten its stay.
-			n.deleted, n.deletedBy = max(c.env.Now, c.env.Now+c.env.GrantSkew, 1), c.who.UID
+			n.deleted, n.deletedBy = c.keptFrom(), c.who.UID
 			c.tx.Put(n.trashKey(), nil)
 			return nil
 		}
@@ -55,6 +54,10 @@ func (c *call) dispose(n *inode) error {
 	n.setOrphan(c.tx, false)
 	return nil
 }
+
+// keptFrom returns the time from which something's stay is counted. It is by the later
+// of two clocks, so that one set back does not shorten the stay.
+func (c *call) keptFrom() int64 { return max(c.env.Now, c.env.Now+c.env.GrantSkew, 1) }
 
 func (n *inode) leaveTrash(tx kv.Txn) {
 	tx.Delete(n.trashKey())
@@ -179,7 +182,9 @@ func (c *call) inheritTrash(dir *inode) error {
 	}
 	around, err := quota.Load(c.r.Get, quota.Project(outer))
 	if err == nil && around.Trash {
-		c.tx.Adjust(quota.Project(dir.ino), func(a *quota.Account) { a.Trash, a.Retention = true, around.Retention })
+		c.tx.Adjust(quota.Project(dir.ino), func(a *quota.Account) {
+			a.Trash, a.Retention, a.VersionsSince = true, around.Retention, around.VersionsSince
+		})
 	}
 	return err
 }

@@ -123,6 +123,9 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 	case op.GetTrashNanos() > int64(maxRetention):
 		return wire.Errorf(wire.Invalid, "the trash can keep files for ten years at most")
 	}
+	if op.GetVersions() && op.GetTrashNanos() == 0 {
+		return wire.Errorf(wire.Invalid, "say for how long versions are to be kept")
+	}
 	c.tx.Lenient = true
 	s := quota.Subject{Kind: op.Kind, ID: uint64(op.Id)}
 	if op.Kind == wire.Quota_PROJECT {
@@ -130,7 +133,7 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 			return err
 		}
 		s.ID = op.Dir.Ino
-	} else if op.TrashNanos != nil || op.Dissolve {
+	} else if op.TrashNanos != nil || op.Versions != nil || op.Dissolve {
 		return wire.Errorf(wire.Invalid, "only a project has a trash, or can be dissolved")
 	}
 	c.tx.Adjust(s, func(a *quota.Account) {
@@ -141,10 +144,17 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 			a.MaxFiles = *op.MaxFiles
 		}
 		if op.TrashNanos != nil {
+			a.VersionsSince = a.HistorySince(c.env.Now) // a longer stay brings nothing back
 			a.Trash, a.Retention = *op.TrashNanos > 0, cmp.Or(*op.TrashNanos, a.Retention)
 		}
 		if op.Dissolve {
 			a.MaxBytes, a.MaxFiles, a.Trash = 0, 0, false
+		}
+		switch {
+		case !a.Trash, op.Versions != nil && !*op.Versions:
+			a.VersionsSince = 0
+		case op.GetVersions():
+			a.VersionsSince = cmp.Or(a.VersionsSince, c.env.Now)
 		}
 	})
 	return nil

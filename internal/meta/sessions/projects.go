@@ -2,8 +2,10 @@ package sessions
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/meta/namespace"
 )
@@ -15,32 +17,39 @@ const (
 	perRound = 4096
 )
 
-// expireTrash makes orphans of the files whose time in the trash is up by every clock
-// in reach, so that one that is ahead destroys nothing.
+// expireTrash ends the deleted files, former entries and earlier versions whose time is up.
 func (m *Manager) expireTrash(ctx context.Context) error {
-	if due, err := m.dueAt(ctx, m.primary.Today(), 1); err != nil || len(due) == 0 {
+	return errors.Join(
+		expire(ctx, m.primary, namespace.ExpiredHistory, namespace.ExpireHistory),
+		expire(ctx, m.primary, namespace.Expired, namespace.Expire))
+}
+
+// expire ends what is due by every clock in reach, so that one that is ahead destroys nothing.
+func expire[ID any](ctx context.Context, p Primary,
+	each func(kv.Reader, int64, func(ID) bool) error, end func(kv.Txn, catalog.Env, ID) (bool, error),
+) error {
+	dueAt := func(now int64, most int) (due []ID, err error) {
+		err = p.View(ctx, func(r kv.Reader) error {
+			return each(r, now, func(id ID) bool {
+				due = append(due, id)
+				return len(due) < most
+			})
+		})
+		return due, err
+	}
+	if due, err := dueAt(p.Today(), 1); err != nil || len(due) == 0 {
 		return err
 	}
-	now := m.primary.AgreedToday(ctx)
+	now := p.AgreedToday(ctx)
 	for {
-		due, err := m.dueAt(ctx, now, perRound)
+		due, err := dueAt(now, perRound)
 		if err == nil {
-			err = finishAll(ctx, m.primary, due, stepsPerTxn, namespace.Expire)
+			err = finishAll(ctx, p, due, stepsPerTxn, end)
 		}
 		if err != nil || len(due) < perRound {
 			return err
 		}
 	}
-}
-
-func (m *Manager) dueAt(ctx context.Context, now int64, most int) (due []uint64, err error) {
-	err = m.primary.View(ctx, func(r kv.Reader) error {
-		return namespace.Expired(r, now, func(ino uint64) bool {
-			due = append(due, ino)
-			return len(due) < most
-		})
-	})
-	return due, err
 }
 
 // adopt brings files into the projects that have been made above them.

@@ -30,6 +30,7 @@ func (r *Request) Refs() [2]*Ref {
 		r.GetTestLock().GetFile(), r.GetQuotaQuery().GetFile(), r.GetTrashQuery().GetDir(),
 		r.GetCreate().GetDir(), r.GetRemove().GetDir(), r.GetReserve().GetDir(), r.GetTrashChange().GetDir(),
 		r.GetSetAttr().GetFile(), r.GetSetXattr().GetFile(), r.GetSave().GetFile(), r.GetTakeRanges().GetFile(), r.GetSetLock().GetFile(),
+		r.GetHistoryQuery().GetDir(), r.GetOpenVersion().GetFile(), r.GetVersionChange().GetFile(),
 	)}
 }
 

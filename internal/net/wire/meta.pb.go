@@ -594,6 +594,8 @@ type Request struct {
 	//	*Request_TrashQuery
 	//	*Request_KeyQuery
 	//	*Request_MultipartQuery
+	//	*Request_HistoryQuery
+	//	*Request_OpenVersion
 	//	*Request_OpenSession
 	//	*Request_CloseSession
 	//	*Request_TakeInodes
@@ -608,6 +610,7 @@ type Request struct {
 	//	*Request_AccountChange
 	//	*Request_QuotaChange
 	//	*Request_TrashChange
+	//	*Request_VersionChange
 	//	*Request_Reserve
 	//	*Request_EndHold
 	//	*Request_Delegate
@@ -892,6 +895,24 @@ func (x *Request) GetMultipartQuery() *MultipartQuery {
 	return nil
 }
 
+func (x *Request) GetHistoryQuery() *HistoryQuery {
+	if x != nil {
+		if x, ok := x.Op.(*Request_HistoryQuery); ok {
+			return x.HistoryQuery
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetOpenVersion() *OpenVersion {
+	if x != nil {
+		if x, ok := x.Op.(*Request_OpenVersion); ok {
+			return x.OpenVersion
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetOpenSession() *OpenSession {
 	if x != nil {
 		if x, ok := x.Op.(*Request_OpenSession); ok {
@@ -1013,6 +1034,15 @@ func (x *Request) GetTrashChange() *TrashChange {
 	if x != nil {
 		if x, ok := x.Op.(*Request_TrashChange); ok {
 			return x.TrashChange
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetVersionChange() *VersionChange {
+	if x != nil {
+		if x, ok := x.Op.(*Request_VersionChange); ok {
+			return x.VersionChange
 		}
 	}
 	return nil
@@ -1227,6 +1257,14 @@ type Request_MultipartQuery struct {
 	MultipartQuery *MultipartQuery `protobuf:"bytes,261,opt,name=multipart_query,json=multipartQuery,proto3,oneof"`
 }
 
+type Request_HistoryQuery struct {
+	HistoryQuery *HistoryQuery `protobuf:"bytes,170,opt,name=history_query,json=historyQuery,proto3,oneof"`
+}
+
+type Request_OpenVersion struct {
+	OpenVersion *OpenVersion `protobuf:"bytes,171,opt,name=open_version,json=openVersion,proto3,oneof"`
+}
+
 type Request_OpenSession struct {
 	// Changes, which the primary answers once they are committed.
 	OpenSession *OpenSession `protobuf:"bytes,40,opt,name=open_session,json=openSession,proto3,oneof"`
@@ -1282,6 +1320,10 @@ type Request_QuotaChange struct {
 
 type Request_TrashChange struct {
 	TrashChange *TrashChange `protobuf:"bytes,56,opt,name=trash_change,json=trashChange,proto3,oneof"`
+}
+
+type Request_VersionChange struct {
+	VersionChange *VersionChange `protobuf:"bytes,172,opt,name=version_change,json=versionChange,proto3,oneof"`
 }
 
 type Request_Reserve struct {
@@ -1380,6 +1422,10 @@ func (*Request_KeyQuery) isRequest_Op() {}
 
 func (*Request_MultipartQuery) isRequest_Op() {}
 
+func (*Request_HistoryQuery) isRequest_Op() {}
+
+func (*Request_OpenVersion) isRequest_Op() {}
+
 func (*Request_OpenSession) isRequest_Op() {}
 
 func (*Request_CloseSession) isRequest_Op() {}
@@ -1407,6 +1453,8 @@ func (*Request_AccountChange) isRequest_Op() {}
 func (*Request_QuotaChange) isRequest_Op() {}
 
 func (*Request_TrashChange) isRequest_Op() {}
+
+func (*Request_VersionChange) isRequest_Op() {}
 
 func (*Request_Reserve) isRequest_Op() {}
 
@@ -1547,6 +1595,7 @@ type Reply struct {
 	Trash           *TrashPage             `protobuf:"bytes,26,opt,name=trash,proto3" json:"trash,omitempty"`
 	Keys            []*AccessKey           `protobuf:"bytes,260,rep,name=keys,proto3" json:"keys,omitempty"`
 	Multiparts      []*Multipart           `protobuf:"bytes,261,rep,name=multiparts,proto3" json:"multiparts,omitempty"`
+	History         *HistoryPage           `protobuf:"bytes,170,opt,name=history,proto3" json:"history,omitempty"`
 	Status          *Status                `protobuf:"bytes,18,opt,name=status,proto3" json:"status,omitempty"`
 	Dependencies    *Dependencies          `protobuf:"bytes,100,opt,name=dependencies,proto3" json:"dependencies,omitempty"`
 	OnceCommitted   *Position              `protobuf:"bytes,102,opt,name=once_committed,json=onceCommitted,proto3" json:"once_committed,omitempty"` // the record of a provisional reply
@@ -1771,6 +1820,13 @@ func (x *Reply) GetKeys() []*AccessKey {
 func (x *Reply) GetMultiparts() []*Multipart {
 	if x != nil {
 		return x.Multiparts
+	}
+	return nil
+}
+
+func (x *Reply) GetHistory() *HistoryPage {
+	if x != nil {
+		return x.History
 	}
 	return nil
 }
@@ -4627,7 +4683,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\xfb\x01\n" +
+	"meta.proto\x12\ttwinfs.v1\x1a\vtypes.proto\x1a\x0eaccounts.proto\x1a\x10delegation.proto\x1a\rhistory.proto\x1a\fleases.proto\x1a\vquota.proto\x1a\fupkeep.proto\x1a\fstatus.proto\x1a\bs3.proto\"\xfb\x01\n" +
 	"\bRequests\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.twinfs.v1.RequestR\brequests\x12-\n" +
 	"\x05lease\x18\x03 \x01(\v2\x17.twinfs.v1.LeaseRequestR\x05lease\x12-\n" +
@@ -4664,7 +4720,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05STALE\x10\x01\x12\f\n" +
 	"\bFOLLOWER\x10\x02\x12\v\n" +
-	"\aPRIMARY\x10\x03\"\xca\x16\n" +
+	"\aPRIMARY\x10\x03\"\x8d\x18\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x12\x16\n" +
@@ -4700,7 +4756,9 @@ const file_meta_proto_rawDesc = "" +
 	"\vtrash_query\x18\x1a \x01(\v2\x15.twinfs.v1.TrashQueryH\x00R\n" +
 	"trashQuery\x123\n" +
 	"\tkey_query\x18\x84\x02 \x01(\v2\x13.twinfs.v1.KeyQueryH\x00R\bkeyQuery\x12E\n" +
-	"\x0fmultipart_query\x18\x85\x02 \x01(\v2\x19.twinfs.v1.MultipartQueryH\x00R\x0emultipartQuery\x12;\n" +
+	"\x0fmultipart_query\x18\x85\x02 \x01(\v2\x19.twinfs.v1.MultipartQueryH\x00R\x0emultipartQuery\x12?\n" +
+	"\rhistory_query\x18\xaa\x01 \x01(\v2\x17.twinfs.v1.HistoryQueryH\x00R\fhistoryQuery\x12<\n" +
+	"\fopen_version\x18\xab\x01 \x01(\v2\x16.twinfs.v1.OpenVersionH\x00R\vopenVersion\x12;\n" +
 	"\fopen_session\x18( \x01(\v2\x16.twinfs.v1.OpenSessionH\x00R\vopenSession\x12>\n" +
 	"\rclose_session\x18) \x01(\v2\x17.twinfs.v1.CloseSessionH\x00R\fcloseSession\x128\n" +
 	"\vtake_inodes\x18? \x01(\v2\x15.twinfs.v1.TakeInodesH\x00R\n" +
@@ -4715,7 +4773,8 @@ const file_meta_proto_rawDesc = "" +
 	"\bset_lock\x181 \x01(\v2\x12.twinfs.v1.SetLockH\x00R\asetLock\x12A\n" +
 	"\x0eaccount_change\x182 \x01(\v2\x18.twinfs.v1.AccountChangeH\x00R\raccountChange\x12;\n" +
 	"\fquota_change\x187 \x01(\v2\x16.twinfs.v1.QuotaChangeH\x00R\vquotaChange\x12;\n" +
-	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x12.\n" +
+	"\ftrash_change\x188 \x01(\v2\x16.twinfs.v1.TrashChangeH\x00R\vtrashChange\x12B\n" +
+	"\x0eversion_change\x18\xac\x01 \x01(\v2\x18.twinfs.v1.VersionChangeH\x00R\rversionChange\x12.\n" +
 	"\areserve\x189 \x01(\v2\x12.twinfs.v1.ReserveH\x00R\areserve\x12/\n" +
 	"\bend_hold\x18f \x01(\v2\x12.twinfs.v1.EndHoldH\x00R\aendHold\x122\n" +
 	"\bdelegate\x18\xa1\x01 \x01(\v2\x13.twinfs.v1.DelegateH\x00R\bdelegate\x12B\n" +
@@ -4747,7 +4806,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
-	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\"\xcd\v\n" +
+	"\tmultipart\x18\x84\x02 \x01(\bR\tmultipart\"\x80\f\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.twinfs.v1.FailureR\afailure\x12\x14\n" +
@@ -4779,7 +4838,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04keys\x18\x84\x02 \x03(\v2\x14.twinfs.v1.AccessKeyR\x04keys\x125\n" +
 	"\n" +
 	"multiparts\x18\x85\x02 \x03(\v2\x14.twinfs.v1.MultipartR\n" +
-	"multiparts\x12)\n" +
+	"multiparts\x121\n" +
+	"\ahistory\x18\xaa\x01 \x01(\v2\x16.twinfs.v1.HistoryPageR\ahistory\x12)\n" +
 	"\x06status\x18\x12 \x01(\v2\x11.twinfs.v1.StatusR\x06status\x12;\n" +
 	"\fdependencies\x18d \x01(\v2\x17.twinfs.v1.DependenciesR\fdependencies\x12:\n" +
 	"\x0eonce_committed\x18f \x01(\v2\x13.twinfs.v1.PositionR\ronceCommitted\x12\x1d\n" +
@@ -5107,36 +5167,40 @@ var file_meta_proto_goTypes = []any{
 	(*TrashQuery)(nil),      // 60: twinfs.v1.TrashQuery
 	(*KeyQuery)(nil),        // 61: twinfs.v1.KeyQuery
 	(*MultipartQuery)(nil),  // 62: twinfs.v1.MultipartQuery
-	(*AccountChange)(nil),   // 63: twinfs.v1.AccountChange
-	(*QuotaChange)(nil),     // 64: twinfs.v1.QuotaChange
-	(*TrashChange)(nil),     // 65: twinfs.v1.TrashChange
-	(*Delegate)(nil),        // 66: twinfs.v1.Delegate
-	(*EndDelegation)(nil),   // 67: twinfs.v1.EndDelegation
-	(*KeyChange)(nil),       // 68: twinfs.v1.KeyChange
-	(*AbortMultipart)(nil),  // 69: twinfs.v1.AbortMultipart
-	(*Upkeep)(nil),          // 70: twinfs.v1.Upkeep
-	(*Ref)(nil),             // 71: twinfs.v1.Ref
-	(*Failure)(nil),         // 72: twinfs.v1.Failure
-	(*Attr)(nil),            // 73: twinfs.v1.Attr
-	(*Layout)(nil),          // 74: twinfs.v1.Layout
-	(*Grant)(nil),           // 75: twinfs.v1.Grant
-	(*StoreInfo)(nil),       // 76: twinfs.v1.StoreInfo
-	(*AccountReply)(nil),    // 77: twinfs.v1.AccountReply
-	(*UpkeepReply)(nil),     // 78: twinfs.v1.UpkeepReply
-	(*QuotaPage)(nil),       // 79: twinfs.v1.QuotaPage
-	(*TrashPage)(nil),       // 80: twinfs.v1.TrashPage
-	(*AccessKey)(nil),       // 81: twinfs.v1.AccessKey
-	(*Multipart)(nil),       // 82: twinfs.v1.Multipart
-	(*Status)(nil),          // 83: twinfs.v1.Status
-	(*Dependencies)(nil),    // 84: twinfs.v1.Dependencies
-	(*Delegation)(nil),      // 85: twinfs.v1.Delegation
-	(*StoredEntry)(nil),     // 86: twinfs.v1.StoredEntry
-	(*LeasedRanges)(nil),    // 87: twinfs.v1.LeasedRanges
-	(*LostChange)(nil),      // 88: twinfs.v1.LostChange
-	(*Digest)(nil),          // 89: twinfs.v1.Digest
-	(*RangeLease)(nil),      // 90: twinfs.v1.RangeLease
-	(*RangeLeaseName)(nil),  // 91: twinfs.v1.RangeLeaseName
-	(*BlobID)(nil),          // 92: twinfs.v1.BlobID
+	(*HistoryQuery)(nil),    // 63: twinfs.v1.HistoryQuery
+	(*OpenVersion)(nil),     // 64: twinfs.v1.OpenVersion
+	(*AccountChange)(nil),   // 65: twinfs.v1.AccountChange
+	(*QuotaChange)(nil),     // 66: twinfs.v1.QuotaChange
+	(*TrashChange)(nil),     // 67: twinfs.v1.TrashChange
+	(*VersionChange)(nil),   // 68: twinfs.v1.VersionChange
+	(*Delegate)(nil),        // 69: twinfs.v1.Delegate
+	(*EndDelegation)(nil),   // 70: twinfs.v1.EndDelegation
+	(*KeyChange)(nil),       // 71: twinfs.v1.KeyChange
+	(*AbortMultipart)(nil),  // 72: twinfs.v1.AbortMultipart
+	(*Upkeep)(nil),          // 73: twinfs.v1.Upkeep
+	(*Ref)(nil),             // 74: twinfs.v1.Ref
+	(*Failure)(nil),         // 75: twinfs.v1.Failure
+	(*Attr)(nil),            // 76: twinfs.v1.Attr
+	(*Layout)(nil),          // 77: twinfs.v1.Layout
+	(*Grant)(nil),           // 78: twinfs.v1.Grant
+	(*StoreInfo)(nil),       // 79: twinfs.v1.StoreInfo
+	(*AccountReply)(nil),    // 80: twinfs.v1.AccountReply
+	(*UpkeepReply)(nil),     // 81: twinfs.v1.UpkeepReply
+	(*QuotaPage)(nil),       // 82: twinfs.v1.QuotaPage
+	(*TrashPage)(nil),       // 83: twinfs.v1.TrashPage
+	(*AccessKey)(nil),       // 84: twinfs.v1.AccessKey
+	(*Multipart)(nil),       // 85: twinfs.v1.Multipart
+	(*HistoryPage)(nil),     // 86: twinfs.v1.HistoryPage
+	(*Status)(nil),          // 87: twinfs.v1.Status
+	(*Dependencies)(nil),    // 88: twinfs.v1.Dependencies
+	(*Delegation)(nil),      // 89: twinfs.v1.Delegation
+	(*StoredEntry)(nil),     // 90: twinfs.v1.StoredEntry
+	(*LeasedRanges)(nil),    // 91: twinfs.v1.LeasedRanges
+	(*LostChange)(nil),      // 92: twinfs.v1.LostChange
+	(*Digest)(nil),          // 93: twinfs.v1.Digest
+	(*RangeLease)(nil),      // 94: twinfs.v1.RangeLease
+	(*RangeLeaseName)(nil),  // 95: twinfs.v1.RangeLeaseName
+	(*BlobID)(nil),          // 96: twinfs.v1.BlobID
 }
 var file_meta_proto_depIdxs = []int32{
 	7,   // 0: twinfs.v1.Requests.requests:type_name -> twinfs.v1.Request
@@ -5168,121 +5232,125 @@ var file_meta_proto_depIdxs = []int32{
 	60,  // 26: twinfs.v1.Request.trash_query:type_name -> twinfs.v1.TrashQuery
 	61,  // 27: twinfs.v1.Request.key_query:type_name -> twinfs.v1.KeyQuery
 	62,  // 28: twinfs.v1.Request.multipart_query:type_name -> twinfs.v1.MultipartQuery
-	21,  // 29: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
-	23,  // 30: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
-	22,  // 31: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
-	26,  // 32: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
-	29,  // 33: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
-	31,  // 34: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
-	32,  // 35: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
-	34,  // 36: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
-	36,  // 37: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
-	37,  // 38: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
-	44,  // 39: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
-	63,  // 40: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
-	64,  // 41: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
-	65,  // 42: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
-	28,  // 43: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
-	27,  // 44: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
-	66,  // 45: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
-	67,  // 46: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
-	38,  // 47: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
-	39,  // 48: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
-	68,  // 49: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
-	69,  // 50: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
-	24,  // 51: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
-	70,  // 52: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
-	47,  // 53: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
-	48,  // 54: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
-	45,  // 55: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
-	49,  // 56: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
-	50,  // 57: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
-	46,  // 58: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
-	71,  // 59: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
-	72,  // 60: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
-	73,  // 61: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
-	74,  // 62: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
-	75,  // 63: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
-	15,  // 64: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
-	42,  // 65: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
-	76,  // 66: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
-	77,  // 67: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
-	78,  // 68: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
-	79,  // 69: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
-	80,  // 70: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
-	81,  // 71: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
-	82,  // 72: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
-	83,  // 73: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
-	84,  // 74: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
-	53,  // 75: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
-	10,  // 76: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
-	85,  // 77: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
-	67,  // 78: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
-	86,  // 79: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
-	87,  // 80: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
-	71,  // 81: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
-	71,  // 82: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
-	71,  // 83: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
-	33,  // 84: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
-	71,  // 85: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
-	75,  // 86: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
-	73,  // 87: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
-	74,  // 88: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
-	75,  // 89: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
-	71,  // 90: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
-	71,  // 91: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
-	75,  // 92: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
-	71,  // 93: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
-	71,  // 94: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
-	25,  // 95: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
-	88,  // 96: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
-	71,  // 97: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
-	37,  // 98: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
-	1,   // 99: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
-	33,  // 100: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
-	36,  // 101: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
-	89,  // 102: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
-	71,  // 103: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
-	71,  // 104: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
-	71,  // 105: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
-	71,  // 106: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
-	30,  // 107: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
-	51,  // 108: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
-	26,  // 109: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
-	71,  // 110: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
-	71,  // 111: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
-	71,  // 112: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
-	71,  // 113: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
-	33,  // 114: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
-	35,  // 115: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
-	89,  // 116: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
-	71,  // 117: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
-	71,  // 118: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
-	75,  // 119: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
-	40,  // 120: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
-	41,  // 121: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
-	33,  // 122: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
-	90,  // 123: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
-	71,  // 124: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
-	75,  // 125: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
-	90,  // 126: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
-	91,  // 127: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
-	92,  // 128: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
-	54,  // 129: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
-	2,   // 130: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
-	3,   // 131: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
-	71,  // 132: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
-	42,  // 133: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
-	71,  // 134: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
-	42,  // 135: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
-	75,  // 136: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
-	4,   // 137: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
-	5,   // 138: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
-	138, // [138:139] is the sub-list for method output_type
-	137, // [137:138] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	63,  // 29: twinfs.v1.Request.history_query:type_name -> twinfs.v1.HistoryQuery
+	64,  // 30: twinfs.v1.Request.open_version:type_name -> twinfs.v1.OpenVersion
+	21,  // 31: twinfs.v1.Request.open_session:type_name -> twinfs.v1.OpenSession
+	23,  // 32: twinfs.v1.Request.close_session:type_name -> twinfs.v1.CloseSession
+	22,  // 33: twinfs.v1.Request.take_inodes:type_name -> twinfs.v1.TakeInodes
+	26,  // 34: twinfs.v1.Request.create:type_name -> twinfs.v1.Create
+	29,  // 35: twinfs.v1.Request.link:type_name -> twinfs.v1.Link
+	31,  // 36: twinfs.v1.Request.remove:type_name -> twinfs.v1.Remove
+	32,  // 37: twinfs.v1.Request.rename:type_name -> twinfs.v1.Rename
+	34,  // 38: twinfs.v1.Request.set_attr:type_name -> twinfs.v1.SetAttr
+	36,  // 39: twinfs.v1.Request.set_xattr:type_name -> twinfs.v1.SetXattr
+	37,  // 40: twinfs.v1.Request.save:type_name -> twinfs.v1.Save
+	44,  // 41: twinfs.v1.Request.set_lock:type_name -> twinfs.v1.SetLock
+	65,  // 42: twinfs.v1.Request.account_change:type_name -> twinfs.v1.AccountChange
+	66,  // 43: twinfs.v1.Request.quota_change:type_name -> twinfs.v1.QuotaChange
+	67,  // 44: twinfs.v1.Request.trash_change:type_name -> twinfs.v1.TrashChange
+	68,  // 45: twinfs.v1.Request.version_change:type_name -> twinfs.v1.VersionChange
+	28,  // 46: twinfs.v1.Request.reserve:type_name -> twinfs.v1.Reserve
+	27,  // 47: twinfs.v1.Request.end_hold:type_name -> twinfs.v1.EndHold
+	69,  // 48: twinfs.v1.Request.delegate:type_name -> twinfs.v1.Delegate
+	70,  // 49: twinfs.v1.Request.end_delegation:type_name -> twinfs.v1.EndDelegation
+	38,  // 50: twinfs.v1.Request.take_ranges:type_name -> twinfs.v1.TakeRanges
+	39,  // 51: twinfs.v1.Request.end_range_leases:type_name -> twinfs.v1.EndRangeLeases
+	71,  // 52: twinfs.v1.Request.key_change:type_name -> twinfs.v1.KeyChange
+	72,  // 53: twinfs.v1.Request.abort_multipart:type_name -> twinfs.v1.AbortMultipart
+	24,  // 54: twinfs.v1.Request.keep_alive:type_name -> twinfs.v1.KeepAlive
+	73,  // 55: twinfs.v1.Request.upkeep:type_name -> twinfs.v1.Upkeep
+	47,  // 56: twinfs.v1.Request.switchover:type_name -> twinfs.v1.Switchover
+	48,  // 57: twinfs.v1.Request.forceSingleSite:type_name -> twinfs.v1.ForceSingleSite
+	45,  // 58: twinfs.v1.Request.ask_holder:type_name -> twinfs.v1.AskHolder
+	49,  // 59: twinfs.v1.Request.get_status:type_name -> twinfs.v1.GetStatus
+	50,  // 60: twinfs.v1.Request.promote:type_name -> twinfs.v1.Promote
+	46,  // 61: twinfs.v1.Request.answer_holder:type_name -> twinfs.v1.AnswerHolder
+	74,  // 62: twinfs.v1.Expect.dir:type_name -> twinfs.v1.Ref
+	75,  // 63: twinfs.v1.Reply.failure:type_name -> twinfs.v1.Failure
+	76,  // 64: twinfs.v1.Reply.attr:type_name -> twinfs.v1.Attr
+	77,  // 65: twinfs.v1.Reply.layout:type_name -> twinfs.v1.Layout
+	78,  // 66: twinfs.v1.Reply.grant:type_name -> twinfs.v1.Grant
+	15,  // 67: twinfs.v1.Reply.entries:type_name -> twinfs.v1.Entry
+	42,  // 68: twinfs.v1.Reply.lock:type_name -> twinfs.v1.Lock
+	79,  // 69: twinfs.v1.Reply.stores:type_name -> twinfs.v1.StoreInfo
+	80,  // 70: twinfs.v1.Reply.account:type_name -> twinfs.v1.AccountReply
+	81,  // 71: twinfs.v1.Reply.upkeep:type_name -> twinfs.v1.UpkeepReply
+	82,  // 72: twinfs.v1.Reply.quotas:type_name -> twinfs.v1.QuotaPage
+	83,  // 73: twinfs.v1.Reply.trash:type_name -> twinfs.v1.TrashPage
+	84,  // 74: twinfs.v1.Reply.keys:type_name -> twinfs.v1.AccessKey
+	85,  // 75: twinfs.v1.Reply.multiparts:type_name -> twinfs.v1.Multipart
+	86,  // 76: twinfs.v1.Reply.history:type_name -> twinfs.v1.HistoryPage
+	87,  // 77: twinfs.v1.Reply.status:type_name -> twinfs.v1.Status
+	88,  // 78: twinfs.v1.Reply.dependencies:type_name -> twinfs.v1.Dependencies
+	53,  // 79: twinfs.v1.Reply.once_committed:type_name -> twinfs.v1.Position
+	10,  // 80: twinfs.v1.Reply.made:type_name -> twinfs.v1.Made
+	89,  // 81: twinfs.v1.Reply.delegation:type_name -> twinfs.v1.Delegation
+	70,  // 82: twinfs.v1.Reply.recall:type_name -> twinfs.v1.EndDelegation
+	90,  // 83: twinfs.v1.Reply.stored_entries:type_name -> twinfs.v1.StoredEntry
+	91,  // 84: twinfs.v1.Reply.leased:type_name -> twinfs.v1.LeasedRanges
+	74,  // 85: twinfs.v1.Lookup.dir:type_name -> twinfs.v1.Ref
+	74,  // 86: twinfs.v1.GetAttr.file:type_name -> twinfs.v1.Ref
+	74,  // 87: twinfs.v1.Access.file:type_name -> twinfs.v1.Ref
+	33,  // 88: twinfs.v1.Access.new_owner:type_name -> twinfs.v1.AttrChange
+	74,  // 89: twinfs.v1.ReadDir.dir:type_name -> twinfs.v1.Ref
+	78,  // 90: twinfs.v1.ReadDir.held:type_name -> twinfs.v1.Grant
+	76,  // 91: twinfs.v1.Entry.attr:type_name -> twinfs.v1.Attr
+	77,  // 92: twinfs.v1.Entry.layout:type_name -> twinfs.v1.Layout
+	78,  // 93: twinfs.v1.Entry.grant:type_name -> twinfs.v1.Grant
+	74,  // 94: twinfs.v1.ReadLink.file:type_name -> twinfs.v1.Ref
+	74,  // 95: twinfs.v1.Open.file:type_name -> twinfs.v1.Ref
+	78,  // 96: twinfs.v1.Open.held:type_name -> twinfs.v1.Grant
+	74,  // 97: twinfs.v1.GetXattr.file:type_name -> twinfs.v1.Ref
+	74,  // 98: twinfs.v1.ListXattr.file:type_name -> twinfs.v1.Ref
+	25,  // 99: twinfs.v1.KeepAlive.holds:type_name -> twinfs.v1.Hold
+	92,  // 100: twinfs.v1.KeepAlive.lost:type_name -> twinfs.v1.LostChange
+	74,  // 101: twinfs.v1.Create.dir:type_name -> twinfs.v1.Ref
+	37,  // 102: twinfs.v1.Create.save:type_name -> twinfs.v1.Save
+	1,   // 103: twinfs.v1.Create.replace:type_name -> twinfs.v1.Create.Replace
+	33,  // 104: twinfs.v1.Create.change:type_name -> twinfs.v1.AttrChange
+	36,  // 105: twinfs.v1.Create.xattrs:type_name -> twinfs.v1.SetXattr
+	93,  // 106: twinfs.v1.Create.digests:type_name -> twinfs.v1.Digest
+	74,  // 107: twinfs.v1.EndHold.dir:type_name -> twinfs.v1.Ref
+	74,  // 108: twinfs.v1.Reserve.dir:type_name -> twinfs.v1.Ref
+	74,  // 109: twinfs.v1.Link.file:type_name -> twinfs.v1.Ref
+	74,  // 110: twinfs.v1.Link.dir:type_name -> twinfs.v1.Ref
+	30,  // 111: twinfs.v1.Link.join:type_name -> twinfs.v1.Join
+	51,  // 112: twinfs.v1.Join.ranges:type_name -> twinfs.v1.Join.Range
+	26,  // 113: twinfs.v1.Join.as:type_name -> twinfs.v1.Create
+	74,  // 114: twinfs.v1.Remove.dir:type_name -> twinfs.v1.Ref
+	74,  // 115: twinfs.v1.Rename.from_dir:type_name -> twinfs.v1.Ref
+	74,  // 116: twinfs.v1.Rename.to_dir:type_name -> twinfs.v1.Ref
+	74,  // 117: twinfs.v1.SetAttr.file:type_name -> twinfs.v1.Ref
+	33,  // 118: twinfs.v1.SetAttr.change:type_name -> twinfs.v1.AttrChange
+	35,  // 119: twinfs.v1.SetAttr.keep:type_name -> twinfs.v1.KeepDigests
+	93,  // 120: twinfs.v1.KeepDigests.digests:type_name -> twinfs.v1.Digest
+	74,  // 121: twinfs.v1.SetXattr.file:type_name -> twinfs.v1.Ref
+	74,  // 122: twinfs.v1.Save.file:type_name -> twinfs.v1.Ref
+	78,  // 123: twinfs.v1.Save.grant:type_name -> twinfs.v1.Grant
+	40,  // 124: twinfs.v1.Save.uploads:type_name -> twinfs.v1.Upload
+	41,  // 125: twinfs.v1.Save.edits:type_name -> twinfs.v1.Edit
+	33,  // 126: twinfs.v1.Save.change:type_name -> twinfs.v1.AttrChange
+	94,  // 127: twinfs.v1.Save.lease:type_name -> twinfs.v1.RangeLease
+	74,  // 128: twinfs.v1.TakeRanges.file:type_name -> twinfs.v1.Ref
+	78,  // 129: twinfs.v1.TakeRanges.grant:type_name -> twinfs.v1.Grant
+	94,  // 130: twinfs.v1.TakeRanges.lease:type_name -> twinfs.v1.RangeLease
+	95,  // 131: twinfs.v1.EndRangeLeases.leases:type_name -> twinfs.v1.RangeLeaseName
+	96,  // 132: twinfs.v1.Upload.id:type_name -> twinfs.v1.BlobID
+	54,  // 133: twinfs.v1.Upload.receipts:type_name -> twinfs.v1.Receipt
+	2,   // 134: twinfs.v1.Edit.kind:type_name -> twinfs.v1.Edit.Kind
+	3,   // 135: twinfs.v1.Lock.kind:type_name -> twinfs.v1.Lock.Kind
+	74,  // 136: twinfs.v1.TestLock.file:type_name -> twinfs.v1.Ref
+	42,  // 137: twinfs.v1.TestLock.lock:type_name -> twinfs.v1.Lock
+	74,  // 138: twinfs.v1.SetLock.file:type_name -> twinfs.v1.Ref
+	42,  // 139: twinfs.v1.SetLock.lock:type_name -> twinfs.v1.Lock
+	78,  // 140: twinfs.v1.SetLock.grant:type_name -> twinfs.v1.Grant
+	4,   // 141: twinfs.v1.Meta.Calls:input_type -> twinfs.v1.Requests
+	5,   // 142: twinfs.v1.Meta.Calls:output_type -> twinfs.v1.Replies
+	142, // [142:143] is the sub-list for method output_type
+	141, // [141:142] is the sub-list for method input_type
+	141, // [141:141] is the sub-list for extension type_name
+	141, // [141:141] is the sub-list for extension extendee
+	0,   // [0:141] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5293,6 +5361,7 @@ func file_meta_proto_init() {
 	file_types_proto_init()
 	file_accounts_proto_init()
 	file_delegation_proto_init()
+	file_history_proto_init()
 	file_leases_proto_init()
 	file_quota_proto_init()
 	file_upkeep_proto_init()
@@ -5314,6 +5383,8 @@ func file_meta_proto_init() {
 		(*Request_TrashQuery)(nil),
 		(*Request_KeyQuery)(nil),
 		(*Request_MultipartQuery)(nil),
+		(*Request_HistoryQuery)(nil),
+		(*Request_OpenVersion)(nil),
 		(*Request_OpenSession)(nil),
 		(*Request_CloseSession)(nil),
 		(*Request_TakeInodes)(nil),
@@ -5328,6 +5399,7 @@ func file_meta_proto_init() {
 		(*Request_AccountChange)(nil),
 		(*Request_QuotaChange)(nil),
 		(*Request_TrashChange)(nil),
+		(*Request_VersionChange)(nil),
 		(*Request_Reserve)(nil),
 		(*Request_EndHold)(nil),
 		(*Request_Delegate)(nil),

@@ -291,6 +291,24 @@ func (m *Request_MultipartQuery) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_HistoryQuery) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_HistoryQuery)(nil)
+	}
+	r := new(Request_HistoryQuery)
+	r.HistoryQuery = m.HistoryQuery.CloneVT()
+	return r
+}
+
+func (m *Request_OpenVersion) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_OpenVersion)(nil)
+	}
+	r := new(Request_OpenVersion)
+	r.OpenVersion = m.OpenVersion.CloneVT()
+	return r
+}
+
 func (m *Request_OpenSession) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_OpenSession)(nil)
@@ -414,6 +432,15 @@ func (m *Request_TrashChange) CloneVT() isRequest_Op {
 	}
 	r := new(Request_TrashChange)
 	r.TrashChange = m.TrashChange.CloneVT()
+	return r
+}
+
+func (m *Request_VersionChange) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_VersionChange)(nil)
+	}
+	r := new(Request_VersionChange)
+	r.VersionChange = m.VersionChange.CloneVT()
 	return r
 }
 
@@ -611,6 +638,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Upkeep = m.Upkeep.CloneVT()
 	r.Quotas = m.Quotas.CloneVT()
 	r.Trash = m.Trash.CloneVT()
+	r.History = m.History.CloneVT()
 	r.Status = m.Status.CloneVT()
 	r.Dependencies = m.Dependencies.CloneVT()
 	r.OnceCommitted = m.OnceCommitted.CloneVT()
@@ -2934,6 +2962,81 @@ func (this *Request_EndDelegation) EqualVT(thatIface isRequest_Op) bool {
 	return true
 }
 
+func (this *Request_HistoryQuery) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_HistoryQuery)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.HistoryQuery, that.HistoryQuery; p != q {
+		if p == nil {
+			p = &HistoryQuery{}
+		}
+		if q == nil {
+			q = &HistoryQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_OpenVersion) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_OpenVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.OpenVersion, that.OpenVersion; p != q {
+		if p == nil {
+			p = &OpenVersion{}
+		}
+		if q == nil {
+			q = &OpenVersion{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_VersionChange) EqualVT(thatIface isRequest_Op) bool {
+	that, ok := thatIface.(*Request_VersionChange)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.VersionChange, that.VersionChange; p != q {
+		if p == nil {
+			p = &VersionChange{}
+		}
+		if q == nil {
+			q = &VersionChange{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Request_KeyQuery) EqualVT(thatIface isRequest_Op) bool {
 	that, ok := thatIface.(*Request_KeyQuery)
 	if !ok {
@@ -3226,6 +3329,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 				return false
 			}
 		}
+	}
+	if !this.History.EqualVT(that.History) {
+		return false
 	}
 	if len(this.Keys) != len(that.Keys) {
 		return false
@@ -6089,6 +6195,87 @@ func (m *Request_EndDelegation) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_HistoryQuery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_HistoryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.HistoryQuery != nil {
+		size, err := m.HistoryQuery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_OpenVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_OpenVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.OpenVersion != nil {
+		size, err := m.OpenVersion.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_VersionChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_VersionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.VersionChange != nil {
+		size, err := m.VersionChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_KeyQuery) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -6326,6 +6513,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.History != nil {
+		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.StoredEntries) > 0 {
 		for iNdEx := len(m.StoredEntries) - 1; iNdEx >= 0; iNdEx-- {
@@ -10047,6 +10246,48 @@ func (m *Request_EndDelegation) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_HistoryQuery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.HistoryQuery != nil {
+		l = m.HistoryQuery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_OpenVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.OpenVersion != nil {
+		l = m.OpenVersion.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
+func (m *Request_VersionChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.VersionChange != nil {
+		l = m.VersionChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Request_KeyQuery) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -10272,6 +10513,10 @@ func (m *Reply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.History != nil {
+		l = m.History.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Keys) > 0 {
 		for _, e := range m.Keys {
@@ -14065,6 +14310,129 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Request_EndDelegation{EndDelegation: v}
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryQuery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_HistoryQuery); ok {
+				if err := oneof.HistoryQuery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &HistoryQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_HistoryQuery{HistoryQuery: v}
+			}
+			iNdEx = postIndex
+		case 171:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenVersion", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_OpenVersion); ok {
+				if err := oneof.OpenVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &OpenVersion{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_OpenVersion{OpenVersion: v}
+			}
+			iNdEx = postIndex
+		case 172:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersionChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Request_VersionChange); ok {
+				if err := oneof.VersionChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &VersionChange{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Op = &Request_VersionChange{VersionChange: v}
+			}
+			iNdEx = postIndex
 		case 260:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeyQuery", wireType)
@@ -15472,6 +15840,42 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoredEntries = append(m.StoredEntries, &StoredEntry{})
 			if err := m.StoredEntries[len(m.StoredEntries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 170:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field History", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.History == nil {
+				m.History = &HistoryPage{}
+			}
+			if err := m.History.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -137,13 +137,14 @@ type Quota struct {
 	Id           uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`                                         // a uid, a gid, or the inode of the project's top directory
 	Bytes        int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                                   // sizes less holes, each counted once
 	Files        int64                  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`                                   // inodes of any type
-	DeletedBytes int64                  `protobuf:"varint,5,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"` // the part that has no name: in the trash, or still open
+	DeletedBytes int64                  `protobuf:"varint,5,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"` // the part that has no name: in the trash, in earlier versions, or still open
 	DeletedFiles int64                  `protobuf:"varint,6,opt,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
 	MaxBytes     int64                  `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // zero is no limit
 	MaxFiles     int64                  `protobuf:"varint,8,opt,name=max_files,json=maxFiles,proto3" json:"max_files,omitempty"`
 	// Only for a project.
 	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	TrashNanos    int64  `protobuf:"varint,10,opt,name=trash_nanos,json=trashNanos,proto3" json:"trash_nanos,omitempty"` // how long deleted files are kept; zero if the trash is off
+	Versions      bool   `protobuf:"varint,20,opt,name=versions,proto3" json:"versions,omitempty"`                       // earlier versions are kept too, for as long
 	Counting      bool   `protobuf:"varint,11,opt,name=counting,proto3" json:"counting,omitempty"`                       // some of its files have yet to be counted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -247,6 +248,13 @@ func (x *Quota) GetTrashNanos() int64 {
 		return x.TrashNanos
 	}
 	return 0
+}
+
+func (x *Quota) GetVersions() bool {
+	if x != nil {
+		return x.Versions
+	}
+	return false
 }
 
 func (x *Quota) GetCounting() bool {
@@ -386,7 +394,8 @@ type QuotaChange struct {
 	MaxBytes      *int64                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	MaxFiles      *int64                 `protobuf:"varint,5,opt,name=max_files,json=maxFiles,proto3,oneof" json:"max_files,omitempty"`
 	TrashNanos    *int64                 `protobuf:"varint,6,opt,name=trash_nanos,json=trashNanos,proto3,oneof" json:"trash_nanos,omitempty"`
-	Dissolve      bool                   `protobuf:"varint,7,opt,name=dissolve,proto3" json:"dissolve,omitempty"` // dir is to be a project no longer
+	Versions      *bool                  `protobuf:"varint,20,opt,name=versions,proto3,oneof" json:"versions,omitempty"` // whether the trash keeps earlier versions too; it must be on
+	Dissolve      bool                   `protobuf:"varint,7,opt,name=dissolve,proto3" json:"dissolve,omitempty"`        // dir is to be a project no longer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +470,13 @@ func (x *QuotaChange) GetTrashNanos() int64 {
 		return *x.TrashNanos
 	}
 	return 0
+}
+
+func (x *QuotaChange) GetVersions() bool {
+	if x != nil && x.Versions != nil {
+		return *x.Versions
+	}
+	return false
 }
 
 func (x *QuotaChange) GetDissolve() bool {
@@ -735,7 +751,7 @@ var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
 	"\n" +
-	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\xed\x02\n" +
+	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x89\x03\n" +
 	"\x05Quota\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -749,6 +765,7 @@ const file_quota_proto_rawDesc = "" +
 	"\vtrash_nanos\x18\n" +
 	" \x01(\x03R\n" +
 	"trashNanos\x12\x1a\n" +
+	"\bversions\x18\x14 \x01(\bR\bversions\x12\x1a\n" +
 	"\bcounting\x18\v \x01(\bR\bcounting\"(\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04USER\x10\x00\x12\t\n" +
@@ -770,7 +787,7 @@ const file_quota_proto_rawDesc = "" +
 	"\x04ROOM\x10\x04\"I\n" +
 	"\tQuotaPage\x12(\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x10.twinfs.v1.QuotaR\x06quotas\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x9c\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xca\x02\n" +
 	"\vQuotaChange\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12 \n" +
@@ -778,13 +795,15 @@ const file_quota_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x04 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01\x12 \n" +
 	"\tmax_files\x18\x05 \x01(\x03H\x01R\bmaxFiles\x88\x01\x01\x12$\n" +
 	"\vtrash_nanos\x18\x06 \x01(\x03H\x02R\n" +
-	"trashNanos\x88\x01\x01\x12\x1a\n" +
+	"trashNanos\x88\x01\x01\x12\x1f\n" +
+	"\bversions\x18\x14 \x01(\bH\x03R\bversions\x88\x01\x01\x12\x1a\n" +
 	"\bdissolve\x18\a \x01(\bR\bdissolveB\f\n" +
 	"\n" +
 	"_max_bytesB\f\n" +
 	"\n" +
 	"_max_filesB\x0e\n" +
-	"\f_trash_nanos\"B\n" +
+	"\f_trash_nanosB\v\n" +
+	"\t_versions\"B\n" +
 	"\n" +
 	"TrashQuery\x12 \n" +
 	"\x03dir\x18\x01 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12\x12\n" +

@@ -33,6 +33,7 @@ func (m *Quota) CloneVT() *Quota {
 	r.MaxBytes = m.MaxBytes
 	r.MaxFiles = m.MaxFiles
 	r.TrashNanos = m.TrashNanos
+	r.Versions = m.Versions
 	r.Counting = m.Counting
 	if rhs := m.Path; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -114,6 +115,10 @@ func (m *QuotaChange) CloneVT() *QuotaChange {
 	if rhs := m.TrashNanos; rhs != nil {
 		tmpVal := *rhs
 		r.TrashNanos = &tmpVal
+	}
+	if rhs := m.Versions; rhs != nil {
+		tmpVal := *rhs
+		r.Versions = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -265,6 +270,9 @@ func (this *Quota) EqualVT(that *Quota) bool {
 	if this.Counting != that.Counting {
 		return false
 	}
+	if this.Versions != that.Versions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -364,6 +372,9 @@ func (this *QuotaChange) EqualVT(that *QuotaChange) bool {
 		return false
 	}
 	if this.Dissolve != that.Dissolve {
+		return false
+	}
+	if p, q := this.Versions, that.Versions; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -525,6 +536,18 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Versions {
+		i--
+		if m.Versions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Counting {
 		i--
@@ -728,6 +751,18 @@ func (m *QuotaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Versions != nil {
+		i--
+		if *m.Versions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Dissolve {
 		i--
@@ -1054,6 +1089,9 @@ func (m *Quota) SizeVT() (n int) {
 	if m.Counting {
 		n += 2
 	}
+	if m.Versions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1127,6 +1165,9 @@ func (m *QuotaChange) SizeVT() (n int) {
 	}
 	if m.Dissolve {
 		n += 2
+	}
+	if m.Versions != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1478,6 +1519,26 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Counting = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Versions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1931,6 +1992,27 @@ func (m *QuotaChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Dissolve = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Versions = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

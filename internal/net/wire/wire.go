@@ -118,13 +118,14 @@ func (r *Request) Class() Class {
 	switch r.GetOp().(type) {
 	case *Request_Lookup, *Request_GetAttr, *Request_Access, *Request_ReadDir, *Request_ReadLink,
 		*Request_Open, *Request_GetXattr, *Request_ListXattr, *Request_TestLock,
-		*Request_ListStores, *Request_AccountQuery, *Request_QuotaQuery, *Request_TrashQuery:
+		*Request_ListStores, *Request_AccountQuery, *Request_QuotaQuery, *Request_TrashQuery,
+		*Request_HistoryQuery, *Request_OpenVersion:
 		return Read
 	case *Request_OpenSession, *Request_CloseSession, *Request_TakeInodes,
 		*Request_Create, *Request_Reserve, *Request_EndHold, *Request_Delegate, *Request_EndDelegation,
 		*Request_Link, *Request_TakeRanges, *Request_EndRangeLeases,
 		*Request_Remove, *Request_Rename, *Request_SetAttr, *Request_SetXattr, *Request_Save,
-		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange:
+		*Request_SetLock, *Request_AccountChange, *Request_QuotaChange, *Request_TrashChange, *Request_VersionChange:
 		return Change
 	case *Request_KeyQuery, *Request_MultipartQuery:
 		return Read

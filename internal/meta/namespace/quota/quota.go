@@ -50,6 +50,7 @@ func (s Subject) key(table byte) []byte {
 type Usage struct {
 	Bytes, Files               int64
 	DeletedBytes, DeletedFiles int64 // the part that has no name
+	Records                    int64 // earlier versions and former entries, which no limit applies to
 }
 
 func (u *Usage) add(v Usage, sign int64) {
@@ -57,6 +58,7 @@ func (u *Usage) add(v Usage, sign int64) {
 	u.Files += sign * v.Files
 	u.DeletedBytes += sign * v.DeletedBytes
 	u.DeletedFiles += sign * v.DeletedFiles
+	u.Records += sign * v.Records
 }
 
 // An Account is one subject's usage and settings. They share a key, so that a
@@ -68,6 +70,16 @@ type Account struct {
 	// For a project. Retention outlasts Trash, for what is in the trash already.
 	Trash     bool
 	Retention int64
+	// VersionsSince is when it began to keep earlier versions, or zero if it keeps none.
+	VersionsSince int64
+}
+
+// HistorySince returns the earliest time of which nothing has expired, or zero if versions are not kept.
+func (a *Account) HistorySince(now int64) int64 {
+	if a.VersionsSince == 0 {
+		return 0
+	}
+	return max(a.VersionsSince, now-a.Retention)
 }
 
 // admit fails if the account cannot grow by more.
@@ -86,13 +98,20 @@ func (a *Account) encode() []byte {
 	if a.Trash {
 		trash = 1
 	}
-	return codec.NewWriter(32).Int(a.Bytes).Int(a.Files).Int(a.DeletedBytes).Int(a.DeletedFiles).
+	w := codec.NewWriter(32).Int(a.Bytes).Int(a.Files).Int(a.DeletedBytes).Int(a.DeletedFiles).
 		Int(a.MaxBytes).Int(a.MaxFiles).Uint(trash).Int(a.Retention)
+	if a.Records != 0 || a.VersionsSince != 0 {
+		w = w.Int(a.Records).Int(a.VersionsSince)
+	}
+	return w
 }
 
 func decode(value []byte) (Account, error) {
 	r := codec.NewReader(value)
-	a := Account{Usage{r.Int(), r.Int(), r.Int(), r.Int()}, r.Int(), r.Int(), r.Uint() != 0, r.Int()}
+	a := Account{Usage{r.Int(), r.Int(), r.Int(), r.Int(), 0}, r.Int(), r.Int(), r.Uint() != 0, r.Int(), 0}
+	if r.More() {
+		a.Records, a.VersionsSince = r.Int(), r.Int()
+	}
 	return a, r.Close("quota")
 }
 
@@ -129,7 +148,7 @@ func (a *Account) Describe(s Subject) *wire.Quota {
 		MaxBytes: a.MaxBytes, MaxFiles: a.MaxFiles,
 	}
 	if a.Trash {
-		q.TrashNanos = a.Retention
+		q.TrashNanos, q.Versions = a.Retention, a.VersionsSince != 0
 	}
 	return q
 }

@@ -1,0 +1,293 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/base/parallel"
+	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// Earlier is what a name had until it was overwritten, replaced or removed, in a project that keeps that.
+type Earlier struct {
+	Name string
+	// Label is unique in the directory, as "notes.txt@2027-01-05T09.12.33.123Z". It stands in
+	// for the name in [Dir.OpenEarlier] and [Dir.RestoreEarlier].
+	Label   string
+	Size    int64
+	Mode    fs.FileMode
+	ModTime time.Time
+	Until   time.Time // when the name ceased to have it
+	By      int       // whose doing that was
+	Deleted bool      // its file is in the trash
+	Stale   bool      // the list possibly was
+}
+
+// KeepVersions is [Dir.SetTrash], and has the project keep earlier versions of its files for as long.
+// Zero stops it keeping those, and leaves the trash as it is.
+func (d *Dir) KeepVersions(ctx context.Context, name string, keep time.Duration) error {
+	change := &wire.QuotaChange{Versions: new(keep != 0)}
+	if keep != 0 {
+		change.TrashNanos = new(int64(keep))
+	}
+	return d.changeProject(ctx, name, change)
+}
+
+// EarlierVersions lists what a path once had, newest first. Only its directory need still exist. The
+// caller is shown what they owned or replaced. A token must be allowed to modify the file.
+func (d *Dir) EarlierVersions(ctx context.Context, name string) (versions []Earlier, err error) {
+	defer d.describe(ctx, &err, "list the versions of", name)
+	dir, last, err := d.holder(ctx, name)
+	if err == nil {
+		versions, err = dir.earlier(ctx, last)
+	}
+	slices.Reverse(versions)
+	return versions, err
+}
+
+// EarlierIn is [Dir.EarlierVersions] for every name of a directory, in order of label.
+func (d *Dir) EarlierIn(ctx context.Context, name string) (versions []Earlier, err error) {
+	defer d.describe(ctx, &err, "list the versions in", name)
+	dir, err := d.openDir(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return dir.earlier(ctx, "")
+}
+
+// holder is entry, for a name that may only be read.
+func (d *Dir) holder(ctx context.Context, name string) (*Dir, string, error) {
+	parent, last := path.Split(name)
+	if !wire.PlainName([]byte(last)) {
+		if _, _, isLabel := history.SplitLabel(last); !isLabel {
+			return nil, "", wire.Errorf(wire.Invalid, "the path must end in a name")
+		}
+	}
+	dir, err := d.openDir(ctx, parent+".")
+	return dir, last, err
+}
+
+func (d *Dir) earlier(ctx context.Context, name string) (versions []Earlier, err error) {
+	past, err := history.Read(ctx, d.read, d.ref, name, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range past.Earlier() {
+		versions = append(versions, Earlier{
+			Name: e.Name(), Label: e.Label(), Size: int64(e.Attr.Size), Mode: fileMode(e.Attr.Mode), ModTime: time.Unix(0, e.Attr.Mtime),
+			Until: time.Unix(0, e.Until), By: int(e.By), Deleted: e.Deleted(), Stale: d.stale || past.Stale,
+		})
+	}
+	return versions, nil
+}
+
+func (d *Dir) findEarlier(ctx context.Context, labelled string) (*Dir, history.Earlier, error) {
+	dir, label, err := d.holder(ctx, labelled)
+	if err != nil {
+		return nil, history.Earlier{}, err
+	}
+	found, stale, err := history.Find(ctx, dir.read, dir.ref, label)
+	dir.stale = dir.stale || stale
+	return dir, found, flagged(err, dir.stale)
+}
+
+// OpenEarlier opens for reading a path that ends in an [Earlier.Label].
+func (d *Dir) OpenEarlier(ctx context.Context, labelled string) (f *File, err error) {
+	defer d.describe(ctx, &err, "open", labelled)
+	dir, found, err := d.findEarlier(ctx, labelled)
+	if err != nil {
+		return nil, err
+	}
+	at := &place{Dir: *dir, kind: found.Attr.Mode & syscall.S_IFMT}
+	at.ref = found.Attr.Ref()
+	f = d.newFile(ctx, labelled, os.O_RDONLY)
+	f.flags.Version = found.Version
+	if err := f.openAt(at); err != nil {
+		return nil, err
+	}
+	if f.handle.Attr().Generation != found.Attr.Generation {
+		f.handle.Discard()
+		return nil, wire.Errorf(wire.Changed, "the file was saved while it was being opened; try again")
+	}
+	return f, nil
+}
+
+// RestoreEarlier gives a name back what it had, by a path that ends in an [Earlier.Label]. No bytes are
+// copied, and what the name has now becomes an earlier version in its turn. A directory comes back
+// empty: see [Dir.Restore] and [Dir.Rollback] for trees.
+func (d *Dir) RestoreEarlier(ctx context.Context, labelled string) (err error) {
+	defer d.describe(ctx, &err, "restore", labelled)
+	dir, found, err := d.toChange().findEarlier(ctx, labelled)
+	if err != nil {
+		return err
+	}
+	file := found.Entry.Attr
+	now := &place{Dir: *dir}
+	if _, err := now.descend(ctx, []string{found.Name()}); err != nil && !absent(err) {
+		return err
+	}
+	switch {
+	case now.attr.GetIno() == file.Ino:
+	case found.Deleted():
+		err = dir.undelete(ctx, file.Ino, found.Name(), now.attr)
+	default:
+		err = wire.Errorf(wire.Invalid, "that file has another name now; rename it back, or copy this version")
+	}
+	if err == nil && found.Version != 0 {
+		_, err = d.client.changeVersion(ctx, &wire.VersionChange{File: file.Ref(), Version: found.Version})
+	}
+	return err
+}
+
+// undelete takes a file out of the trash, in the place of another if that is not nil. It then
+// comes back under a name of its own first, so that the name is never without a file.
+func (d *Dir) undelete(ctx context.Context, ino uint64, name string, replaced *wire.Attr) error {
+	if replaced == nil {
+		_, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: ino, Dir: d.ref, Name: []byte(name)})
+		return err
+	}
+	switch past, err := history.ReadAt(ctx, d.read, d.ref, name, time.Now().UnixNano()); {
+	case err != nil:
+		return err
+	case past.Since == 0 || replaced.Mode&syscall.S_IFMT == syscall.S_IFDIR:
+		return wire.Errorf(wire.Exists, "what has the name now would not be kept; move that away first")
+	}
+	interim := history.AsideName(name, ino)
+	reply, err := d.client.changeTrash(ctx, &wire.TrashChange{Ino: ino, Dir: d.ref, Name: []byte(interim)})
+	if err != nil {
+		return err
+	}
+	rename := &wire.Rename{FromDir: d.ref, FromName: []byte(interim), ToDir: d.ref, ToName: []byte(name)}
+	if _, err = d.client.do(ctx, &wire.Request{Op: &wire.Request_Rename{Rename: rename}}); err != nil {
+		return errors.Join(err, d.remove(ctx, interim, reply.Attr.Mode&syscall.S_IFMT == syscall.S_IFDIR))
+	}
+	return nil
+}
+
+func (c *Client) changeVersion(ctx context.Context, change *wire.VersionChange) (*wire.Reply, error) {
+	return c.do(ctx, &wire.Request{Op: &wire.Request_VersionChange{VersionChange: change}})
+}
+
+// DiscardVersions deletes for good the earlier versions of the caller's files at or below a path, and
+// says how many files had some. Quotas fall at once. Those of deleted files go with [Dir.EmptyTrash].
+func (d *Dir) DiscardVersions(ctx context.Context, name string) (files int64, err error) {
+	defer d.describe(ctx, &err, "discard the versions of", name)
+	at, err := d.toChange().walk(ctx, name, true)
+	if err != nil {
+		return 0, err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	job := &discarding{from: &at.Dir, workers: parallel.New(), fail: fail}
+	if at.kind == syscall.S_IFDIR {
+		job.below(ctx, at.ref)
+	} else if err := job.file(ctx, at.ref); err != nil {
+		fail(err)
+	}
+	return job.files.Load(), context.Cause(ctx)
+}
+
+// A discarding is one call of DiscardVersions.
+type discarding struct {
+	from    *Dir
+	workers *parallel.Group
+	fail    context.CancelCauseFunc
+	files   atomic.Int64
+}
+
+func (j *discarding) file(ctx context.Context, file *wire.Ref) error {
+	for first := true; ; first = false {
+		if _, err := j.from.client.changeVersion(ctx, &wire.VersionChange{File: file, Discard: true}); absent(err) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if first {
+			j.files.Add(1)
+		}
+	}
+}
+
+func (j *discarding) below(ctx context.Context, dir *wire.Ref) {
+	past, err := history.Read(ctx, j.from.read, dir, "", history.OnlyPresent)
+	if err != nil {
+		j.unlessOthers(err)
+		return
+	}
+	var children sync.WaitGroup
+	defer children.Wait()
+	for _, e := range past.Entries {
+		if e.Attr.GetMode()&syscall.S_IFMT == syscall.S_IFDIR {
+			j.workers.Branch(&children, func() { j.below(ctx, e.Attr.Ref()) })
+		} else if len(e.Versions) > 0 {
+			j.workers.Leaf(ctx, &children, 1, func() { j.unlessOthers(j.file(ctx, e.Attr.Ref())) })
+		}
+	}
+}
+
+func (j *discarding) unlessOthers(err error) {
+	if err != nil && !errors.Is(err, wire.NotPermitted) && !errors.Is(err, wire.AccessDenied) {
+		j.fail(err)
+	}
+}
+
+// A RollbackStep is something that [Dir.Rollback] has done, or would do.
+type RollbackStep struct {
+	// Action is "undelete", "move back", "revert", "remove" or "leave". It is "revert older" for a file
+	// that was changing too fast for every generation to be kept, and got the last before the time that was.
+	Action string
+	Path   string
+	Why    error // it was left
+}
+
+// RollbackOptions are the settings of [Dir.Rollback]. The zero value is usable.
+type RollbackOptions struct {
+	DryRun bool               // report the steps, and change nothing
+	Report func(RollbackStep) // hears of one step at a time
+}
+
+// Rollback gives a file or a tree the names and contents that it had at a time. What has been made
+// since goes to the trash, and what is overwritten is kept, so another Rollback undoes it. If it
+// is interrupted, call it again. It returns how many paths it had to leave as they are.
+func (d *Dir) Rollback(ctx context.Context, name string, to time.Time, o RollbackOptions) (left int64, err error) {
+	defer d.describe(ctx, &err, "roll back", name)
+	d = d.toChange()
+	dir, last := d, ""
+	if top, err := d.openDir(ctx, name); err == nil {
+		name = top.Path()
+	}
+	if name != "/" {
+		dir, last, err = d.holder(ctx, path.Clean(name))
+	} else {
+		dir, err = d.openDir(ctx, name)
+	}
+	if err != nil {
+		return 0, err
+	}
+	ask := func(ctx context.Context, request *wire.Request) (*wire.Reply, error) {
+		if request.Class() == wire.Read {
+			return dir.read(ctx, request)
+		}
+		return d.client.do(ctx, request)
+	}
+	report := func(s history.Step) {
+		if s.Action == history.Leave {
+			left++
+		}
+		if o.Report != nil {
+			o.Report(RollbackStep{string(s.Action), s.Path, s.Why})
+		}
+	}
+	job := history.Rollback{Ask: ask, Dir: dir.ref, Name: last, Path: path.Join(dir.Path(), last), At: to.UnixNano(), DryRun: o.DryRun, Report: report}
+	err = job.Run(ctx)
+	return left, err
+}

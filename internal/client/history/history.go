@@ -1,0 +1,199 @@
+// Package history makes sense of what a project keeps of its past: it lists a directory's earlier
+// files, says what the directory held at a given time, and puts a tree back as it was then.
+// The mount and the Go package share it. See journal/earlier-versions.md.
+//
+// Invariants:
+//   - What it shows for a time never has bytes that were saved after that time.
+//   - A label leads to the same bytes for as long as they are kept.
+//   - It has no rights of its own: the servers judge every request.
+package history
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// DirName is the hidden directory in which a mount shows the history of the one that it is in.
+const DirName = ".twinfs-versions"
+
+// OnlyPresent is a time since which no entry has ended.
+const OnlyPresent = math.MaxInt64
+
+// Ask sends a request on behalf of the one who is asking.
+type Ask func(context.Context, *wire.Request) (*wire.Reply, error)
+
+// A Directory is some of one directory's history.
+type Directory struct {
+	Entries []*wire.HistoryEntry // the present ones, and then the former ones by name and time
+	Since   int64                // as in wire.HistoryPage
+	Trash   bool
+	Stale   bool
+}
+
+// Read fetches the entries that had not ended by a time: all, or those of one name.
+func Read(ctx context.Context, ask Ask, dir *wire.Ref, name string, since int64) (*Directory, error) {
+	return readUntil(ctx, ask, &wire.HistoryQuery{Dir: dir, Name: []byte(name), Since: since}, func(*Directory) bool { return false })
+}
+
+func readUntil(ctx context.Context, ask Ask, query *wire.HistoryQuery, enough func(*Directory) bool) (*Directory, error) {
+	d := new(Directory)
+	for {
+		reply, err := ask(ctx, &wire.Request{Op: &wire.Request_HistoryQuery{HistoryQuery: query}})
+		if err != nil {
+			return nil, err
+		}
+		page := reply.History
+		d.Entries, d.Since, d.Trash, d.Stale = append(d.Entries, page.GetEntries()...), page.GetSince(), page.GetTrash(), d.Stale || reply.Stale
+		if len(page.GetNext()) == 0 || enough(d) {
+			return d, nil
+		}
+		query = &wire.HistoryQuery{Dir: query.Dir, Name: query.Name, Since: query.Since, From: page.Next}
+	}
+}
+
+// endsAfter reports whether the last entry that has been read ended after a time.
+func (d *Directory) endsAfter(t int64) bool {
+	return len(d.Entries) > 0 && d.Entries[len(d.Entries)-1].Until > t
+}
+
+// A File is a file of any type, with the contents that it had at some time.
+type File struct {
+	Entry *wire.HistoryEntry
+	Attr  *wire.Attr // as it was
+	// Version is zero if those are the contents that it still has, or if it had never been saved.
+	Version int64
+}
+
+// Name returns the name that it had.
+func (f File) Name() string { return string(f.Entry.Name) }
+
+// Deleted reports whether the file is in the trash.
+func (f File) Deleted() bool { return f.Entry.Attr.GetNlink() == 0 }
+
+func isDir(a *wire.Attr) bool { return a.GetMode()&syscall.S_IFMT == syscall.S_IFDIR }
+
+// An Earlier is what a name had until it was changed, replaced or removed.
+type Earlier struct {
+	File
+	From, Until int64
+	By          uint32
+}
+
+// A label has no colon, which tar, scp and rsync would take for a host's. It sorts by time.
+const labelTime = "2006-01-02T15.04.05.000Z"
+
+// Label returns the name, an "@", and the time at which it ended.
+func (e Earlier) Label() string {
+	return e.Name() + "@" + time.Unix(0, e.Until).UTC().Format(labelTime)
+}
+
+// SplitLabel is the inverse of Label.
+func SplitLabel(label string) (name string, until time.Time, ok bool) {
+	at := strings.LastIndexByte(label, '@')
+	until, err := time.Parse(labelTime, label[at+1:])
+	if at < 1 || err != nil || !wire.PlainName([]byte(label[:at])) {
+		return "", time.Time{}, false
+	}
+	return label[:at], until, true
+}
+
+// Earlier lists what the directory's names once had, by label. It leaves out empty versions,
+// and names that were only ever renamed away, as those of temporary files are.
+func (d *Directory) Earlier() []Earlier {
+	lasting := map[string]bool{}
+	for _, e := range d.Entries {
+		lasting[string(e.Name)] = lasting[string(e.Name)] || e.Until == 0 || e.Removed
+	}
+	type contents struct {
+		name            string
+		ino, generation uint64
+	}
+	listed := map[contents]bool{}
+	for _, e := range d.Entries { // what a name has now is not an earlier version of it
+		if e.Until == 0 {
+			listed[contents{string(e.Name), e.Attr.GetIno(), e.Attr.GetGeneration()}] = true
+		}
+	}
+	return slices.DeleteFunc(d.labelled(), func(e Earlier) bool {
+		same := contents{e.Name(), e.Attr.Ino, e.Attr.Generation}
+		twice := listed[same]
+		listed[same] = true
+		return twice || !lasting[e.Name()] || e.Version != 0 && e.Attr.Size == 0
+	})
+}
+
+// labelled returns all that has a label. Of those that ended in the same millisecond, that is the one which lasted.
+func (d *Directory) labelled() (all []Earlier) {
+	for _, e := range d.Entries {
+		if e.Attr == nil || isDir(e.Attr) && e.Attr.Nlink > 0 {
+			continue
+		}
+		for _, v := range e.Versions {
+			switch earlier := (Earlier{File{e, v.Attr, v.Until}, v.From, v.Until, v.By}); {
+			case v.Attr == nil:
+			case e.Until == 0 || v.Until <= e.Until:
+				all = append(all, earlier)
+			case v.From <= e.Until: // it lost the name first
+				earlier.Until, earlier.By = e.Until, e.By
+				all = append(all, earlier)
+			}
+		}
+		if e.Until != 0 && (e.Saved <= e.Until || e.Removed && e.Attr.Nlink == 0) {
+			all = append(all, Earlier{File{e, e.Attr, 0}, max(e.From, e.Saved), e.Until, e.By})
+		}
+	}
+	const milli = int64(time.Millisecond)
+	byLabel := func(a, b Earlier) int {
+		return cmp.Or(cmp.Compare(a.Name(), b.Name()), cmp.Compare(a.Until/milli, b.Until/milli))
+	}
+	slices.SortFunc(all, func(a, b Earlier) int { return cmp.Or(byLabel(a, b), cmp.Compare(a.From, b.From)) })
+	return slices.CompactFunc(all, func(a, b Earlier) bool { return byLabel(a, b) == 0 })
+}
+
+var errNoLabel = wire.Errorf(wire.NotFound, "there is no such earlier version")
+
+// Find returns what has a label in a directory.
+func Find(ctx context.Context, ask Ask, dir *wire.Ref, label string) (found Earlier, stale bool, err error) {
+	name, until, ok := SplitLabel(label)
+	if !ok {
+		return Earlier{}, false, errNoLabel
+	}
+	search := func(d *Directory) bool {
+		all := d.labelled()
+		i := slices.IndexFunc(all, func(e Earlier) bool { return time.Unix(0, e.Until).Truncate(time.Millisecond).Equal(until) })
+		if i >= 0 {
+			found = all[i]
+		}
+		return i >= 0
+	}
+	query := &wire.HistoryQuery{Dir: dir, Name: []byte(name), Since: until.UnixNano()}
+	d, err := readUntil(ctx, ask, query, func(d *Directory) bool { return d.endsAfter(until.Add(time.Millisecond).UnixNano()) && search(d) })
+	if err != nil {
+		return Earlier{}, false, err
+	}
+	if ok := search(d); !ok {
+		return Earlier{}, d.Stale, errNoLabel
+	}
+	return found, d.Stale, nil
+}
+
+// LastRemoved returns, of each name, the file that was deleted last and is still in the trash.
+func (d *Directory) LastRemoved() (files []File) {
+	for _, e := range d.Entries {
+		if e.Attr == nil || !e.Removed || e.Attr.Nlink > 0 {
+			continue
+		}
+		if n := len(files); n > 0 && files[n-1].Name() == string(e.Name) {
+			files = files[:n-1]
+		}
+		files = append(files, File{e, e.Attr, 0})
+	}
+	return files
+}

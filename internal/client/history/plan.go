@@ -1,0 +1,180 @@
+package history
+
+import (
+	"context"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A spot is a name in a directory. Its path is by where that directory was at the time.
+type spot struct {
+	dir        *wire.Ref
+	name, path string
+	depth      int
+}
+
+func (s spot) below(dir *wire.Attr, name string) spot {
+	return spot{dir.Ref(), name, path.Join(s.path, name), s.depth + 1}
+}
+
+// A wanted name had a file then that it lacks now.
+type wanted struct {
+	spot
+	Then
+}
+
+// An extra name has a file now that it lacked then.
+type extra struct {
+	spot
+	entry    *wire.HistoryEntry
+	within   *extra // the directory that it is in, if that was made since
+	inTheWay bool   // of a wanted name
+	fate     fate
+}
+
+type fate int
+
+const (
+	undecided fate = iota
+	dealtWith      // it has been moved back, or removed
+	staying
+)
+
+// A plan is every difference between a tree and what it was. It has nothing for what is the same.
+type plan struct {
+	mu      sync.Mutex
+	wanted  []wanted
+	extras  []*extra
+	changed map[uint64]wanted // the files whose contents differ
+	inPlace map[uint64]bool   // the files that have been given one of their names of the time again
+	visited map[uint64]bool   // directories
+}
+
+// start surveys what has a name in a directory, or with no name the directory itself.
+// A directory that is old enough is put back where it is, even if it has been renamed.
+func (r *rollback) start(ctx context.Context, top spot) error {
+	if r.at > time.Now().UnixNano() {
+		return wire.Errorf(wire.Invalid, "that time has yet to come")
+	}
+	d, err := Read(ctx, r.ask, top.dir, top.name, r.at)
+	if err != nil {
+		return err
+	}
+	if top.name != "" && len(d.Entries) > 0 {
+		if e := d.Entries[0]; e.Until == 0 && isDir(e.Attr) && e.Born <= r.at {
+			return r.start(ctx, spot{dir: e.Attr.Ref(), path: top.path})
+		}
+	}
+	if err := d.Covers(r.at); err != nil {
+		return err
+	}
+	if top.name != "" {
+		if then, _ := d.At(r.at); len(then) == 0 {
+			return wire.Errorf(wire.NotFound, "at that time nothing had this name, or nothing that is yours to restore")
+		}
+		top.path = path.Dir(top.path)
+	}
+	r.compare(ctx, top, &wire.Attr{Ino: top.dir.Ino, Signature: top.dir.Signature}, d)
+	return nil
+}
+
+// survey adds the differences below a directory that existed at the time.
+func (r *rollback) survey(ctx context.Context, at spot, dir *wire.Attr) {
+	d, err := Read(ctx, r.ask, dir.Ref(), "", r.at)
+	if err == nil {
+		err = d.Covers(r.at)
+	}
+	if err != nil {
+		r.failed(at.path, err)
+		return
+	}
+	r.compare(ctx, at, dir, d)
+}
+
+func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Directory) {
+	var below sync.WaitGroup
+	defer below.Wait()
+	present := map[string]*wire.HistoryEntry{}
+	for _, e := range d.Entries {
+		if e.Until == 0 {
+			present[string(e.Name)] = e
+		}
+	}
+	files, withheld := d.At(r.at)
+	for _, then := range files {
+		here, now := at.below(dir, then.Name()), present[then.Name()]
+		delete(present, then.Name())
+		if then.Standing == Lost {
+			r.failed(here.path, errLost)
+		}
+		if then.Entry.Attr == nil { // whatever has the name is better than nothing
+			continue
+		}
+		if now != nil && now.Attr.Ino != then.Entry.Attr.Ino {
+			r.addExtra(ctx, &extra{spot: here, entry: now, inTheWay: true})
+		}
+		if descend := r.note(wanted{here, then}, now); descend {
+			r.workers.Branch(&below, func() { r.survey(ctx, here, then.Attr) })
+		}
+	}
+	if withheld > 0 { // any of the other names may be one of those, so they all stay
+		r.failed(at.path, errWithheld)
+		return
+	}
+	for name, e := range present {
+		r.workers.Branch(&below, func() { r.addExtra(ctx, &extra{spot: at.below(dir, name), entry: e}) })
+	}
+}
+
+var (
+	errLost     = wire.Errorf(wire.NotFound, "what it had then has been deleted for good, or is not yours to restore")
+	errWithheld = wire.Errorf(wire.NotPermitted, "others have removed or renamed files here that are not yours to restore")
+)
+
+// note enters how a name differs from what it was, and reports whether there is a directory to look into.
+func (p *plan) note(w wanted, now *wire.HistoryEntry) (descend bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	file := w.Entry.Attr
+	switch {
+	case now == nil || now.Attr.Ino != file.Ino:
+		p.wanted = append(p.wanted, w)
+	case now != w.Entry:
+		p.inPlace[file.Ino] = true
+	}
+	if w.Version != 0 && w.Entry.Restored != w.Version || w.Standing == Empty && file.Size > 0 {
+		p.changed[file.Ino] = w
+	}
+	if descend = isDir(file) && !p.visited[file.Ino]; descend {
+		p.visited[file.Ino] = true
+	}
+	return descend
+}
+
+// addExtra enters a name that should not be there, and all that is in it if it is a directory made since.
+func (r *rollback) addExtra(ctx context.Context, x *extra) {
+	r.mu.Lock()
+	r.extras = append(r.extras, x)
+	r.mu.Unlock()
+	if !isDir(x.entry.Attr) || x.entry.Born <= r.at {
+		return
+	}
+	d, err := Read(ctx, r.ask, x.entry.Attr.Ref(), "", OnlyPresent)
+	if err == nil && d.Since == 0 { // a project of its own, from which nothing would go to a trash
+		err = d.Covers(r.at)
+	}
+	if err != nil {
+		x.fate = staying
+		r.failed(x.path, err)
+		return
+	}
+	var below sync.WaitGroup
+	defer below.Wait()
+	for _, e := range d.Entries {
+		inside := &extra{spot: x.below(x.entry.Attr, string(e.Name)), entry: e, within: x}
+		r.workers.Branch(&below, func() { r.addExtra(ctx, inside) })
+	}
+}

@@ -1,0 +1,225 @@
+package namespace
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A project's history is its trash, and two kinds of record that expire as the trash does. A former
+// entry says which file a name belonged to, and when. A version (versions.go) says what a file held,
+// and when. Only what ends is recorded: when the present name and contents began is stamped in the
+// inode, so making a file writes no more keys than it would without. See journal/earlier-versions.md.
+
+// stamps are an inode's times that no program can set. Zero is before it was in a project.
+type stamps struct {
+	born   int64
+	named  int64 // when it got the name that it has in the inode
+	filled int64 // when it was first saved, or else born
+	saved  int64 // when it got its present contents
+}
+
+// They are usually the same as the ctime, or as each other.
+func (s stamps) append(w codec.Writer, ctime int64) codec.Writer {
+	return w.Int(ctime - s.saved).Int(s.saved - s.filled).Int(s.filled - s.born).Int(s.named - s.born)
+}
+
+func readStamps(r *codec.Reader, ctime int64) (s stamps) {
+	s.saved = ctime - r.Int()
+	s.filled = s.saved - r.Int()
+	s.born = s.filled - r.Int()
+	s.named = s.born + r.Int()
+	return s
+}
+
+// stamp returns the time, unless the inode has never been in a project and is spared the bytes.
+func (c *call) stamp(n *inode) int64 {
+	if n.project == 0 && n.stamps == (stamps{}) {
+		return 0
+	}
+	return c.now
+}
+
+func encodeNamed(named int64) []byte {
+	if named == 0 {
+		return nil
+	}
+	return codec.NewWriter(10).Int(named)
+}
+
+func decodeNamed(value []byte) int64 {
+	if len(value) == 0 {
+		return 0
+	}
+	r := codec.NewReader(value)
+	return r.Int()
+}
+
+// namedAt returns since when a file has had one of its names.
+func namedAt(r kv.Reader, p place) int64 {
+	if n := p.file; n.parent == p.dir.ino && bytes.Equal(n.name, p.name) {
+		return n.stamps.named
+	}
+	value, _ := r.Get(aliasKey(p.file.ino, p.dir.ino, p.name))
+	return decodeNamed(value)
+}
+
+// A record is what former entries and versions have in common. Like a file in the trash,
+// it stays with the owner, group and project of its time.
+type record struct {
+	from, until  int64 // until is in the key
+	keptFrom     int64
+	by, uid, gid uint32
+	project      uint64
+	bytes        int64 // what it counts for
+}
+
+func (c *call) newRecord(n *inode, project uint64, from, until int64) record {
+	return record{from: from, until: until, keptFrom: max(c.keptFrom(), until), by: c.who.UID, uid: n.uid, gid: n.gid, project: project}
+}
+
+func (r record) append(w codec.Writer) codec.Writer {
+	return w.Int(r.until - r.from).Int(r.keptFrom - r.until).Uint32(r.by).Uint32(r.uid).Uint32(r.gid).Ino(r.project).Int(r.bytes)
+}
+
+func readRecord(r *codec.Reader, until int64) record {
+	return record{until - r.Int(), until, until + r.Int(), r.Uint32(), r.Uint32(), r.Uint32(), r.Ino(), r.Int()}
+}
+
+func (r record) charge() quota.Charge {
+	return quota.Charge{UID: r.uid, GID: r.gid, Project: r.project, Usage: quota.Usage{Bytes: r.bytes, DeletedBytes: r.bytes, Records: 1}}
+}
+
+func appendTime(key []byte, t int64) []byte { return binary.BigEndian.AppendUint64(key, uint64(t)) }
+
+func (r record) expiryKey(of []byte) []byte {
+	return append(appendTime(key(expiryTable, r.project, nil), r.keptFrom), of...)
+}
+
+func (r record) add(tx *quota.Txn, key, value []byte) {
+	tx.Put(key, value)
+	tx.Put(r.expiryKey(key), nil)
+	tx.Move(quota.Charge{}, r.charge())
+}
+
+func (r record) remove(tx *quota.Txn, key []byte) {
+	tx.Delete(key)
+	tx.Delete(r.expiryKey(key))
+	tx.Move(r.charge(), quota.Charge{})
+}
+
+// concerns is the trash's rule: a directory may have been opened up since, so the past
+// is only for those who are known to have been there.
+func (c *call) concerns(r record) bool {
+	return c.who.Root() || !c.who.Anonymous && (c.who.UID == r.uid || c.who.UID == r.by)
+}
+
+// A former entry is a name that a file has lost.
+type former struct {
+	record
+	name []byte
+	ino  uint64
+	why  ending
+}
+
+func formerPrefix(dir uint64, name []byte) []byte { return append(key(formerTable, dir, name), 0) }
+
+func formerKey(dir uint64, name []byte, until int64, ino uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendTime(formerPrefix(dir, name), until), ino)
+}
+
+func decodeFormer(key, value []byte) (former, error) {
+	const numbers = 16
+	if len(key) < keyHead+1+numbers {
+		return former{}, wire.Errorf(wire.Damaged, "the key %q is not a former entry's", key)
+	}
+	tail, r := key[len(key)-numbers:], codec.NewReader(value)
+	e := former{name: bytes.Clone(key[keyHead : len(key)-numbers-1]), ino: binary.BigEndian.Uint64(tail[8:])}
+	e.record, e.why = readRecord(&r, int64(binary.BigEndian.Uint64(tail))), ending(r.Uint32())
+	return e, r.Close("former entry")
+}
+
+// An ending is why a file loses a name.
+type ending int
+
+const (
+	moved ending = iota
+	removed
+)
+
+// keepEntry records that a name is about to end, if its project wants that. The caller stores the file.
+func (c *call) keepEntry(p place, why ending) error {
+	if p.dir.project == 0 {
+		return nil
+	}
+	project, err := quota.Load(c.r.Get, quota.Project(p.dir.project))
+	if err != nil || !project.Trash {
+		return err
+	}
+	n, from := p.file, namedAt(c.r, p)
+	until := max(c.now, from)
+	switch {
+	case why == removed && n.links == 1: // it goes to the trash, and this is how it is found
+	case project.VersionsSince == 0:
+		return nil
+	case until-from < spacing(project):
+		if allowed := n.kept.spend(c.env.Now, spacing(project), quickReplacements); !allowed {
+			return nil
+		}
+	}
+	key := formerKey(p.dir.ino, p.name, until, n.ino)
+	if _, twice := c.r.Get(key); !twice {
+		r := c.newRecord(n, p.dir.project, from, until)
+		r.add(c.tx, key, r.append(codec.NewWriter(32)).Uint(uint64(why)))
+	}
+	return nil
+}
+
+// A Due is a record whose time is up.
+type Due string
+
+// ExpiredHistory is Expired for former entries and versions.
+func ExpiredHistory(r kv.Reader, now int64, visit func(Due) bool) error {
+	more := true
+	return quota.Each(r, wire.Quota_PROJECT, 0, func(s quota.Subject, a quota.Account) bool {
+		if first := key(expiryTable, s.ID, nil); a.Records > 0 && now > a.Retention {
+			r.Scan(first, appendTime(bytes.Clone(first), now-a.Retention), func(key, _ []byte) bool {
+				more = len(key) <= keyHead+8 || visit(Due(key[keyHead+8:]))
+				return more
+			})
+		}
+		return more
+	})
+}
+
+// ExpireHistory is Expire for former entries and versions.
+func ExpireHistory(tx kv.Txn, env catalog.Env, due Due) (done bool, err error) {
+	key := []byte(due)
+	value, ok := tx.Get(key)
+	if !ok {
+		return true, nil
+	}
+	isDue := func(r record) (bool, error) {
+		project, err := quota.Load(tx.Get, quota.Project(r.project))
+		return err == nil && r.keptFrom < env.Now-project.Retention, err
+	}
+	return true, quota.Transact(tx, func(tx *quota.Txn) error {
+		if key[0] == versionTable {
+			return expireVersion(tx, key, value, isDue)
+		}
+		e, err := decodeFormer(key, value)
+		if err != nil {
+			return err
+		}
+		expired, err := isDue(e.record)
+		if expired {
+			e.remove(tx, key)
+		}
+		return err
+	})
+}

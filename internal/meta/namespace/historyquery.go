@@ -1,0 +1,150 @@
+package namespace
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// entriesOfOneName is the size of a page about one name. Its reader mostly wants only the first.
+const entriesOfOneName = 16
+
+// A historyListing is one page of a directory's history, being filled.
+type historyListing struct {
+	*call
+	op     *wire.HistoryQuery
+	dir    *inode
+	page   *wire.HistoryPage
+	places *pathCache
+}
+
+func (c *call) historyQuery(op *wire.HistoryQuery) error {
+	dir, err := c.load(op.GetDir())
+	switch {
+	case err != nil:
+		return err
+	case !dir.isDir():
+		return wire.NotDirectory
+	case len(op.Name) > 0:
+		err = cmp.Or(checkName(op.Name), c.require(dir, mayExec))
+	default:
+		err = c.require(dir, mayRead|mayExec)
+	}
+	if err := cmp.Or(err, c.seeEntries(dir)); err != nil {
+		return err
+	}
+	project, err := quota.Load(c.r.Peek, quota.Project(dir.project))
+	if err != nil {
+		return err
+	}
+	c.reply.History = &wire.HistoryPage{Since: project.HistorySince(c.env.Now), Trash: project.Trash || project.Records > 0}
+	l := historyListing{c, op, dir, c.reply.History, c.newPathCache(0)}
+
+	// The present comes first, so that an entry which ends meanwhile is not missed.
+	present, past := entryKey(dir.ino, nil), key(formerTable, dir.ino, nil)
+	presentEnd, pastEnd := kv.PrefixEnd(present), kv.PrefixEnd(past)
+	if len(op.Name) > 0 {
+		present, past = entryKey(dir.ino, op.Name), formerPrefix(dir.ino, op.Name)
+		presentEnd, pastEnd = append(bytes.Clone(present), 0), kv.PrefixEnd(past)
+		past = appendTime(past, max(op.Since, 0))
+	}
+	if err := l.scan(present, presentEnd, l.addPresent); err != nil || l.page.Next != nil {
+		return err
+	}
+	return l.scan(past, pastEnd, l.addFormer)
+}
+
+// scan goes on from the cursor, which is a key without its directory, so no other can be read with one.
+func (l *historyListing) scan(lo, hi []byte, add func(key, value []byte) error) (err error) {
+	if from := l.op.From; len(from) > 0 {
+		if cursor := key(from[0], l.dir.ino, from[1:]); bytes.Compare(cursor, lo) > 0 {
+			lo = cursor
+		}
+	}
+	if bytes.Compare(lo, hi) >= 0 {
+		return nil
+	}
+	l.r.Scan(lo, hi, func(key, value []byte) bool {
+		if l.places.spent() || len(l.op.Name) > 0 && len(l.page.Entries) == entriesOfOneName {
+			l.page.Next = append([]byte{key[0]}, key[keyHead:]...)
+			return false
+		}
+		err = add(key, value)
+		return err == nil
+	})
+	return err
+}
+
+func (l *historyListing) addPresent(key, value []byte) error {
+	ino, _, err := decodeEntry(value)
+	if err != nil {
+		return err
+	}
+	n, err := loadInode(l.r, ino)
+	if err != nil || !l.pastInScope(ino) {
+		return err
+	}
+	name := bytes.Clone(key[keyHead:])
+	entry := &wire.HistoryEntry{Name: name, From: namedAt(l.r, place{l.dir, name, n})}
+	l.page.Entries = append(l.page.Entries, entry)
+	return l.describe(entry, n)
+}
+
+func (l *historyListing) addFormer(key, value []byte) error {
+	e, err := decodeFormer(key, value)
+	if err != nil || e.until < l.op.Since {
+		return err
+	}
+	entry := &wire.HistoryEntry{From: e.from, Until: e.until}
+	l.page.Entries = append(l.page.Entries, entry)
+	if !l.concerns(e.record) || !l.pastInScope(e.ino) {
+		return nil
+	}
+	entry.Name, entry.By, entry.Removed = e.name, e.by, e.why == removed
+	n, err := loadInode(l.r, e.ino)
+	if err == wire.Gone || err == nil && !l.reaches(n) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if n.links > 0 {
+		entry.NowDir = &wire.Ref{Ino: n.parent, Signature: l.env.Seal.Signature(l.holder, n.parent)}
+		entry.NowName, entry.NowFrom = n.name, n.stamps.named
+	}
+	return l.describe(entry, n)
+}
+
+// reaches reports whether the caller may have a handle on a file that has left the directory's
+// entry: a look-up could find it where it is now, or could have where it was deleted.
+func (l *historyListing) reaches(n *inode) bool {
+	switch {
+	case n.isOrphan(), n.trashed() && !l.owns(n) && l.who.UID != n.deletedBy:
+		return false
+	case n.parent == l.dir.ino, l.who.Root():
+		return true
+	}
+	at := l.places.find(n.parent)
+	return at.reachable && at.dir != nil && l.permits(at.dir, mayExec)
+}
+
+func (l *historyListing) describe(entry *wire.HistoryEntry, n *inode) (err error) {
+	if entry.Attr, err = l.attr(n, l.r.Peek); err != nil {
+		return err
+	}
+	entry.Target, entry.Restored = n.target, n.kept.restored
+	entry.Born, entry.Filled, entry.Saved = n.stamps.born, n.stamps.filled, n.stamps.saved
+	versions, err := oldestVersions(l.r, n, maxVersions)
+	l.places.work += len(versions)
+	for _, v := range versions {
+		shown := &wire.Version{From: v.from, Until: v.until}
+		if l.concerns(v.record) && err == nil {
+			shown.By = v.by
+			shown.Attr, err = l.attr(v.asInode(), l.r.Peek)
+		}
+		entry.Versions = append(entry.Versions, shown)
+	}
+	return err
+}

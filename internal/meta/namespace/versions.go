@@ -1,0 +1,370 @@
+package namespace
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/meta/catalog"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/kv/codec"
+	"github.com/twinfs/twinfs/internal/meta/namespace/acl"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
+	"github.com/twinfs/twinfs/internal/meta/namespace/writers"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// A save keeps the generation that it replaces if the file's last version is at least a spacing
+// old. Sooner than that, it spends from a token bucket that gains one in each spacing. So a person's
+// edits are all kept, a log or a database is sampled, and whatever lasted for a spacing is never missed.
+const (
+	spacingsPerRetention = 1000
+	quickEdits           = 20  // the bucket's depth for appends and writes in place
+	quickReplacements    = 100 // for truncations and renames, which edits must not starve
+	// maxVersions is beyond what the bucket allows. Restoring, which always keeps one, can reach it.
+	maxVersions = 4096
+	// An empty generation briefer than this is the first half of an overwrite.
+	briefestEmpty    = int64(time.Second)
+	discardedPerStep = 64
+)
+
+func spacing(project quota.Account) int64 {
+	return max(project.Retention/spacingsPerRetention, int64(time.Second))
+}
+
+// keptVersions is what an inode says of its versions.
+type keptVersions struct {
+	count    uint32
+	newest   int64 // the last to be kept
+	restored int64 // the one that the present contents were put back from, or zero
+	fullAt   int64 // when its token bucket will be full again
+}
+
+func (k keptVersions) append(w codec.Writer, ctime int64) codec.Writer {
+	return w.Uint32(k.count).Int(k.newest - ctime).Int(k.restored).Int(k.fullAt - ctime)
+}
+
+func readKept(r *codec.Reader, ctime int64) keptVersions {
+	return keptVersions{r.Uint32(), ctime + r.Int(), r.Int(), ctime + r.Int()}
+}
+
+// spend takes a token, unless so many are missing already.
+func (k *keptVersions) spend(now, spacing, depth int64) (allowed bool) {
+	fullAt := max(k.fullAt, now) + spacing
+	if fullAt-now > depth*spacing {
+		return false
+	}
+	k.fullAt = fullAt
+	return true
+}
+
+// A version is an earlier generation of a file, with who could read it then. The catalog has its extents.
+type version struct {
+	record
+	ino      uint64
+	mode     uint32
+	access   acl.List
+	mtime    int64
+	contents catalog.Contents
+}
+
+func versionKey(ino uint64, until int64) []byte {
+	return appendTime(key(versionTable, ino, nil), until)
+}
+
+func (v *version) key() []byte { return versionKey(v.ino, v.until) }
+
+func (v *version) encode() []byte {
+	w := v.append(codec.NewWriter(64)).Uint32(v.mode).Int(v.mtime - v.until).Uint(flag(1, v.access != nil))
+	if v.access != nil {
+		w = v.access.Append(w)
+	}
+	return v.contents.Append(w)
+}
+
+func decodeVersion(key, value []byte) (*version, error) {
+	if len(key) != keyHead+8 {
+		return nil, wire.Errorf(wire.Damaged, "the key %q is not a version's", key)
+	}
+	r, until := codec.NewReader(value), int64(binary.BigEndian.Uint64(key[keyHead:]))
+	v := &version{record: readRecord(&r, until), ino: idOf(key), mode: r.Uint32(), mtime: until + r.Int()}
+	if r.Uint() != 0 {
+		v.access = acl.Read(&r)
+	}
+	contents, rest, err := catalog.DecodeContents(r.Rest())
+	if v.contents = contents; err != nil || len(rest) > 0 {
+		r.Fail()
+	}
+	return v, r.Close("version")
+}
+
+var errNoVersion = wire.Errorf(wire.NotFound, "there is no such version, or it is no longer kept")
+
+func loadVersion(r kv.Reader, ino uint64, until int64) (*version, error) {
+	key := versionKey(ino, until)
+	value, ok := r.Get(key)
+	if !ok {
+		return nil, errNoVersion
+	}
+	return decodeVersion(key, value)
+}
+
+// oldestVersions returns up to so many of a file's versions.
+func oldestVersions(r kv.Reader, n *inode, most int) (versions []*version, err error) {
+	if n.kept.count == 0 {
+		return nil, nil
+	}
+	r.Scan(versionKey(n.ino, 0), key(versionTable, n.ino+1, nil), func(key, value []byte) bool {
+		var v *version
+		if v, err = decodeVersion(key, value); err == nil {
+			versions = append(versions, v)
+		}
+		return err == nil && len(versions) < min(most, int(n.kept.count))
+	})
+	return versions, err
+}
+
+// asInode returns the file as it was, to be judged or described. It must not be stored.
+func (v *version) asInode() *inode {
+	return &inode{
+		ino: v.ino, mode: v.mode, uid: v.uid, gid: v.gid, links: 1, access: v.access,
+		atime: v.mtime, mtime: v.mtime, ctime: v.until, contents: v.contents,
+	}
+}
+
+// saveContents edits a file's contents, and keeps what they were if its project wants that.
+func (c *call) saveContents(n *inode, op *wire.Save) error {
+	kept, project := n.kept, uint64(0)
+	if n.project != 0 && n.links > 0 && n.contents.Generation > 0 {
+		account, err := quota.Load(c.r.Get, quota.Project(n.project))
+		if err != nil {
+			return err
+		}
+		if wanted := c.wantsVersion(n, &kept, account, op.Edits); wanted {
+			project = n.project
+		}
+	}
+	var written uint64
+	for _, e := range op.Edits {
+		if kind := e.GetKind(); kind == wire.Edit_WRITE || kind == wire.Edit_APPEND {
+			written += e.GetLength()
+		}
+	}
+	return c.nextGeneration(n, kept, project, written, func(env catalog.Env) error {
+		return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, op.Uploads, op.Edits)
+	})
+}
+
+// wantsVersion decides whether a save is to keep what it replaces, and spends from the bucket if need be.
+func (c *call) wantsVersion(n *inode, kept *keptVersions, project quota.Account, edits []*wire.Edit) bool {
+	now := c.env.Now
+	switch {
+	case project.VersionsSince == 0, n.contents.Size == 0 && now-n.stamps.saved < briefestEmpty:
+		return false
+	case kept.count == 0, now-kept.newest >= spacing(project):
+		return true
+	}
+	depth := int64(quickEdits)
+	for _, e := range edits {
+		if e.GetKind() == wire.Edit_TRUNCATE && e.GetOffset() < n.contents.Size {
+			depth = quickReplacements
+		}
+	}
+	return kept.spend(now, spacing(project), depth)
+}
+
+// nextGeneration runs a change that puts so many bytes into a file's contents. Unless project is zero,
+// what they were is kept there as a version. The caller stores the file.
+func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint64, change func(catalog.Env) error) error {
+	env, before := c.env.Env, n.contents
+	// A version is known by when it ends, so that rises even if the clock does not.
+	now := c.stamp(n)
+	if before.Generation > 0 && now != 0 {
+		now = max(now, n.stamps.saved+1)
+	}
+	if project != 0 {
+		env.KeepAs = uint64(now)
+	}
+	if err := change(env); err != nil || n.contents.Generation == before.Generation {
+		return err
+	}
+	if n.kept = kept; project != 0 {
+		v := &version{c.newRecord(n, project, n.stamps.saved, now), n.ino, n.mode, n.access, n.mtime, before}
+		v.add(c.tx, v.key(), v.encode())
+		n.kept.count, n.kept.newest = n.kept.count+1, now
+	}
+	if before.Generation == 0 {
+		n.stamps.filled = now
+	}
+	n.stamps.saved, n.kept.restored = now, 0
+	if err := n.chargeNewest(c.tx, min(before.Stored+written-n.contents.Stored, before.Stored)); err != nil {
+		return err
+	}
+	if n.kept.count > maxVersions {
+		return n.dropOldest(c.tx, 1)
+	}
+	return nil
+}
+
+// chargeNewest counts bytes that the file no longer has against its newest version, up to that one's
+// size. So an append costs no quota beyond its own bytes, and a truncation frees none.
+func (n *inode) chargeNewest(tx *quota.Txn, displaced uint64) error {
+	if n.kept.count == 0 || displaced == 0 {
+		return nil
+	}
+	v, err := loadVersion(tx, n.ino, n.kept.newest)
+	if err == errNoVersion { // it was kept in a project with a shorter stay than those before it
+		return nil
+	} else if err != nil {
+		return err
+	}
+	before := v.charge()
+	if v.bytes = int64(min(uint64(v.bytes)+displaced, v.contents.Stored)); v.charge() != before {
+		tx.Put(v.key(), v.encode())
+		tx.Move(before, v.charge())
+	}
+	return nil
+}
+
+// drop ends one of the file's versions. The caller stores the file.
+func (n *inode) drop(tx *quota.Txn, v *version) error {
+	v.remove(tx, v.key())
+	n.kept.count--
+	return catalog.DropVersion(tx, n.ino, uint64(v.until))
+}
+
+func (n *inode) dropOldest(tx *quota.Txn, most int) error {
+	versions, err := oldestVersions(tx, n, most)
+	if err == nil && len(versions) == 0 {
+		return wire.Errorf(wire.Damaged, "inode %d counts versions, and has none", n.ino)
+	}
+	for _, v := range versions {
+		err = cmp.Or(err, n.drop(tx, v))
+	}
+	return err
+}
+
+// discardVersions ends some versions. The oldest go first, as nothing can be freed before them.
+func (n *inode) discardVersions(tx *quota.Txn) error {
+	err := n.dropOldest(tx, discardedPerStep)
+	n.store(tx)
+	return err
+}
+
+func expireVersion(tx *quota.Txn, key, value []byte, isDue func(record) (bool, error)) error {
+	v, err := decodeVersion(key, value)
+	if err != nil {
+		return err
+	}
+	if due, err := isDue(v.record); !due {
+		return err
+	}
+	n, err := loadAnyInode(tx, v.ino)
+	if err != nil {
+		return err
+	}
+	err = n.drop(tx, v)
+	n.store(tx)
+	return err
+}
+
+// readableVersion returns a version that the caller could have read then, and may read now.
+func (c *call) readableVersion(n *inode, until int64, held rights) (*version, error) {
+	if err := c.require(n, mayRead&^held); err != nil {
+		return nil, err
+	}
+	v, err := loadVersion(c.r, n.ino, until)
+	if err == nil && !(c.concerns(v.record) && c.permits(v.asInode(), mayRead)) {
+		return nil, wire.AccessDenied
+	}
+	return v, err
+}
+
+func (c *call) openVersion(op *wire.OpenVersion) error {
+	n, err := c.load(op.GetFile())
+	if err != nil {
+		return err
+	}
+	v, err := c.readableVersion(n, op.Version, c.held(n, op.Held))
+	if err != nil {
+		return err
+	}
+	c.session = 0 // a grant must not vouch for a session that is merely claimed
+	if err := c.show(result{v.asInode(), showAttr | showGrant, mayRead}, 0); err != nil {
+		return err
+	}
+	c.reply.Layout, err = catalog.VersionLayout(c.r, c.env.Env, n.ino, uint64(v.until), op.From)
+	return err
+}
+
+func (c *call) versionChange(op *wire.VersionChange) (result, error) {
+	n, err := c.load(op.GetFile())
+	switch {
+	case err != nil:
+		return result{}, err
+	case n.kind() != typeFile:
+		return result{}, wire.Errorf(wire.Invalid, "only a regular file has versions")
+	case !op.Discard:
+		return result{n, showAttr | showLayout, mayRead}, c.revert(n, op.Version)
+	case !c.owns(n):
+		return result{}, wire.NotPermitted
+	case n.kept.count == 0:
+		return result{}, errNoVersion
+	}
+	return result{}, n.discardVersions(c.tx)
+}
+
+// revert puts back a version, or with zero the empty file that was made. Unlike other writes it
+// is open to an owner who has made the file read-only, and it passes any quota, as it stores nothing.
+func (c *call) revert(n *inode, until int64) (err error) {
+	v := &version{record: record{project: n.project}, mtime: c.env.Now}
+	if until != 0 {
+		v, err = c.readableVersion(n, until, 0)
+	}
+	switch {
+	case err != nil:
+		return err
+	case !c.permits(n, mayRead) || !c.owns(n) && !c.permits(n, mayWrite):
+		return wire.AccessDenied
+	case n.links == 0:
+		return wire.Errorf(wire.NotFound, "the file has been deleted; take it out of the trash first")
+	}
+	// What is replaced is always kept: in the version's own project, if the file's keeps none.
+	account, err := quota.Load(c.r.Get, quota.Project(n.project))
+	project := n.project
+	if account.VersionsSince == 0 {
+		project = v.project
+	}
+	if until == 0 && account.VersionsSince == 0 {
+		err = cmp.Or(err, errNoVersion)
+	}
+	leases := writers.Load(c.r, n.ino)
+	if err := cmp.Or(err, c.makeWay(leases, n, writers.Whole())); err != nil {
+		return err
+	}
+	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
+		return err
+	}
+	c.tx.Lenient = true
+	size, emptied := n.contents.Size, []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}
+	err = c.nextGeneration(n, n.kept, project, v.contents.Stored, func(env catalog.Env) error {
+		if until == 0 {
+			return catalog.Save(c.tx, env, n.ino, c.session, &n.contents, nil, emptied)
+		}
+		return catalog.Revert(c.tx, env, n.ino, uint64(until), v.contents, &n.contents)
+	})
+	if err != nil {
+		return err
+	}
+	n.kept.restored, n.mtime, n.ctime = until, c.env.Now, c.env.Now
+	if c.owns(n) { // who alone may choose a time
+		n.mtime = v.mtime
+	}
+	if !c.who.Root() {
+		n.mode = c.unprivileged(n)
+	}
+	leases.Changed(writers.ScopeOf(emptied), size, n.contents.Size, c.session, 0)
+	err = cmp.Or(c.dropCapability(n), leases.Store(c.tx))
+	n.store(c.tx)
+	return err
+}

@@ -23,6 +23,10 @@ const (
 func (fs *fileSystem) fillAttr(out *fuse.Attr, n *node, a *wire.Attr) {
 	a = fs.engine.Overlay(a)
 	n.size.Store(a.Size)
+	fs.convertAttr(out, a)
+}
+
+func (fs *fileSystem) convertAttr(out *fuse.Attr, a *wire.Attr) {
 	*out = fuse.Attr{
 		Ino:     a.Ino,
 		Size:    a.Size,

@@ -224,6 +224,10 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 	if err := c.savePages(f.node); err != nil {
 		return fs.status(err)
 	}
+	return c.seek(f.Handle, in, out)
+}
+
+func (c *call) seek(f *files.Handle, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	seek := f.SeekData
 	if in.Whence == unix.SEEK_HOLE {
 		seek = f.SeekHole
@@ -233,5 +237,5 @@ func (fs *fileSystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.
 		return fuse.Status(unix.ENXIO)
 	}
 	out.Offset = uint64(offset)
-	return fs.status(err)
+	return c.fs.status(err)
 }

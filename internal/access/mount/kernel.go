@@ -36,7 +36,7 @@ type Threads interface {
 // to send requests to, and returns when the connection has ended.
 func ServeKernel(o Options, threads Threads, attach func(fuse.RawFileSystem) Kernel) {
 	fs := newFileSystem(o, threads)
-	fs.adapt(attach(fs))
+	fs.adapt(attach(newHandlers(fs)))
 	fs.serve()
 }
 

@@ -110,7 +110,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return err
 	}
 	fs := newFileSystem(o, threads)
-	kernel, err := device.Attach(dir, fs, kernelOptions(o), o.Log)
+	kernel, err := device.Attach(dir, newHandlers(fs), kernelOptions(o), o.Log)
 	if err != nil {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}

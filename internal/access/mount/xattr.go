@@ -78,13 +78,7 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 	case generationXattr:
 		return strconv.AppendUint(nil, reply.Attr.GetGeneration(), 10), nil
 	case sitesXattr:
-		var names []string
-		for i, site := range c.fs.sites {
-			if wire.Sites(reply.Layout.GetSites()).Has(i) {
-				names = append(names, site)
-			}
-		}
-		return []byte(strings.Join(names, ",")), nil
+		return c.fs.siteList(wire.Sites(reply.Layout.GetSites())), nil
 	case staleXattr:
 		if reply.Stale {
 			return []byte("1"), nil
@@ -94,13 +88,26 @@ func (c *call) getState(n *node, name string) ([]byte, error) {
 	return nil, wire.NoAttribute
 }
 
+func (fs *fileSystem) siteList(sites wire.Sites) []byte {
+	var names []string
+	for i, site := range fs.sites {
+		if sites.Has(i) {
+			names = append(names, site)
+		}
+	}
+	return []byte(strings.Join(names, ","))
+}
+
 func (fs *fileSystem) ListXAttr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	c := fs.begin(cancel, in, untilCtrlC)
 	defer c.end()
-	n := fs.nodes.get(in.NodeId)
+	return c.listXattr(fs.nodes.get(in.NodeId), dest)
+}
+
+func (c *call) listXattr(n *node, dest []byte) (uint32, fuse.Status) {
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_ListXattr{ListXattr: &wire.ListXattr{File: n.ref()}}})
 	if err != nil {
-		return 0, fs.status(err)
+		return 0, c.fs.status(err)
 	}
 	var list []byte
 	for _, name := range reply.Names {

@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,6 +79,12 @@ func (r *rollback) start(ctx context.Context, top spot) error {
 		top.path = path.Dir(top.path)
 	}
 	r.compare(ctx, top, &wire.Attr{Ino: top.dir.Ino, Signature: top.dir.Signature}, d)
+	// Only now is it known which directories did not exist then.
+	var below sync.WaitGroup
+	for _, x := range slices.Clone(r.extras) {
+		r.workers.Branch(&below, func() { r.surveyExtra(ctx, x) })
+	}
+	below.Wait()
 	return nil
 }
 
@@ -114,7 +121,7 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 			continue
 		}
 		if now != nil && now.Attr.Ino != then.Entry.Attr.Ino {
-			r.addExtra(ctx, &extra{spot: here, entry: now, inTheWay: true})
+			r.addExtra(&extra{spot: here, entry: now, inTheWay: true})
 		}
 		if descend := r.note(wanted{here, then}, now); descend {
 			r.workers.Branch(&below, func() { r.survey(ctx, here, then.Attr) })
@@ -125,7 +132,7 @@ func (r *rollback) compare(ctx context.Context, at spot, dir *wire.Attr, d *Dire
 		return
 	}
 	for name, e := range present {
-		r.workers.Branch(&below, func() { r.addExtra(ctx, &extra{spot: at.below(dir, name), entry: e}) })
+		r.addExtra(&extra{spot: at.below(dir, name), entry: e})
 	}
 }
 
@@ -154,12 +161,15 @@ func (p *plan) note(w wanted, now *wire.HistoryEntry) (descend bool) {
 	return descend
 }
 
-// addExtra enters a name that should not be there, and all that is in it if it is a directory made since.
-func (r *rollback) addExtra(ctx context.Context, x *extra) {
-	r.mu.Lock()
-	r.extras = append(r.extras, x)
-	r.mu.Unlock()
-	if !isDir(x.entry.Attr) || x.entry.Born <= r.at {
+func (p *plan) addExtra(x *extra) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.extras = append(p.extras, x)
+}
+
+// surveyExtra adds all that is in a directory which has been made or undeleted since.
+func (r *rollback) surveyExtra(ctx context.Context, x *extra) {
+	if dir := x.entry.Attr; !isDir(dir) || x.entry.Born <= r.at || r.visited[dir.Ino] {
 		return
 	}
 	d, err := Read(ctx, r.ask, x.entry.Attr.Ref(), "", OnlyPresent)
@@ -175,6 +185,7 @@ func (r *rollback) addExtra(ctx context.Context, x *extra) {
 	defer below.Wait()
 	for _, e := range d.Entries {
 		inside := &extra{spot: x.below(x.entry.Attr, string(e.Name)), entry: e, within: x}
-		r.workers.Branch(&below, func() { r.addExtra(ctx, inside) })
+		r.addExtra(inside)
+		r.workers.Branch(&below, func() { r.surveyExtra(ctx, inside) })
 	}
 }

@@ -58,6 +58,7 @@ type rollback struct {
 	reporting sync.Mutex
 	report    func(Step)
 
+	isWanted map[uint64]bool     // by inode
 	extrasOf map[uint64][]*extra // by inode; only one goroutine at a time deals with each
 }
 
@@ -68,7 +69,8 @@ func (o Rollback) Run(ctx context.Context) error {
 	defer abort(nil)
 	r := &rollback{
 		plan: plan{changed: map[uint64]wanted{}, inPlace: map[uint64]bool{}, visited: map[uint64]bool{}},
-		ask:  o.Ask, at: o.At, dryRun: o.DryRun, workers: parallel.New(), abort: abort, report: o.Report, extrasOf: map[uint64][]*extra{},
+		ask:  o.Ask, at: o.At, dryRun: o.DryRun, workers: parallel.New(), abort: abort, report: o.Report,
+		isWanted: map[uint64]bool{}, extrasOf: map[uint64][]*extra{},
 	}
 	if err := r.start(ctx, spot{dir: o.Dir, name: o.Name, path: o.Path}); err != nil {
 		return err
@@ -79,7 +81,7 @@ func (o Rollback) Run(ctx context.Context) error {
 			wantedAt[w.depth] = map[uint64][]wanted{}
 		}
 		ino := w.Entry.Attr.Ino
-		wantedAt[w.depth][ino] = append(wantedAt[w.depth][ino], w)
+		wantedAt[w.depth][ino], r.isWanted[ino] = append(wantedAt[w.depth][ino], w), true
 	}
 	for _, x := range r.extras {
 		ino := x.entry.Attr.Ino
@@ -159,13 +161,13 @@ func AsideName(name string, ino uint64) string {
 	return fmt.Sprintf("%s.aside-%d", name[:min(len(name), 200)], ino)
 }
 
-// clearTheWay frees a name that is wanted. A file that may be wanted elsewhere, or a directory, is moved aside.
+// clearTheWay frees a name that is wanted. What is old, is wanted elsewhere or is a directory is only moved aside.
 func (r *rollback) clearTheWay(ctx context.Context, x *extra) {
 	file := x.entry.Attr
 	if !x.inTheWay {
 		return
 	}
-	if x.entry.Born > r.at && !isDir(file) {
+	if x.entry.Born > r.at && !isDir(file) && !r.isWanted[file.Ino] {
 		r.remove(ctx, x)
 		return
 	}

@@ -68,7 +68,7 @@ func contentsAt(e *wire.HistoryEntry, t int64) Then {
 		return Then{File{e, e.Attr, 0}, Unchanged}
 	case e.Filled > t:
 		empty := e.Attr.CloneVT()
-		empty.Size, empty.Stored, empty.Generation, empty.Mtime = 0, 0, 0, e.Born
+		empty.Size, empty.Stored, empty.Generation, empty.Mtime = 0, 0, 0, min(e.Born, t)
 		return Then{File{e, empty, 0}, Empty}
 	}
 	for _, v := range slices.Backward(e.Versions) {

@@ -45,13 +45,16 @@ func (s *saver) createAndSave(i int) *wire.Request {
 	return req
 }
 
-// inEachSetting runs a benchmark outside any project, in one, and in one with a trash.
+// inEachSetting runs a benchmark outside any project, in one, in one with a trash, and in one with versions too.
 func inEachSetting(b *testing.B, run func(*testing.B, *saver)) {
-	for i, setting := range []string{"plain", "project", "trash"} {
+	for i, setting := range []string{"plain", "project", "trash", "versions"} {
 		b.Run(setting, func(b *testing.B) {
 			s := newSaver(b)
 			if i > 0 {
 				s.keepTrash("private", time.Duration(i-1)*time.Hour)
+			}
+			if setting == "versions" {
+				s.keepVersions("private", time.Hour)
 			}
 			run(b, s)
 		})

@@ -173,6 +173,7 @@ var wrappers = []any{
 	&wire.Request_SetLock{}, &wire.Request_AccountChange{}, &wire.Request_KeepAlive{},
 	&wire.Request_QuotaQuery{}, &wire.Request_QuotaChange{}, &wire.Request_TrashQuery{}, &wire.Request_TrashChange{},
 	&wire.Request_KeyQuery{}, &wire.Request_KeyChange{}, &wire.Request_MultipartQuery{}, &wire.Request_AbortMultipart{},
+	&wire.Request_HistoryQuery{}, &wire.Request_OpenVersion{}, &wire.Request_VersionChange{},
 	&wire.Request_Reserve{}, &wire.Request_EndHold{}, &wire.Request_TakeRanges{}, &wire.Request_EndRangeLeases{},
 }
 

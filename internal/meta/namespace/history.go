@@ -18,9 +18,9 @@ import (
 
 // stamps are an inode's times that no program can set. Zero is before it was in a project.
 type stamps struct {
-	born   int64
+	born   int64 // when it was made, or last came out of the trash
 	named  int64 // when it got the name that it has in the inode
-	filled int64 // when it was first saved, or else born
+	filled int64 // when it was first saved, or else made
 	saved  int64 // when it got its present contents
 }
 
@@ -43,6 +43,11 @@ func (c *call) stamp(n *inode) int64 {
 		return 0
 	}
 	return c.now
+}
+
+func (c *call) newStamps(n *inode) stamps {
+	now := c.stamp(n)
+	return stamps{now, now, now, now}
 }
 
 func encodeNamed(named int64) []byte {

@@ -129,6 +129,7 @@ func (c *call) trashChange(op *wire.TrashChange) (result, error) {
 		return result{}, wire.AccessDenied
 	}
 	n.leaveTrash(c.tx)
+	n.stamps.born = c.stamp(n)
 	if err := cmp.Or(c.touch(n), c.attach(n, to.dir, to.name)); err != nil {
 		return result{}, err
 	}

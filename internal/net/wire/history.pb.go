@@ -172,7 +172,7 @@ type HistoryEntry struct {
 	// The file as it is now. There is no attr if it has been deleted for good, or is out of the caller's reach.
 	Attr     *Attr      `protobuf:"bytes,5,opt,name=attr,proto3" json:"attr,omitempty"`
 	Target   []byte     `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	Born     int64      `protobuf:"varint,7,opt,name=born,proto3" json:"born,omitempty"`
+	Born     int64      `protobuf:"varint,7,opt,name=born,proto3" json:"born,omitempty"`          // when it was made, or last came out of the trash
 	Filled   int64      `protobuf:"varint,8,opt,name=filled,proto3" json:"filled,omitempty"`      // when it was first saved
 	Saved    int64      `protobuf:"varint,9,opt,name=saved,proto3" json:"saved,omitempty"`        // when it got its present contents
 	Restored int64      `protobuf:"varint,10,opt,name=restored,proto3" json:"restored,omitempty"` // the version that those were put back from, if any

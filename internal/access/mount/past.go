@@ -1,0 +1,331 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/history"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// past serves history.DirName, which every directory of a project with a trash has, and no listing shows:
+//
+//	.twinfs-versions/notes.txt@2027-01-05T09.12.33.123Z   what that name had until then
+//	.twinfs-versions/run7@2027-01-05T09.14.02.500Z/       a deleted directory, with what was deleted from it
+//	.twinfs-versions/@2027-01-05T09.00/                   the whole directory as it was then
+//
+// It is read-only, and remembers no answers: the servers judge every look-up, listing and open.
+type past struct {
+	fs      *fileSystem
+	nodes   pastTable
+	files   handleTable[pastFile]
+	streams handleTable[pastStream]
+}
+
+// A pastFile is one open of a regular file of the past.
+type pastFile struct {
+	*files.Handle
+	stale bool
+}
+
+// A pastStream is an open directory of the past, which is listed as it is opened.
+type pastStream struct {
+	entries []fuse.DirEntry
+}
+
+// begin starts a call on a node of the past.
+func (p *past) begin(cancel <-chan struct{}, in *fuse.InHeader) (*call, *pastNode) {
+	header := *in
+	header.NodeId = wire.RootIno
+	return p.fs.begin(cancel, &header, untilCtrlC), p.nodes.get(in.NodeId)
+}
+
+// askHistory is a history.Ask.
+func (c *call) askHistory(_ context.Context, request *wire.Request) (*wire.Reply, error) {
+	return c.askWithGroups(request)
+}
+
+// enter finds the hidden directory, in a real one that has nothing of that name.
+func (p *past) enter(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.EntryOut) fuse.Status {
+	c := p.fs.begin(cancel, in, untilCtrlC)
+	defer c.end()
+	dir := p.fs.nodes.get(in.NodeId)
+	stale, status := c.revalidateToRead(dir)
+	if !status.Ok() {
+		return status
+	}
+	d, err := history.Read(c, c.askHistory, dir.ref(), history.DirName, history.OnlyPresent)
+	if err == nil && !d.Trash {
+		err = wire.NotFound
+	}
+	if err == nil {
+		p.fillEntry(out, history.DirName, &pastNode{parent: dir.id, File: history.File{Attr: dir.attr.Load()}}, stale || d.Stale)
+	}
+	return p.fs.dirStatus(err)
+}
+
+func (p *past) fillEntry(out *fuse.EntryOut, name string, n *pastNode, stale bool) {
+	n = p.nodes.remember(name, n)
+	n.stale.Store(stale)
+	*out = fuse.EntryOut{NodeId: n.id}
+	p.fillAttr(&out.Attr, n)
+}
+
+func (p *past) fillAttr(out *fuse.Attr, n *pastNode) {
+	p.fs.convertAttr(out, n.Attr)
+	out.Ino, out.Nlink = n.id, 1 // which tells find not to count on a directory's
+}
+
+func (p *past) lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	c, dir := p.begin(cancel, in)
+	defer c.end()
+	n := &pastNode{parent: dir.id, view: dir.view, at: dir.at}
+	var stale bool
+	var err error
+	moment, isMoment := strings.CutPrefix(name, "@")
+	t, isTime := history.ParseTime(moment)
+	switch {
+	case dir.view == viewLabels && isMoment && isTime:
+		n.File, n.view, n.at = dir.File, viewMoment, t.UnixNano()
+		stale, err = c.checkMoment(dir, n.at)
+	case dir.view == viewLabels:
+		var found history.Earlier
+		found, stale, err = history.Find(c, c.askHistory, dir.Attr.Ref(), name)
+		n.File, n.view = found.File, viewDeleted
+	default:
+		n.File, stale, err = c.findPast(dir, name)
+	}
+	if err == nil {
+		p.fillEntry(out, name, n, stale || dir.stale.Load())
+	}
+	return p.fs.dirStatus(err)
+}
+
+// checkMoment fails unless the directory can be shown as it was at a time.
+func (c *call) checkMoment(dir *pastNode, at int64) (stale bool, err error) {
+	d, err := history.Read(c, c.askHistory, dir.Attr.Ref(), history.DirName, history.OnlyPresent)
+	switch {
+	case err != nil:
+		return false, err
+	case at > time.Now().UnixNano():
+		return false, wire.NotFound
+	}
+	return d.Stale, d.Covers(at)
+}
+
+// listPast returns the files of a directory whose view is not viewLabels: all, or the one with a name.
+func (c *call) listPast(dir *pastNode, name string) (found []history.File, stale bool, err error) {
+	var d *history.Directory
+	if dir.view == viewMoment && name != "" {
+		d, err = history.ReadAt(c, c.askHistory, dir.Attr.Ref(), name, dir.at)
+	} else {
+		d, err = history.Read(c, c.askHistory, dir.Attr.Ref(), name, dir.at)
+	}
+	switch {
+	case err != nil:
+		return nil, false, err
+	case dir.view == viewDeleted:
+		return d.LastRemoved(), d.Stale, nil
+	case d.Covers(dir.at) != nil: // an empty listing would be a wrong answer
+		return nil, false, wire.Errorf(wire.Gone, "%v", d.Covers(dir.at))
+	}
+	then, _ := d.At(dir.at)
+	for _, t := range then {
+		found = append(found, t.File)
+	}
+	return found, d.Stale, nil
+}
+
+func (c *call) findPast(dir *pastNode, name string) (f history.File, stale bool, err error) {
+	found, stale, err := c.listPast(dir, name)
+	switch {
+	case err != nil:
+		return f, false, err
+	case len(found) == 0:
+		return f, false, wire.NotFound
+	case found[0].Attr == nil: // it is listed, so that a copy of the tree does not leave it out in silence
+		return f, false, wire.AccessDenied
+	}
+	return found[0], stale, nil
+}
+
+func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	c, dir := p.begin(cancel, &in.InHeader)
+	defer c.end()
+	entries, err := c.pastEntries(dir)
+	if err == nil {
+		out.Fh = p.streams.add(&pastStream{entries: entries}) | pastBit
+	}
+	return p.fs.dirStatus(err)
+}
+
+func (c *call) pastEntries(dir *pastNode) ([]fuse.DirEntry, error) {
+	entries := []fuse.DirEntry{{Name: ".", Mode: fuse.S_IFDIR, Ino: dir.id}, {Name: "..", Mode: fuse.S_IFDIR, Ino: dir.parent}}
+	add := func(name string, f history.File) {
+		entry := fuse.DirEntry{Name: name, Mode: f.Attr.GetMode(), Ino: pastBit}
+		if f.Attr != nil {
+			entry.Ino = keyOfPast(dir.id, name, f).id()
+		}
+		entries = append(entries, entry)
+	}
+	if dir.view != viewLabels {
+		found, stale, err := c.listPast(dir, "")
+		for _, f := range found {
+			add(f.Name(), f)
+		}
+		dir.flagIf(stale)
+		return entries, err
+	}
+	d, err := history.Read(c, c.askHistory, dir.Attr.Ref(), "", 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range d.Earlier() {
+		add(e.Label(), e.File)
+	}
+	dir.flagIf(d.Stale)
+	return entries, nil
+}
+
+func (n *pastNode) flagIf(stale bool) {
+	if stale {
+		n.stale.Store(true)
+	}
+}
+
+func (p *past) readDir(in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	entries := p.streams.get(in.Fh &^ pastBit).entries
+	for _, e := range entries[min(in.Offset, uint64(len(entries))):] {
+		if fits := out.AddDirEntry(e); !fits {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	flags := openFlags(in.Flags)
+	if flags.Write {
+		return fuse.EROFS
+	}
+	c, n := p.begin(cancel, &in.InHeader)
+	defer c.end()
+	handle, err := c.openPast(n, flags)
+	if err != nil {
+		return p.fs.status(err)
+	}
+	f := &pastFile{handle, n.stale.Load() || handle.Stale()}
+	if f.stale {
+		n.staleOpens.Add(1)
+	}
+	out.Fh = p.files.add(f) | pastBit
+	return fuse.OK
+}
+
+// openPast fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.
+func (c *call) openPast(n *pastNode, flags files.Flags) (*files.Handle, error) {
+	flags.Private, flags.Version = true, n.Version
+	handle, err := c.fs.engine.Open(c, c.caller(), n.Attr.Ref(), flags)
+	if err == nil && n.Attr.Size > 0 && handle.Attr().Generation != n.Attr.Generation {
+		handle.Discard()
+		return nil, errPathChanged
+	}
+	return handle, err
+}
+
+func (p *past) read(cancel <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	c, n := p.begin(cancel, &in.InHeader)
+	defer c.end()
+	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 {
+		c.patience = untilKilled // any error would be SIGBUS to a mapping
+	}
+	if in.Offset >= n.Attr.Size { // one that was empty is read through a handle on its present contents
+		return fuse.ReadResultData(nil), fuse.OK
+	}
+	f := p.files.get(in.Fh &^ pastBit)
+	read, err := f.ReadAt(c, buf[:in.Size], int64(in.Offset))
+	return fuse.ReadResultData(buf[:read]), p.fs.status(files.BeyondReach(err, f.stale))
+}
+
+func (p *past) lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	c, n := p.begin(cancel, &in.InHeader)
+	defer c.end()
+	if in.Offset >= n.Attr.Size {
+		return fuse.Status(unix.ENXIO)
+	}
+	return c.seek(p.files.get(in.Fh&^pastBit).Handle, in, out)
+}
+
+func (p *past) release(in *fuse.ReleaseIn) {
+	f := p.files.remove(in.Fh &^ pastBit)
+	if n := p.nodes.get(in.NodeId); f.stale && n != nil {
+		n.staleOpens.Add(-1)
+	}
+	f.Discard()
+}
+
+func (p *past) access(cancel <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	if in.Mask&unix.W_OK != 0 {
+		return fuse.EROFS
+	}
+	c, n := p.begin(cancel, &in.InHeader)
+	defer c.end()
+	_, err := c.askWithGroups(&wire.Request{Op: &wire.Request_Access{Access: &wire.Access{File: n.Attr.Ref(), Mask: in.Mask}}})
+	if err == nil && n.Version != 0 && in.Mask&unix.R_OK != 0 {
+		_, err = c.askWithGroups(&wire.Request{Op: &wire.Request_OpenVersion{OpenVersion: &wire.OpenVersion{File: n.Attr.Ref(), Version: n.Version}}})
+	}
+	return p.fs.status(err)
+}
+
+// getXattr shows the file's attributes as they are now, since no earlier ones are kept.
+func (p *past) getXattr(cancel <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	c, n := p.begin(cancel, in)
+	defer c.end()
+	value, err := c.getPastXattr(n, name)
+	if err != nil {
+		return 0, p.fs.status(err)
+	}
+	return fit(dest, value)
+}
+
+func (c *call) getPastXattr(n *pastNode, name string) ([]byte, error) {
+	switch {
+	case name == capabilityXattr:
+		return nil, wire.NoAttribute
+	case name == generationXattr:
+		return strconv.AppendUint(nil, n.Attr.Generation, 10), nil
+	case name == staleXattr && (n.stale.Load() || n.staleOpens.Load() > 0):
+		return []byte("1"), nil
+	case name == staleXattr:
+		return []byte("0"), nil
+	case name == sitesXattr && n.Version != 0:
+		handle, err := c.openPast(n, files.Flags{Read: true})
+		if err != nil {
+			return nil, err
+		}
+		defer handle.Discard()
+		return c.fs.siteList(handle.Sites()), nil
+	case name == sitesXattr:
+		return c.getState(n.live(), name)
+	case strings.HasPrefix(name, wire.StateXattrs):
+		return nil, wire.NoAttribute
+	}
+	return c.getXattr(n.live(), name)
+}
+
+func (p *past) listXattr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	c, n := p.begin(cancel, in)
+	defer c.end()
+	return c.listXattr(n.live(), dest)
+}
+
+func (p *past) readlink(in *fuse.InHeader) ([]byte, fuse.Status) {
+	return slices.Clone(p.nodes.get(in.NodeId).Entry.GetTarget()), fuse.OK
+}

@@ -1,0 +1,111 @@
+package mount
+
+import (
+	"fmt"
+	"hash/fnv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinfs/twinfs/internal/client/history"
+)
+
+// pastBit marks the node ids of the past. No inode's number has it.
+const pastBit = 1 << 63
+
+func isPast(id uint64) bool { return id&pastBit != 0 }
+
+// A view says what a directory of the past lists.
+type view int
+
+const (
+	viewLabels  view = iota // all that the directory's names once had, and a hidden "@TIME" for any time
+	viewMoment              // what the directory held at one time
+	viewDeleted             // what was last deleted from a directory that is itself deleted
+)
+
+// A pastNode is something of the past that the kernel knows. What it shows never changes.
+type pastNode struct {
+	id, parent uint64
+	history.File
+	view view  // of a directory
+	at   int64 // for viewMoment
+
+	stale      atomic.Bool // the last look-up of it possibly was
+	staleOpens atomic.Int32
+	lookups    uint64 // guarded by the table's lock
+}
+
+func (n *pastNode) isDir() bool { return n.Attr.Mode&unix.S_IFMT == unix.S_IFDIR }
+
+// live returns the inode as it is now, for the questions that are put to that.
+func (n *pastNode) live() *node {
+	live := &node{ino: n.Attr.Ino}
+	live.attr.Store(n.Attr)
+	return live
+}
+
+// pastKey is all that tells one pastNode from another.
+type pastKey struct {
+	parent, ino, generation uint64
+	version                 int64
+	name                    string
+}
+
+func keyOfPast(parent uint64, name string, f history.File) pastKey {
+	return pastKey{parent, f.Attr.Ino, f.Attr.Generation, f.Version, name}
+}
+
+// id is also the st_ino, so it is the same every time, and cp does not take a version for its file.
+func (k pastKey) id() uint64 {
+	sum := fnv.New64a()
+	fmt.Fprint(sum, k)
+	return sum.Sum64() | pastBit
+}
+
+// pastTable holds a pastNode from its first look-up until the kernel forgets it.
+type pastTable struct {
+	mu    sync.Mutex
+	byKey map[pastKey]*pastNode
+	keys  map[uint64]pastKey // by id
+}
+
+func (t *pastTable) get(id uint64) *pastNode {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.byKey[t.keys[id]]
+}
+
+// remember counts one more reference by the kernel, to n or to its equal.
+func (t *pastTable) remember(name string, n *pastNode) *pastNode {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	key := keyOfPast(n.parent, name, n.File)
+	if known := t.byKey[key]; known != nil {
+		known.lookups++
+		return known
+	}
+	if t.byKey == nil {
+		t.byKey, t.keys = map[pastKey]*pastNode{}, map[uint64]pastKey{}
+	}
+	for n.id = key.id(); t.keys[n.id] != (pastKey{}); {
+		n.id = (n.id + 1) | pastBit
+	}
+	n.lookups, t.byKey[key], t.keys[n.id] = 1, n, key
+	return n
+}
+
+func (t *pastTable) forget(id, lookups uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	key := t.keys[id]
+	n := t.byKey[key]
+	if n == nil {
+		return
+	}
+	if n.lookups -= min(lookups, n.lookups); n.lookups == 0 {
+		delete(t.byKey, key)
+		delete(t.keys, id)
+	}
+}

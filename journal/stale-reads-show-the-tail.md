@@ -23,6 +23,6 @@ The same review found that `twinfs cp` could remove a tree that a flagged listin
 [test/staleanswers_test.go](../test/staleanswers_test.go) holds all four.
 
 A forced promotion or a restore used numbers again too, and there nothing was flagged. A mount that held such a file open
-[gave the lost save](../test/forsaken_test.go) to every later open, and a lost version matched a new save. A first fix had the view notice a lower layout
+[gave the lost save](../test/forced_promotion_test.go) to every later open, and a lost version matched a new save. A first fix had the view notice a lower layout
 version, which left the versions wrong. Instead, the generations of older files now jump, as sessions and inodes already did. It costs one key's
 look-up for each save that is not a creation.

@@ -14,10 +14,16 @@ import (
 // are of any type.
 type Quota struct {
 	Kind                       string // "user", "group" or "project"
-	ID                         uint64 // the uid, the gid, or the inode of the project's directory
+	ID                         uint64 // the uid, the gid, DefaultQuota, or the inode of the project's directory
 	Bytes, Files               int64
 	DeletedBytes, DeletedFiles int64 // the part that is in the trash, or deleted but open
 	MaxBytes, MaxFiles         int64 // zero is no limit
+
+	// A soft limit may be passed, but only for the grace time. Zero is none.
+	SoftBytes, SoftFiles           int64
+	Grace                          time.Duration
+	BytesGraceEnds, FilesGraceEnds time.Time // zero unless that soft limit is passed
+	DefaultBytes, DefaultFiles     bool      // those limits are the defaults
 
 	// Only for a project.
 	Path     string
@@ -28,7 +34,28 @@ type Quota struct {
 
 // Limits changes a quota. A nil field stays as it is, and zero is no limit.
 type Limits struct {
-	Bytes, Files *int64
+	Bytes, Files         *int64
+	SoftBytes, SoftFiles *int64
+	Grace                *time.Duration // zero is the default
+	// These give up a user's or group's own limits, hard and soft, for the defaults.
+	DefaultBytes, DefaultFiles bool
+}
+
+// DefaultQuota is the ID under which an administrator is shown the default limits.
+const DefaultQuota = wire.DefaultQuota
+
+func (l Limits) change(kind wire.Quota_Kind, id uint32) *wire.QuotaChange {
+	return &wire.QuotaChange{
+		Kind: kind, Id: id, MaxBytes: l.Bytes, MaxFiles: l.Files, SoftBytes: l.SoftBytes, SoftFiles: l.SoftFiles,
+		GraceNanos: (*int64)(l.Grace), DefaultBytes: l.DefaultBytes, DefaultFiles: l.DefaultFiles,
+	}
+}
+
+func timeOrZero(nanos int64) time.Time {
+	if nanos == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, nanos)
 }
 
 // Quotas returns the quotas of the caller and the caller's groups. An administrator
@@ -85,6 +112,8 @@ func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, 
 			all = append(all, Quota{
 				Kind: strings.ToLower(q.Kind.String()), ID: q.Id, Bytes: q.Bytes, Files: q.Files,
 				DeletedBytes: q.DeletedBytes, DeletedFiles: q.DeletedFiles, MaxBytes: q.MaxBytes, MaxFiles: q.MaxFiles,
+				SoftBytes: q.SoftBytes, SoftFiles: q.SoftFiles, Grace: time.Duration(q.GraceNanos), DefaultBytes: q.DefaultBytes, DefaultFiles: q.DefaultFiles,
+				BytesGraceEnds: timeOrZero(q.BytesGraceEnds), FilesGraceEnds: timeOrZero(q.FilesGraceEnds),
 				Path: string(q.Path), Trash: time.Duration(q.TrashNanos), Versions: q.Versions, Counting: q.Counting,
 			})
 		}
@@ -98,18 +127,33 @@ func (c *Client) quotas(ctx context.Context, question wire.QuotaQuery_Question, 
 // LimitUser sets a user's limits. It is for administrators, as are the other changes
 // to quotas and projects.
 func (c *Client) LimitUser(ctx context.Context, uid uint32, l Limits) error {
-	return c.changeQuota(ctx, &wire.QuotaChange{Kind: wire.Quota_USER, Id: uid, MaxBytes: l.Bytes, MaxFiles: l.Files})
+	return c.changeQuota(ctx, l.change(wire.Quota_USER, uid))
 }
 
 // LimitGroup sets a group's limits.
 func (c *Client) LimitGroup(ctx context.Context, gid uint32, l Limits) error {
-	return c.changeQuota(ctx, &wire.QuotaChange{Kind: wire.Quota_GROUP, Id: gid, MaxBytes: l.Bytes, MaxFiles: l.Files})
+	return c.changeQuota(ctx, l.change(wire.Quota_GROUP, gid))
+}
+
+// SetUserDefaults sets the limits of every user but root who has none of their own.
+func (c *Client) SetUserDefaults(ctx context.Context, l Limits) error {
+	return c.setDefaults(ctx, l.change(wire.Quota_USER, 0))
+}
+
+// SetGroupDefaults does the same for groups.
+func (c *Client) SetGroupDefaults(ctx context.Context, l Limits) error {
+	return c.setDefaults(ctx, l.change(wire.Quota_GROUP, 0))
+}
+
+func (c *Client) setDefaults(ctx context.Context, change *wire.QuotaChange) error {
+	change.Defaults = true
+	return c.changeQuota(ctx, change)
 }
 
 // LimitProject makes a directory a project, if it is not one, and sets its limits.
 // The files that it has already are counted in the background: see [Quota.Counting].
 func (d *Dir) LimitProject(ctx context.Context, name string, l Limits) error {
-	return d.changeProject(ctx, name, &wire.QuotaChange{MaxBytes: l.Bytes, MaxFiles: l.Files})
+	return d.changeProject(ctx, name, l.change(wire.Quota_PROJECT, 0))
 }
 
 // SetTrash makes a directory a project, if it is not one, and says how long it keeps

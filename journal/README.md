@@ -120,6 +120,7 @@ Entries are numbered in the order in which they were begun.
 - [tokens-become-passes](tokens-become-passes.md): a token is exchanged for a short-lived certificate.
 - [commands-through-the-mount](commands-through-the-mount.md): a deployment starts closed, and a centre's users need no credential.
 - [following-a-directory](following-a-directory.md): 40,000 accounts follow LDAP by their entries' ids, one small change each.
+- [default-and-soft-quotas](default-and-soft-quotas.md): defaults are read and not copied, and a grace time starts in the transaction that passes the limit.
 - [rations-by-account](rations-by-account.md): one account cannot exhaust a server.
 - [space-outside-quotas](space-outside-quotas.md): unsaved uploads, old generations of open files and a mount's spool count against a user.
 - [webdav-only-for-xml](webdav-only-for-xml.md): the WebDAV library's handler would have broken promises.

@@ -33,7 +33,7 @@ func quotaCommand(a *app) *cobra.Command {
 		Args:    argCount(0, 1),
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print each quota as a line of JSON")
-	cmd.AddCommand(quotaSetCommand(a), a.commandOnMount(&cobra.Command{
+	cmd.AddCommand(quotaSetCommand(a), quotaDefaultCommand(a), a.commandOnMount(&cobra.Command{
 		Use:     "dissolve DIR",
 		Short:   "Make a project an ordinary directory again; no file is deleted",
 		Example: "  twinfs quota dissolve /projects/lhc",
@@ -101,6 +101,14 @@ type quotaRow struct {
 	TrashSeconds float64 `json:"trash_seconds"`
 	Versions     bool    `json:"versions"`
 	Counting     bool    `json:"counting"`
+
+	SoftBytes      int64     `json:"soft_bytes"`
+	SoftFiles      int64     `json:"soft_files"`
+	GraceSeconds   float64   `json:"grace_seconds"`
+	BytesGraceEnds time.Time `json:"bytes_grace_ends,omitzero"`
+	FilesGraceEnds time.Time `json:"files_grace_ends,omitzero"`
+	DefaultBytes   bool      `json:"default_bytes"`
+	DefaultFiles   bool      `json:"default_files"`
 }
 
 func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON bool) error {
@@ -115,7 +123,7 @@ func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if !asJSON {
-		fmt.Fprintln(table, "KIND\tNAME\tBYTES\tLIMIT\tFILES\tLIMIT\tOF WHICH DELETED\tNOTES")
+		fmt.Fprintln(table, "KIND\tNAME\tBYTES\tSOFT\tLIMIT\tFILES\tSOFT\tLIMIT\tOF WHICH DELETED\tNOTES")
 	}
 	for _, q := range quotas {
 		name := quotaName(q, names)
@@ -123,6 +131,7 @@ func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON
 			fmt.Fprintln(table, quotaCells(q, name))
 		} else if err := writeJSON(out, quotaRow{
 			q.Kind, name, q.ID, q.Bytes, q.MaxBytes, q.Files, q.MaxFiles, q.DeletedBytes, q.DeletedFiles, q.Trash.Seconds(), q.Versions, q.Counting,
+			q.SoftBytes, q.SoftFiles, q.Grace.Seconds(), q.BytesGraceEnds, q.FilesGraceEnds, q.DefaultBytes, q.DefaultFiles,
 		}); err != nil {
 			return err
 		}
@@ -131,8 +140,11 @@ func writeQuotas(out io.Writer, quotas []client.Quota, names *ownerNames, asJSON
 }
 
 func quotaName(q client.Quota, names *ownerNames) string {
-	if q.Kind == "project" {
+	switch {
+	case q.Kind == "project":
 		return cmp.Or(q.Path, fmt.Sprint(q.ID))
+	case q.ID == client.DefaultQuota:
+		return "(default)"
 	}
 	return cmp.Or(names.name(q.Kind, uint32(q.ID)), fmt.Sprint(q.ID))
 }
@@ -144,7 +156,7 @@ func quotaCells(q client.Quota, name string) string {
 		}
 		return text
 	}
-	var notes []string
+	notes := limitNotes(q, time.Now())
 	if q.MaxBytes > 0 && q.Bytes >= q.MaxBytes || q.MaxFiles > 0 && q.Files >= q.MaxFiles {
 		notes = append(notes, "full")
 	}
@@ -158,10 +170,99 @@ func quotaCells(q client.Quota, name string) string {
 		notes = append(notes, "with earlier versions")
 	}
 	return strings.Join([]string{
-		q.Kind, human.Printable(name), human.Bytes(q.Bytes), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),
-		human.Number(q.Files), orDash(q.MaxFiles, human.Number(q.MaxFiles)),
+		q.Kind, human.Printable(name), human.Bytes(q.Bytes), orDash(q.SoftBytes, human.Bytes(q.SoftBytes)), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),
+		human.Number(q.Files), orDash(q.SoftFiles, human.Number(q.SoftFiles)), orDash(q.MaxFiles, human.Number(q.MaxFiles)),
 		orDash(q.DeletedFiles, human.Bytes(q.DeletedBytes)+" in "+human.Count(q.DeletedFiles, "file")), strings.Join(notes, ", "),
 	}, "\t")
+}
+
+// limitNotes says which soft limits are passed, and which limits are the defaults.
+func limitNotes(q client.Quota, now time.Time) (notes []string) {
+	soft := func(unit string, used, limit int64, ends time.Time) {
+		switch {
+		case limit == 0 || used <= limit:
+		case ends.IsZero():
+			notes = append(notes, fmt.Sprintf("%s over the soft limit: %s of grace from the next change", unit, human.Duration(q.Grace)))
+		case ends.After(now):
+			notes = append(notes, fmt.Sprintf("%s over the soft limit: %s of grace left", unit, human.Duration(ends.Sub(now))))
+		default:
+			notes = append(notes, unit+" over the soft limit: no grace left")
+		}
+	}
+	soft("bytes", q.Bytes, q.SoftBytes, q.BytesGraceEnds)
+	soft("files", q.Files, q.SoftFiles, q.FilesGraceEnds)
+	if len(notes) == 0 && q.SoftBytes+q.SoftFiles != 0 {
+		notes = append(notes, "grace "+human.Duration(q.Grace))
+	}
+	switch {
+	case q.DefaultBytes && q.DefaultFiles:
+		notes = append(notes, "default limits")
+	case q.DefaultBytes:
+		notes = append(notes, "default for bytes")
+	case q.DefaultFiles:
+		notes = append(notes, "default for files")
+	}
+	return notes
+}
+
+func quotaDefaultCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "default user|group",
+		Short:   "Set the limits of the users or groups that have none of their own",
+		Example: "  twinfs quota default user --soft-bytes 1TiB --bytes 2TiB --grace 14d",
+		Args:    argCount(1, 1),
+	}
+	readLimits := limitFlags(cmd)
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		limits, err := readLimits()
+		switch {
+		case err != nil:
+			return err
+		case limits == client.Limits{}:
+			return errNoLimits
+		case args[0] == "user":
+			return c.SetUserDefaults(ctx, limits)
+		case args[0] == "group":
+			return c.SetGroupDefaults(ctx, limits)
+		}
+		return fmt.Errorf("%q has no default limits; say user or group", args[0])
+	})
+}
+
+var errNoLimits = errors.New("there is nothing to set; give --bytes, --files, --soft-bytes, --soft-files or --grace")
+
+// limitFlags gives cmd the flags that set limits, and returns what reads them.
+func limitFlags(cmd *cobra.Command) func() (client.Limits, error) {
+	flags := cmd.Flags()
+	bytes := flags.String("bytes", "", "the most bytes, such as 500GiB; or none; or default, which resets --soft-bytes too")
+	files := flags.String("files", "", "the most files and directories; or none; or default, which resets --soft-files too")
+	softBytes := flags.String("soft-bytes", "", "the most bytes to have for longer than the grace time, or none")
+	softFiles := flags.String("soft-files", "", "the most files to have for longer than the grace time, or none")
+	grace := flags.String("grace", "", "for how long a soft limit may be passed, such as 36h; or default, which is at first 7d")
+	return func() (l client.Limits, err error) {
+		parse := func(flag, text string) *int64 {
+			limit, failure := parseLimit(flag, text)
+			err = cmp.Or(err, failure)
+			return limit
+		}
+		l.DefaultBytes, l.DefaultFiles = *bytes == "default", *files == "default"
+		if !l.DefaultBytes {
+			l.Bytes = parse("bytes", *bytes)
+		}
+		if !l.DefaultFiles {
+			l.Files = parse("files", *files)
+		}
+		l.SoftBytes, l.SoftFiles = parse("soft-bytes", *softBytes), parse("soft-files", *softFiles)
+		switch *grace {
+		case "":
+		case "default":
+			l.Grace = new(time.Duration)
+		default:
+			age, failure := parseAge("grace", *grace)
+			l.Grace, err = &age, cmp.Or(err, failure)
+		}
+		return l, err
+	}
 }
 
 func quotaSetCommand(a *app) *cobra.Command {
@@ -170,18 +271,14 @@ func quotaSetCommand(a *app) *cobra.Command {
 		Short: "Set limits, or make a directory a project",
 		Long: "Set limits. A user or group is a name or a number. A project is a directory, which becomes one if it is not;\n" +
 			"the command then waits until its files have been counted, which goes on even if it is interrupted.",
-		Example: "  twinfs quota set user ada --bytes 2TiB --files 1000000\n  twinfs quota set group physics --bytes none\n" +
-			"  twinfs quota set project /projects/lhc --bytes 500TiB",
+		Example: "  twinfs quota set user ada --bytes 2TiB --files 1000000\n  twinfs quota set group physics --bytes none --files default\n" +
+			"  twinfs quota set project /projects/lhc --soft-bytes 400TiB --bytes 500TiB --grace 30d",
 		Args: argCount(2, 2),
 	}
-	bytes := cmd.Flags().String("bytes", "", "the most bytes, such as 500GiB, or none")
-	files := cmd.Flags().String("files", "", "the most files and directories, or none")
-	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		var limits client.Limits
-		if limits.Bytes, err = parseLimit("bytes", *bytes); err != nil {
-			return err
-		}
-		if limits.Files, err = parseLimit("files", *files); err != nil {
+	readLimits := limitFlags(cmd)
+	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		limits, err := readLimits()
+		if err != nil {
 			return err
 		}
 		kind, name := args[0], args[1]
@@ -198,7 +295,7 @@ func quotaSetCommand(a *app) *cobra.Command {
 		case limit == nil:
 			return fmt.Errorf("%q has no quota; say user, group or project", kind)
 		case limits == client.Limits{}:
-			return errors.New("there is nothing to set; give --bytes or --files")
+			return errNoLimits
 		}
 		names := a.ownerNames(ctx)
 		defer names.close()

@@ -183,7 +183,8 @@ func withoutPrivilege(reply *wire.Reply, caller *wire.Caller) *wire.Reply {
 	if page := reply.GetQuotas(); page != nil {
 		page.Quotas = slices.DeleteFunc(page.Quotas, func(q *wire.Quota) bool {
 			id := uint32(q.Id)
-			return q.Kind == wire.Quota_USER && id != caller.Uid ||
+			return q.Kind != wire.Quota_PROJECT && q.Id == wire.DefaultQuota ||
+				q.Kind == wire.Quota_USER && id != caller.Uid ||
 				q.Kind == wire.Quota_GROUP && id != caller.Gid && !slices.Contains(caller.Groups, id)
 		})
 	}

@@ -124,7 +124,7 @@ func (c *call) changeInOrder(req *wire.Request) (result, error) {
 // can hear otherwise. So by itself it never passes a limit. The overdraft is for when others use that room.
 func (c *call) hasRoom(like quota.Charge) bool {
 	like.Usage = quota.Usage{Files: wire.MaxBehind + 1}
-	return like.Fits(c.r.Get) == nil
+	return like.FitsWithoutGrace(c.r.Get) == nil
 }
 
 func (c *call) delegate(op *wire.Delegate) error {

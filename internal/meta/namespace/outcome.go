@@ -165,7 +165,7 @@ func (c *call) attempt(tx kv.Txn, req *wire.Request) (o outcome, err error) {
 // atomically lets do write to tx only if it succeeds, and within the quotas.
 func (c *call) atomically(tx kv.Txn, do func() error) error {
 	return quota.Transact(tx, func(txn *quota.Txn) error {
-		c.r, c.tx = txn.Draft, txn
+		c.r, c.tx, txn.Now = txn.Draft, txn, c.env.Now
 		if err := do(); err != nil {
 			return err
 		}

@@ -191,7 +191,7 @@ func (c *call) listProjects(below *inode, from uint64) error {
 			return false
 		}
 		if top := places.find(s.ID); top.inside && top.dir != nil && top.dir.isTop() && top.dir.links > 0 && top.reachable {
-			q := a.Describe(s)
+			q, _ := a.Describe(c.r.Get, s) // it reads nothing for a project
 			q.Path = []byte(top.path)
 			c.r.Scan(key(adoptionTable, s.ID, nil), key(adoptionTable, s.ID+1, nil), func(_, _ []byte) bool {
 				q.Counting = true

@@ -92,6 +92,55 @@ func TestLimitsRefuseOnlyGrowth(t *testing.T) {
 	}
 }
 
+func TestASoftLimitMayBePassedOnlyForTheGraceTime(t *testing.T) {
+	c := newCampus(t)
+	m := c.mallory
+	c.root.refused(wire.Invalid, &wire.QuotaChange{Id: malloryUID, SoftBytes: new(int64(21)), MaxBytes: new(int64(20))})
+	c.root.ok(&wire.QuotaChange{Id: malloryUID, SoftBytes: new(int64(4)), MaxBytes: new(int64(20)), GraceNanos: new(int64(time.Hour))})
+	m.write("a", "1234")
+	for range 2 {
+		c.env.Now += int64(2 * time.Hour)
+		m.write("b", "56")
+		c.env.Now += int64(59 * time.Minute)
+		m.write("c", "78")
+		m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "past the hard limit"))
+		if left := m.ok(&wire.QuotaQuery{}).Quotas.Quotas[0].BytesGraceEnds - c.env.Now; time.Duration(left).Round(time.Second) != time.Minute {
+			t.Errorf("%v of grace is left", time.Duration(left))
+		}
+		c.env.Now += int64(time.Minute)
+		m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "9"))
+		m.refused(wire.OverQuota, &wire.QuotaQuery{Question: wire.QuotaQuery_ROOM, File: m.ref("a"), Bytes: 5})
+		m.ok(m.removeOf("b", false))
+		m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "9"))
+		m.ok(m.removeOf("c", false))
+	}
+}
+
+func TestDefaultsHoldThoseWithNoLimitOfTheirOwn(t *testing.T) {
+	c := newCampus(t)
+	m := c.mallory
+	defaults := &wire.QuotaChange{Defaults: true, MaxBytes: new(int64(5)), SoftFiles: new(int64(1)), GraceNanos: new(int64(1))}
+	m.refused(wire.Unauthorized, defaults)
+	c.root.ok(defaults)
+	c.root.write("root's", "123456")
+	m.write("a", "12345")
+	m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "6"))
+	m.write("b", "")
+	m.refused(wire.OverQuota, m.createOf("c", typeDir|0o755))
+
+	c.root.ok(&wire.QuotaChange{Id: malloryUID, MaxBytes: new(int64), MaxFiles: new(int64(3))})
+	m.write("c", "678")
+	c.root.ok(&wire.QuotaChange{Id: malloryUID, DefaultBytes: true})
+	m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "9"))
+	if q := m.ok(&wire.QuotaQuery{}).Quotas.Quotas[0]; q.MaxBytes != 5 || !q.DefaultBytes || q.SoftFiles != 0 || q.DefaultFiles {
+		t.Errorf("Mallory sees %v", q)
+	}
+	c.root.ok(&wire.QuotaChange{Defaults: true, MaxBytes: new(int64)})
+	m.ok(m.appendOf(m.ref("a"), nil, "9"))
+	c.root.ok(&wire.QuotaChange{Kind: wire.Quota_GROUP, Defaults: true, MaxBytes: new(int64(9))})
+	m.refused(wire.OverQuota, m.appendOf(m.ref("a"), nil, "0"))
+}
+
 func TestADeletedFileCountsOnlyWhileItIsInUse(t *testing.T) {
 	c := newCampus(t)
 	m := c.mallory

@@ -26,8 +26,10 @@ func (n *inode) charge() quota.Charge {
 
 // ByteQuota returns how many bytes a user may have, or zero if no limit is known.
 func ByteQuota(r kv.Reader, uid uint32) uint64 {
-	a, _ := quota.Load(r.Peek, quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)})
-	return uint64(a.MaxBytes)
+	s := quota.Subject{Kind: wire.Quota_USER, ID: uint64(uid)}
+	a, _ := quota.Load(r.Peek, s)
+	limits, _ := a.Limits(r.Peek, s)
+	return uint64(limits.Bytes.Hard)
 }
 
 // Owner returns an inode's owner.
@@ -70,30 +72,36 @@ func (c *call) quotaQuery(op *wire.QuotaQuery) error {
 		return nil
 	}
 	a, err := quota.Load(c.r.Peek, quota.Project(n.project))
-	c.reply.Quotas.Quotas = []*wire.Quota{a.Describe(quota.Project(n.project))}
+	return cmp.Or(err, c.showQuota(quota.Project(n.project), a))
+}
+
+func (c *call) showQuota(s quota.Subject, a quota.Account) error {
+	q, err := a.Describe(c.r.Get, s)
+	c.reply.Quotas.Quotas = append(c.reply.Quotas.Quotas, q)
 	return err
 }
 
 func (c *call) listOwners(kind wire.Quota_Kind, from uint64, own []uint32) error {
 	page := c.reply.Quotas
 	if c.env.Peer.Role == auth.RoleAdmin {
-		return quota.Each(c.r, kind, from, func(s quota.Subject, a quota.Account) bool {
+		var failure error
+		err := quota.Each(c.r, kind, from, func(s quota.Subject, a quota.Account) bool {
 			if len(page.Quotas) == MaxPage {
 				page.Next = s.ID
 				return false
 			}
-			page.Quotas = append(page.Quotas, a.Describe(s))
-			return true
+			failure = c.showQuota(s, a)
+			return failure == nil
 		})
+		return cmp.Or(err, failure)
 	}
 	slices.Sort(own)
 	for _, id := range slices.Compact(own) {
 		s := quota.Subject{Kind: kind, ID: uint64(id)}
 		a, err := quota.Load(c.r.Get, s)
-		if err != nil {
+		if err := cmp.Or(err, c.showQuota(s, a)); err != nil {
 			return err
 		}
-		page.Quotas = append(page.Quotas, a.Describe(s))
 	}
 	return nil
 }
@@ -108,10 +116,10 @@ func (c *call) checkRoom(n *inode, bytes uint64) error {
 	}
 	more.Usage = quota.Usage{Bytes: int64(min(bytes, math.MaxInt64)) - more.Bytes}
 	// Peek may be out of date, so a refusal is confirmed.
-	if more.Fits(c.r.Peek) == nil {
+	if more.Fits(c.r.Peek, c.env.Now) == nil {
 		return nil
 	}
-	return more.Fits(c.r.Get)
+	return more.Fits(c.r.Get, c.env.Now)
 }
 
 func (c *call) quotaChange(op *wire.QuotaChange) error {
@@ -136,19 +144,20 @@ func (c *call) quotaChange(op *wire.QuotaChange) error {
 	} else if op.TrashNanos != nil || op.Versions != nil || op.Dissolve {
 		return wire.Errorf(wire.Invalid, "only a project has a trash, or can be dissolved")
 	}
+	if op.Defaults {
+		s.ID = wire.DefaultQuota
+	}
+	if err := quota.CheckLimits(c.r.Get, s, op); err != nil {
+		return err
+	}
 	c.tx.Adjust(s, func(a *quota.Account) {
-		if op.MaxBytes != nil {
-			a.MaxBytes = *op.MaxBytes
-		}
-		if op.MaxFiles != nil {
-			a.MaxFiles = *op.MaxFiles
-		}
+		a.SetLimits(op)
 		if op.TrashNanos != nil {
 			a.VersionsSince = a.HistorySince(c.env.Now) // a longer stay brings nothing back
 			a.Trash, a.Retention = *op.TrashNanos > 0, cmp.Or(*op.TrashNanos, a.Retention)
 		}
 		if op.Dissolve {
-			a.MaxBytes, a.MaxFiles, a.Trash = 0, 0, false
+			a.Trash = false
 		}
 		switch {
 		case !a.Trash, op.Versions != nil && !*op.Versions:

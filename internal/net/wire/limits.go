@@ -44,3 +44,6 @@ func SaveIn(r *Request) *Save {
 	}
 	return r.GetCreate().GetSave()
 }
+
+// DefaultQuota is the id, beyond any uid or gid, under which the default limits are listed.
+const DefaultQuota = 1 << 32

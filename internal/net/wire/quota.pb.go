@@ -132,15 +132,22 @@ func (QuotaQuery_Question) EnumDescriptor() ([]byte, []int) {
 
 // Quota is the usage and the limits of a user, a group or a project.
 type Quota struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Kind         Quota_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.Quota_Kind" json:"kind,omitempty"`
-	Id           uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`                                         // a uid, a gid, or the inode of the project's top directory
-	Bytes        int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                                   // sizes less holes, each counted once
-	Files        int64                  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`                                   // inodes of any type
-	DeletedBytes int64                  `protobuf:"varint,5,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"` // the part that has no name: in the trash, in earlier versions, or still open
-	DeletedFiles int64                  `protobuf:"varint,6,opt,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
-	MaxBytes     int64                  `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // zero is no limit
-	MaxFiles     int64                  `protobuf:"varint,8,opt,name=max_files,json=maxFiles,proto3" json:"max_files,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Kind           Quota_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=twinfs.v1.Quota_Kind" json:"kind,omitempty"`
+	Id             uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`                                         // a uid, a gid, DefaultQuota, or the inode of the project's top directory
+	Bytes          int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`                                   // sizes less holes, each counted once
+	Files          int64                  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`                                   // inodes of any type
+	DeletedBytes   int64                  `protobuf:"varint,5,opt,name=deleted_bytes,json=deletedBytes,proto3" json:"deleted_bytes,omitempty"` // the part that has no name: in the trash, in earlier versions, or still open
+	DeletedFiles   int64                  `protobuf:"varint,6,opt,name=deleted_files,json=deletedFiles,proto3" json:"deleted_files,omitempty"`
+	MaxBytes       int64                  `protobuf:"varint,7,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"` // zero is no limit
+	MaxFiles       int64                  `protobuf:"varint,8,opt,name=max_files,json=maxFiles,proto3" json:"max_files,omitempty"`
+	SoftBytes      int64                  `protobuf:"varint,30,opt,name=soft_bytes,json=softBytes,proto3" json:"soft_bytes,omitempty"` // may be passed, but only for the grace time
+	SoftFiles      int64                  `protobuf:"varint,31,opt,name=soft_files,json=softFiles,proto3" json:"soft_files,omitempty"`
+	GraceNanos     int64                  `protobuf:"varint,32,opt,name=grace_nanos,json=graceNanos,proto3" json:"grace_nanos,omitempty"`
+	BytesGraceEnds int64                  `protobuf:"varint,33,opt,name=bytes_grace_ends,json=bytesGraceEnds,proto3" json:"bytes_grace_ends,omitempty"` // zero unless the soft limit is passed
+	FilesGraceEnds int64                  `protobuf:"varint,34,opt,name=files_grace_ends,json=filesGraceEnds,proto3" json:"files_grace_ends,omitempty"`
+	DefaultBytes   bool                   `protobuf:"varint,35,opt,name=default_bytes,json=defaultBytes,proto3" json:"default_bytes,omitempty"` // the limits on bytes are the defaults
+	DefaultFiles   bool                   `protobuf:"varint,36,opt,name=default_files,json=defaultFiles,proto3" json:"default_files,omitempty"`
 	// Only for a project.
 	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	TrashNanos    int64  `protobuf:"varint,10,opt,name=trash_nanos,json=trashNanos,proto3" json:"trash_nanos,omitempty"` // how long deleted files are kept; zero if the trash is off
@@ -234,6 +241,55 @@ func (x *Quota) GetMaxFiles() int64 {
 		return x.MaxFiles
 	}
 	return 0
+}
+
+func (x *Quota) GetSoftBytes() int64 {
+	if x != nil {
+		return x.SoftBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetSoftFiles() int64 {
+	if x != nil {
+		return x.SoftFiles
+	}
+	return 0
+}
+
+func (x *Quota) GetGraceNanos() int64 {
+	if x != nil {
+		return x.GraceNanos
+	}
+	return 0
+}
+
+func (x *Quota) GetBytesGraceEnds() int64 {
+	if x != nil {
+		return x.BytesGraceEnds
+	}
+	return 0
+}
+
+func (x *Quota) GetFilesGraceEnds() int64 {
+	if x != nil {
+		return x.FilesGraceEnds
+	}
+	return 0
+}
+
+func (x *Quota) GetDefaultBytes() bool {
+	if x != nil {
+		return x.DefaultBytes
+	}
+	return false
+}
+
+func (x *Quota) GetDefaultFiles() bool {
+	if x != nil {
+		return x.DefaultFiles
+	}
+	return false
 }
 
 func (x *Quota) GetPath() []byte {
@@ -393,6 +449,12 @@ type QuotaChange struct {
 	Dir           *Ref                   `protobuf:"bytes,3,opt,name=dir,proto3" json:"dir,omitempty"` // becomes a project, if it is not one
 	MaxBytes      *int64                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	MaxFiles      *int64                 `protobuf:"varint,5,opt,name=max_files,json=maxFiles,proto3,oneof" json:"max_files,omitempty"`
+	SoftBytes     *int64                 `protobuf:"varint,30,opt,name=soft_bytes,json=softBytes,proto3,oneof" json:"soft_bytes,omitempty"`
+	SoftFiles     *int64                 `protobuf:"varint,31,opt,name=soft_files,json=softFiles,proto3,oneof" json:"soft_files,omitempty"`
+	GraceNanos    *int64                 `protobuf:"varint,32,opt,name=grace_nanos,json=graceNanos,proto3,oneof" json:"grace_nanos,omitempty"` // zero is the default
+	Defaults      bool                   `protobuf:"varint,33,opt,name=defaults,proto3" json:"defaults,omitempty"`                             // the change is to the defaults for users or groups, and id is ignored
+	DefaultBytes  bool                   `protobuf:"varint,34,opt,name=default_bytes,json=defaultBytes,proto3" json:"default_bytes,omitempty"` // first give up both limits on bytes, for the defaults
+	DefaultFiles  bool                   `protobuf:"varint,35,opt,name=default_files,json=defaultFiles,proto3" json:"default_files,omitempty"`
 	TrashNanos    *int64                 `protobuf:"varint,6,opt,name=trash_nanos,json=trashNanos,proto3,oneof" json:"trash_nanos,omitempty"`
 	Versions      *bool                  `protobuf:"varint,20,opt,name=versions,proto3,oneof" json:"versions,omitempty"` // whether the trash keeps earlier versions too; it must be on
 	Dissolve      bool                   `protobuf:"varint,7,opt,name=dissolve,proto3" json:"dissolve,omitempty"`        // dir is to be a project no longer
@@ -463,6 +525,48 @@ func (x *QuotaChange) GetMaxFiles() int64 {
 		return *x.MaxFiles
 	}
 	return 0
+}
+
+func (x *QuotaChange) GetSoftBytes() int64 {
+	if x != nil && x.SoftBytes != nil {
+		return *x.SoftBytes
+	}
+	return 0
+}
+
+func (x *QuotaChange) GetSoftFiles() int64 {
+	if x != nil && x.SoftFiles != nil {
+		return *x.SoftFiles
+	}
+	return 0
+}
+
+func (x *QuotaChange) GetGraceNanos() int64 {
+	if x != nil && x.GraceNanos != nil {
+		return *x.GraceNanos
+	}
+	return 0
+}
+
+func (x *QuotaChange) GetDefaults() bool {
+	if x != nil {
+		return x.Defaults
+	}
+	return false
+}
+
+func (x *QuotaChange) GetDefaultBytes() bool {
+	if x != nil {
+		return x.DefaultBytes
+	}
+	return false
+}
+
+func (x *QuotaChange) GetDefaultFiles() bool {
+	if x != nil {
+		return x.DefaultFiles
+	}
+	return false
 }
 
 func (x *QuotaChange) GetTrashNanos() int64 {
@@ -751,7 +855,7 @@ var File_quota_proto protoreflect.FileDescriptor
 
 const file_quota_proto_rawDesc = "" +
 	"\n" +
-	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x89\x03\n" +
+	"\vquota.proto\x12\ttwinfs.v1\x1a\vtypes.proto\"\x86\x05\n" +
 	"\x05Quota\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
@@ -760,7 +864,17 @@ const file_quota_proto_rawDesc = "" +
 	"\rdeleted_bytes\x18\x05 \x01(\x03R\fdeletedBytes\x12#\n" +
 	"\rdeleted_files\x18\x06 \x01(\x03R\fdeletedFiles\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\x03R\bmaxBytes\x12\x1b\n" +
-	"\tmax_files\x18\b \x01(\x03R\bmaxFiles\x12\x12\n" +
+	"\tmax_files\x18\b \x01(\x03R\bmaxFiles\x12\x1d\n" +
+	"\n" +
+	"soft_bytes\x18\x1e \x01(\x03R\tsoftBytes\x12\x1d\n" +
+	"\n" +
+	"soft_files\x18\x1f \x01(\x03R\tsoftFiles\x12\x1f\n" +
+	"\vgrace_nanos\x18  \x01(\x03R\n" +
+	"graceNanos\x12(\n" +
+	"\x10bytes_grace_ends\x18! \x01(\x03R\x0ebytesGraceEnds\x12(\n" +
+	"\x10files_grace_ends\x18\" \x01(\x03R\x0efilesGraceEnds\x12#\n" +
+	"\rdefault_bytes\x18# \x01(\bR\fdefaultBytes\x12#\n" +
+	"\rdefault_files\x18$ \x01(\bR\fdefaultFiles\x12\x12\n" +
 	"\x04path\x18\t \x01(\fR\x04path\x12\x1f\n" +
 	"\vtrash_nanos\x18\n" +
 	" \x01(\x03R\n" +
@@ -787,21 +901,33 @@ const file_quota_proto_rawDesc = "" +
 	"\x04ROOM\x10\x04\"I\n" +
 	"\tQuotaPage\x12(\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x10.twinfs.v1.QuotaR\x06quotas\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xca\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xcc\x04\n" +
 	"\vQuotaChange\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.twinfs.v1.Quota.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12 \n" +
 	"\x03dir\x18\x03 \x01(\v2\x0e.twinfs.v1.RefR\x03dir\x12 \n" +
 	"\tmax_bytes\x18\x04 \x01(\x03H\x00R\bmaxBytes\x88\x01\x01\x12 \n" +
-	"\tmax_files\x18\x05 \x01(\x03H\x01R\bmaxFiles\x88\x01\x01\x12$\n" +
-	"\vtrash_nanos\x18\x06 \x01(\x03H\x02R\n" +
+	"\tmax_files\x18\x05 \x01(\x03H\x01R\bmaxFiles\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"soft_bytes\x18\x1e \x01(\x03H\x02R\tsoftBytes\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"soft_files\x18\x1f \x01(\x03H\x03R\tsoftFiles\x88\x01\x01\x12$\n" +
+	"\vgrace_nanos\x18  \x01(\x03H\x04R\n" +
+	"graceNanos\x88\x01\x01\x12\x1a\n" +
+	"\bdefaults\x18! \x01(\bR\bdefaults\x12#\n" +
+	"\rdefault_bytes\x18\" \x01(\bR\fdefaultBytes\x12#\n" +
+	"\rdefault_files\x18# \x01(\bR\fdefaultFiles\x12$\n" +
+	"\vtrash_nanos\x18\x06 \x01(\x03H\x05R\n" +
 	"trashNanos\x88\x01\x01\x12\x1f\n" +
-	"\bversions\x18\x14 \x01(\bH\x03R\bversions\x88\x01\x01\x12\x1a\n" +
+	"\bversions\x18\x14 \x01(\bH\x06R\bversions\x88\x01\x01\x12\x1a\n" +
 	"\bdissolve\x18\a \x01(\bR\bdissolveB\f\n" +
 	"\n" +
 	"_max_bytesB\f\n" +
 	"\n" +
-	"_max_filesB\x0e\n" +
+	"_max_filesB\r\n" +
+	"\v_soft_bytesB\r\n" +
+	"\v_soft_filesB\x0e\n" +
+	"\f_grace_nanosB\x0e\n" +
 	"\f_trash_nanosB\v\n" +
 	"\t_versions\"B\n" +
 	"\n" +

@@ -32,6 +32,13 @@ func (m *Quota) CloneVT() *Quota {
 	r.DeletedFiles = m.DeletedFiles
 	r.MaxBytes = m.MaxBytes
 	r.MaxFiles = m.MaxFiles
+	r.SoftBytes = m.SoftBytes
+	r.SoftFiles = m.SoftFiles
+	r.GraceNanos = m.GraceNanos
+	r.BytesGraceEnds = m.BytesGraceEnds
+	r.FilesGraceEnds = m.FilesGraceEnds
+	r.DefaultBytes = m.DefaultBytes
+	r.DefaultFiles = m.DefaultFiles
 	r.TrashNanos = m.TrashNanos
 	r.Versions = m.Versions
 	r.Counting = m.Counting
@@ -103,6 +110,9 @@ func (m *QuotaChange) CloneVT() *QuotaChange {
 	r.Kind = m.Kind
 	r.Id = m.Id
 	r.Dir = m.Dir.CloneVT()
+	r.Defaults = m.Defaults
+	r.DefaultBytes = m.DefaultBytes
+	r.DefaultFiles = m.DefaultFiles
 	r.Dissolve = m.Dissolve
 	if rhs := m.MaxBytes; rhs != nil {
 		tmpVal := *rhs
@@ -111,6 +121,18 @@ func (m *QuotaChange) CloneVT() *QuotaChange {
 	if rhs := m.MaxFiles; rhs != nil {
 		tmpVal := *rhs
 		r.MaxFiles = &tmpVal
+	}
+	if rhs := m.SoftBytes; rhs != nil {
+		tmpVal := *rhs
+		r.SoftBytes = &tmpVal
+	}
+	if rhs := m.SoftFiles; rhs != nil {
+		tmpVal := *rhs
+		r.SoftFiles = &tmpVal
+	}
+	if rhs := m.GraceNanos; rhs != nil {
+		tmpVal := *rhs
+		r.GraceNanos = &tmpVal
 	}
 	if rhs := m.TrashNanos; rhs != nil {
 		tmpVal := *rhs
@@ -273,6 +295,27 @@ func (this *Quota) EqualVT(that *Quota) bool {
 	if this.Versions != that.Versions {
 		return false
 	}
+	if this.SoftBytes != that.SoftBytes {
+		return false
+	}
+	if this.SoftFiles != that.SoftFiles {
+		return false
+	}
+	if this.GraceNanos != that.GraceNanos {
+		return false
+	}
+	if this.BytesGraceEnds != that.BytesGraceEnds {
+		return false
+	}
+	if this.FilesGraceEnds != that.FilesGraceEnds {
+		return false
+	}
+	if this.DefaultBytes != that.DefaultBytes {
+		return false
+	}
+	if this.DefaultFiles != that.DefaultFiles {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -375,6 +418,24 @@ func (this *QuotaChange) EqualVT(that *QuotaChange) bool {
 		return false
 	}
 	if p, q := this.Versions, that.Versions; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.SoftBytes, that.SoftBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.SoftFiles, that.SoftFiles; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.GraceNanos, that.GraceNanos; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Defaults != that.Defaults {
+		return false
+	}
+	if this.DefaultBytes != that.DefaultBytes {
+		return false
+	}
+	if this.DefaultFiles != that.DefaultFiles {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -536,6 +597,65 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefaultFiles {
+		i--
+		if m.DefaultFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.DefaultBytes {
+		i--
+		if m.DefaultBytes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.FilesGraceEnds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FilesGraceEnds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.BytesGraceEnds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesGraceEnds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.GraceNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.SoftFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoftFiles))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SoftBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SoftBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Versions {
 		i--
@@ -751,6 +871,63 @@ func (m *QuotaChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefaultFiles {
+		i--
+		if m.DefaultFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.DefaultBytes {
+		i--
+		if m.DefaultBytes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.Defaults {
+		i--
+		if m.Defaults {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.GraceNanos != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.GraceNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.SoftFiles != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SoftFiles))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SoftBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SoftBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Versions != nil {
 		i--
@@ -1092,6 +1269,27 @@ func (m *Quota) SizeVT() (n int) {
 	if m.Versions {
 		n += 3
 	}
+	if m.SoftBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoftBytes))
+	}
+	if m.SoftFiles != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SoftFiles))
+	}
+	if m.GraceNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GraceNanos))
+	}
+	if m.BytesGraceEnds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BytesGraceEnds))
+	}
+	if m.FilesGraceEnds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FilesGraceEnds))
+	}
+	if m.DefaultBytes {
+		n += 3
+	}
+	if m.DefaultFiles {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1167,6 +1365,24 @@ func (m *QuotaChange) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Versions != nil {
+		n += 3
+	}
+	if m.SoftBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SoftBytes))
+	}
+	if m.SoftFiles != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SoftFiles))
+	}
+	if m.GraceNanos != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.GraceNanos))
+	}
+	if m.Defaults {
+		n += 3
+	}
+	if m.DefaultBytes {
+		n += 3
+	}
+	if m.DefaultFiles {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1539,6 +1755,141 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Versions = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoftBytes", wireType)
+			}
+			m.SoftBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoftBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoftFiles", wireType)
+			}
+			m.SoftFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SoftFiles |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceNanos", wireType)
+			}
+			m.GraceNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GraceNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesGraceEnds", wireType)
+			}
+			m.BytesGraceEnds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BytesGraceEnds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FilesGraceEnds", wireType)
+			}
+			m.FilesGraceEnds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FilesGraceEnds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultBytes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultBytes = bool(v != 0)
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2013,6 +2364,126 @@ func (m *QuotaChange) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Versions = &b
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoftBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SoftBytes = &v
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SoftFiles", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SoftFiles = &v
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GraceNanos", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GraceNanos = &v
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Defaults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Defaults = bool(v != 0)
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultBytes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultBytes = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefaultFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,10 +7,11 @@
 //
 // Keys are a letter, a kind (1 byte) and a number (8):
 //
-//	q   an account
+//	q   an account, or under the number wire.DefaultQuota, the default limits
 package quota
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -65,7 +66,9 @@ func (u *Usage) add(v Usage, sign int64) {
 // change needs one read to count and to check.
 type Account struct {
 	Usage
-	MaxBytes, MaxFiles int64 // zero is no limit
+	// These are as they were set. Limits says what is in force.
+	MaxBytes, MaxFiles int64
+	Soft               Soft
 
 	// For a project. Retention outlasts Trash, for what is in the trash already.
 	Trash     bool
@@ -82,17 +85,6 @@ func (a *Account) HistorySince(now int64) int64 {
 	return max(a.VersionsSince, now-a.Retention)
 }
 
-// admit fails if the account cannot grow by more.
-func (a *Account) admit(s Subject, more Usage) error {
-	switch {
-	case more.Bytes > 0 && a.MaxBytes > 0 && more.Bytes > a.MaxBytes-a.Bytes:
-		return wire.Errorf(wire.OverQuota, "%v may have %d bytes", s, a.MaxBytes)
-	case more.Files > 0 && a.MaxFiles > 0 && more.Files > a.MaxFiles-a.Files:
-		return wire.Errorf(wire.OverQuota, "%v may have %d files", s, a.MaxFiles)
-	}
-	return nil
-}
-
 func (a *Account) encode() []byte {
 	var trash uint64
 	if a.Trash {
@@ -100,17 +92,26 @@ func (a *Account) encode() []byte {
 	}
 	w := codec.NewWriter(32).Int(a.Bytes).Int(a.Files).Int(a.DeletedBytes).Int(a.DeletedFiles).
 		Int(a.MaxBytes).Int(a.MaxFiles).Uint(trash).Int(a.Retention)
-	if a.Records != 0 || a.VersionsSince != 0 {
+	if a.Records != 0 || a.VersionsSince != 0 || a.Soft != (Soft{}) {
 		w = w.Int(a.Records).Int(a.VersionsSince)
+	}
+	if a.Soft != (Soft{}) {
+		w = w.Int(a.Soft.Bytes).Int(a.Soft.Files).Int(a.Soft.Grace).Int(a.Soft.BytesSince).Int(a.Soft.FilesSince)
 	}
 	return w
 }
 
 func decode(value []byte) (Account, error) {
 	r := codec.NewReader(value)
-	a := Account{Usage{r.Int(), r.Int(), r.Int(), r.Int(), 0}, r.Int(), r.Int(), r.Uint() != 0, r.Int(), 0}
+	a := Account{
+		Usage:    Usage{Bytes: r.Int(), Files: r.Int(), DeletedBytes: r.Int(), DeletedFiles: r.Int()},
+		MaxBytes: r.Int(), MaxFiles: r.Int(), Trash: r.Uint() != 0, Retention: r.Int(),
+	}
 	if r.More() {
 		a.Records, a.VersionsSince = r.Int(), r.Int()
+	}
+	if r.More() {
+		a.Soft = Soft{r.Int(), r.Int(), r.Int(), r.Int(), r.Int()}
 	}
 	return a, r.Close("quota")
 }
@@ -141,16 +142,17 @@ func Each(r kv.Reader, kind wire.Quota_Kind, from uint64, visit func(Subject, Ac
 	return err
 }
 
-// Describe returns an account as it crosses the network.
-func (a *Account) Describe(s Subject) *wire.Quota {
+// Describe returns an account as it crosses the network, with the limits that are in force.
+func (a *Account) Describe(get func([]byte) ([]byte, bool), s Subject) (*wire.Quota, error) {
 	q := &wire.Quota{
 		Kind: s.Kind, Id: s.ID, Bytes: a.Bytes, Files: a.Files, DeletedBytes: a.DeletedBytes, DeletedFiles: a.DeletedFiles,
-		MaxBytes: a.MaxBytes, MaxFiles: a.MaxFiles,
 	}
+	limits, err := a.Limits(get, s)
+	a.describeLimits(q, limits)
 	if a.Trash {
 		q.TrashNanos, q.Versions = a.Retention, a.VersionsSince != 0
 	}
-	return q
+	return q, err
 }
 
 // A Charge is what one inode counts for, and against whom.
@@ -167,13 +169,23 @@ func (c Charge) subjects(yield func(Subject) bool) {
 }
 
 // Fits fails with wire.OverQuota if the charge could not be added.
-func (c Charge) Fits(get func([]byte) ([]byte, bool)) error {
+func (c Charge) Fits(get func([]byte) ([]byte, bool), now int64) error {
+	return c.fits(get, now, func(l Limits) Limits { return l })
+}
+
+// FitsWithoutGrace is Fits with soft limits taken for hard ones, so the answer holds at any time.
+func (c Charge) FitsWithoutGrace(get func([]byte) ([]byte, bool)) error {
+	return c.fits(get, 0, func(l Limits) Limits { return Limits{Bytes: l.Bytes.hardened(), Files: l.Files.hardened()} })
+}
+
+func (c Charge) fits(get func([]byte) ([]byte, bool), now int64, heed func(Limits) Limits) error {
 	for s := range c.subjects {
 		a, err := Load(get, s)
-		if err == nil {
-			err = a.admit(s, c.Usage)
-		}
 		if err != nil {
+			return err
+		}
+		limits, err := a.Limits(get, s)
+		if err := cmp.Or(err, a.admit(s, heed(limits), c.Usage, now)); err != nil {
 			return err
 		}
 	}

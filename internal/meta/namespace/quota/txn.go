@@ -13,6 +13,8 @@ type Txn struct {
 	Lenient bool
 	// Overdraft is by how many files it may pass a limit.
 	Overdraft int64
+	// Now is the time, for soft limits. Without it no grace time starts or ends.
+	Now int64
 
 	entries []entry
 	usual   [3]entry // room for one inode's subjects
@@ -35,7 +37,7 @@ func Transact(tx kv.Txn, do func(*Txn) error) error {
 		return err
 	}
 	for i := range b.entries {
-		if err := b.entries[i].balance(tx, b.Lenient, b.Overdraft); err != nil {
+		if err := b.entries[i].balance(tx, b); err != nil {
 			return err
 		}
 	}
@@ -83,7 +85,7 @@ func (b *Txn) Adjust(s Subject, adjust func(*Account)) {
 	}
 }
 
-func (e *entry) balance(r kv.Reader, lenient bool, overdraft int64) (err error) {
+func (e *entry) balance(r kv.Reader, b *Txn) (err error) {
 	if e.change == (Usage{}) && e.adjust == nil {
 		return nil
 	}
@@ -91,15 +93,22 @@ func (e *entry) balance(r kv.Reader, lenient bool, overdraft int64) (err error) 
 	if e.after, err = load(r.Get, e.key); err != nil {
 		return err
 	}
-	if !lenient {
+	limits, err := e.after.Limits(r.Get, e.Subject)
+	if err == nil && !b.Lenient {
 		drawn := e.after
-		drawn.Files -= overdraft
-		err = drawn.admit(e.Subject, e.change)
+		drawn.Files -= b.Overdraft
+		err = drawn.admit(e.Subject, limits, e.change, b.Now)
 	}
+	if err != nil {
+		return err
+	}
+	e.after.keepTime(limits, b.Now) // the defaults may have changed since it was stored
 	e.after.add(e.change, +1)
 	if e.adjust != nil {
 		e.adjust(&e.after)
+		limits, err = e.after.Limits(r.Get, e.Subject)
 	}
+	e.after.keepTime(limits, b.Now)
 	// A project counts its own directory, so with no files it is no more.
 	if e.Kind == wire.Quota_PROJECT && e.after.Usage == (Usage{}) {
 		e.after = Account{}

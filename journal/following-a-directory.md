@@ -31,7 +31,8 @@ Another user saved small files throughout.
 
 - Every mount at a centre fetched its whole map every 10 s. The map now has a version, and an unchanged one costs one small reply.
 - `ls -l` and `quota` read every user and group. They now ask by number. After 32 owners `ls` reads the table after all, since the homes' directory would otherwise cost 80,000 round trips.
-- Removing a centre was one transaction. The command now empties the map first.
+- Removing a group read every user, on the sequencer, and each departing user has a group. Members now have an index.
+- Removing a centre or a large group was one transaction. The commands now empty it first.
 - That first run writes 21 MB to the audit log, whose files were 16 MiB. They are now 64.
 
 **Names in the audit log** are looked up by the log's own goroutine. The one that answers a change also confirms everyone's saves, and a path can cost a disk read for each directory.

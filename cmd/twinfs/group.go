@@ -2,10 +2,12 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinfs/twinfs/internal/admin/directory"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -18,7 +20,14 @@ func groupCommand(a *app) *cobra.Command {
 		Example: "  twinfs group remove physics",
 		Args:    argCount(1, 1),
 	}, func(r *registry, args []string) error {
-		return r.change(&wire.AccountChange{Op: &wire.AccountChange_RemoveGroup{RemoveGroup: args[0]}})
+		removal := &wire.AccountChange{Op: &wire.AccountChange_RemoveGroup{RemoveGroup: args[0]}}
+		if err := r.change(removal); wire.KindOf(err) != wire.TooLarge {
+			return err
+		}
+		if err := emptyGroup(r, args[0]); err != nil {
+			return err
+		}
+		return r.change(removal)
 	})
 	list := registryListing(a, &cobra.Command{
 		Use:     "list",
@@ -31,6 +40,26 @@ func groupCommand(a *app) *cobra.Command {
 		groupAddCommand(a), remove, list,
 		membershipCommand(a, "add-member", "Put users in a group", false),
 		membershipCommand(a, "remove-member", "Take users out of a group", true))
+}
+
+// emptyGroup takes out the members of a group that has too many to remove in one transaction.
+func emptyGroup(r *registry, name string) error {
+	users, groups, err := r.usersAndGroups()
+	i := slices.IndexFunc(groups, func(g *wire.Group) bool { return g.Name == name })
+	if i < 0 {
+		return err
+	}
+	var changes []*wire.AccountChange
+	for _, user := range users {
+		if user.Gid == groups[i].Gid {
+			return fmt.Errorf("%s is the primary group of user %s; remove the user first", name, user.Name)
+		}
+		if slices.Contains(user.Groups, groups[i].Gid) {
+			op := &wire.AccountChange_Membership{Group: name, User: user.Name, Remove: true}
+			changes = append(changes, &wire.AccountChange{Op: &wire.AccountChange_Membership_{Membership: op}})
+		}
+	}
+	return directory.Send(r.ctx, r.router, changes)
 }
 
 func groupAddCommand(a *app) *cobra.Command {

@@ -10,6 +10,7 @@
 //	U name                     the user's uid
 //	g gid                      a group
 //	G name                     the group's gid
+//	M gid uid                  empty; the user is in the group, or has it as their primary one
 //	c name                     a centre
 //	m centre 0 isGroup local   one of a centre's mappings
 //	v centre                   the version of a centre's map
@@ -42,6 +43,8 @@ const (
 	pageSize        = 1000
 	// MaxLookUp is how many names and numbers one query may ask about.
 	MaxLookUp = pageSize
+	// MaxRemovedMembers bounds the transaction that removes a group.
+	MaxRemovedMembers = 1000
 )
 
 // Principal is whom a request has been shown to act for.
@@ -131,6 +134,7 @@ const (
 	userNameTable  = 'U'
 	groupTable     = 'g'
 	groupNameTable = 'G'
+	memberTable    = 'M'
 	centreTable    = 'c'
 	mappingTable   = 'm'
 	versionTable   = 'v'
@@ -145,6 +149,10 @@ func nameKey(table byte, name string) []byte {
 
 func numberKey(table byte, id uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{'a', table}, id)
+}
+
+func memberKey(gid, uid uint32) []byte {
+	return binary.BigEndian.AppendUint32(numberKey(memberTable, gid), uid)
 }
 
 func mappingPrefix(centre string) []byte { return append(nameKey(mappingTable, centre), 0) }

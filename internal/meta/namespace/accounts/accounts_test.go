@@ -67,6 +67,25 @@ func (f *fixture) expect(want error, changes ...*wire.AccountChange) {
 	}
 }
 
+func TestAnUnchangedMapIsNotSentAgain(t *testing.T) {
+	f := newFixture(t)
+	var version int64
+	wantSent := func(want int) {
+		t.Helper()
+		reply, err := Query(f, harwell, &wire.AccountQuery{Table: wire.AccountQuery_MAPPINGS, MapVersion: version})
+		if err != nil || len(reply.Mappings) != want {
+			t.Fatalf("got %v, %v; want %d mappings", reply, err, want)
+		}
+		version = reply.MapVersion
+	}
+	wantSent(1)
+	wantSent(0)
+	f.expect(nil, addUser("bob"), mapUser("bob", 501))
+	wantSent(2)
+	f.expect(nil, removeAda)
+	wantSent(1)
+}
+
 func (f *fixture) resolve(want error, peer auth.Identity, serial string, uid uint32) Principal {
 	f.Helper()
 	peer.Serial = serial

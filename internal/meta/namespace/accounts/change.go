@@ -146,7 +146,46 @@ func (e editor) addUser(op *wire.AccountChange_AddUser) error {
 	if err != nil {
 		return err
 	}
-	return put(e.tx, numberKey(userTable, uid), &wire.User{Name: op.Name, Uid: uid, Gid: group.Gid})
+	return e.putUser(&wire.User{Name: op.Name, Uid: uid, Gid: group.Gid})
+}
+
+// putUser stores a user, and keeps the index of members.
+func (e editor) putUser(user *wire.User) error {
+	var old wire.User
+	if _, err := get(e.tx, numberKey(userTable, user.Uid), &old); err != nil {
+		return err
+	}
+	before, after := groupsOf(&old), groupsOf(user)
+	for _, gid := range before {
+		if !slices.Contains(after, gid) {
+			e.tx.Delete(memberKey(gid, user.Uid))
+		}
+	}
+	for _, gid := range after {
+		if !slices.Contains(before, gid) {
+			e.tx.Put(memberKey(gid, user.Uid), nil)
+		}
+	}
+	return put(e.tx, numberKey(userTable, user.Uid), user)
+}
+
+func groupsOf(user *wire.User) []uint32 {
+	if user.Gid == 0 {
+		return nil // there is no such user yet
+	}
+	return append(slices.Clip(user.Groups), user.Gid)
+}
+
+// members returns at most limit of a group's users.
+func (e editor) members(gid uint32, limit int) (users []*wire.User, err error) {
+	prefix := numberKey(memberTable, gid)
+	e.tx.Scan(prefix, kv.PrefixEnd(prefix), func(key, _ []byte) bool {
+		user := new(wire.User)
+		_, err = get(e.tx, append(nameKey(userTable, ""), key[len(prefix):]...), user)
+		users = append(users, user)
+		return err == nil && len(users) < limit
+	})
+	return users, err
 }
 
 func (e editor) removeUser(name string) error {
@@ -156,6 +195,9 @@ func (e editor) removeUser(name string) error {
 	}
 	for _, local := range user.Locals {
 		e.unmap(local, false)
+	}
+	for _, gid := range groupsOf(user) {
+		e.tx.Delete(memberKey(gid, user.Uid))
 	}
 	e.depart(userTable, user.Uid, user.Origin)
 	e.tx.Delete(nameKey(userNameTable, name))
@@ -172,15 +214,17 @@ func (e editor) addGroup(name string, wanted uint32) error {
 	return put(e.tx, numberKey(groupTable, gid), &wire.Group{Name: name, Gid: gid})
 }
 
-// removeGroup reads every user. It is rare enough not to deserve an index.
 func (e editor) removeGroup(name string) error {
 	group, err := groupNamed(e.tx, name)
 	if err != nil {
 		return err
 	}
-	users, _, err := list[wire.User](e.tx, nameKey(userTable, ""), nil, math.MaxInt)
+	users, err := e.members(group.Gid, MaxRemovedMembers+1)
 	if err != nil {
 		return err
+	}
+	if len(users) > MaxRemovedMembers {
+		return wire.Errorf(wire.TooLarge, "%s has over %d members; take them out first", name, MaxRemovedMembers)
 	}
 	for _, user := range users {
 		if user.Gid == group.Gid {
@@ -188,7 +232,7 @@ func (e editor) removeGroup(name string) error {
 		}
 		if i := slices.Index(user.Groups, group.Gid); i >= 0 {
 			user.Groups = slices.Delete(user.Groups, i, i+1)
-			if err := put(e.tx, numberKey(userTable, user.Uid), user); err != nil {
+			if err := e.putUser(user); err != nil {
 				return err
 			}
 		}
@@ -214,7 +258,7 @@ func (e editor) setMembership(op *wire.AccountChange_Membership) error {
 	if err := e.setMember(user, op.Group, op.Remove); err != nil {
 		return err
 	}
-	return put(e.tx, numberKey(userTable, user.Uid), user)
+	return e.putUser(user)
 }
 
 // setMember puts a user in a group, or takes them out. The caller stores the user.

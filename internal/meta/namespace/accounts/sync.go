@@ -8,7 +8,7 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// This file lets accounts follow a directory. A change is to one account and scans nothing,
+// This file lets accounts follow a directory. A change is to one account and of bounded size,
 // however large the directory. See journal/following-a-directory.md.
 
 // MaxOriginID is the longest id that a directory entry may have.
@@ -55,7 +55,7 @@ func (e editor) syncUser(op *wire.AccountChange_Sync) (err error) {
 	if err := e.syncGroupsOf(user, op); err != nil {
 		return err
 	}
-	return put(e.tx, numberKey(userTable, user.Uid), user)
+	return e.putUser(user)
 }
 
 func (e editor) syncGroupsOf(user *wire.User, op *wire.AccountChange_Sync) error {
@@ -91,6 +91,9 @@ func (e editor) syncGroup(op *wire.AccountChange_Sync) (err error) {
 		return err
 	}
 	if op.Remove {
+		if left, err := e.members(group.Gid, 1); len(left) > 0 {
+			return cmp.Or(err, wire.Errorf(wire.Invalid, "user %s has joined %s meanwhile", left[0].Name, group.Name))
+		}
 		e.deleteGroup(group)
 		return nil
 	}

@@ -19,7 +19,7 @@ func (a *app) addCompletion(root *cobra.Command) {
 		shell.Example = "  " + shell.CommandPath() + " > twinfs." + shell.Name()
 	}
 
-	const site, gateway = "site", "gateway"
+	const site, gateway, s3 = "site", "gateway", "s3"
 	named := func(kinds ...string) cobra.CompletionFunc {
 		return func(*cobra.Command, []string, string) (names []string, _ cobra.ShellCompDirective) {
 			grid, err := a.grid()
@@ -32,6 +32,11 @@ func (a *app) addCompletion(root *cobra.Command) {
 				}
 				if kind == gateway {
 					for _, w := range grid.Gateways {
+						names = append(names, w.Name)
+					}
+				}
+				if kind == s3 {
+					for _, w := range grid.S3 {
 						names = append(names, w.Name)
 					}
 				}
@@ -52,13 +57,15 @@ func (a *app) addCompletion(root *cobra.Command) {
 		"STORE":  named(config.RoleStore),
 		"NODE":   named(config.RoleMeta, config.RoleStore, config.RoleWitness),
 		"A":      named(site, config.RoleWitness),
-		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness, gateway),
+		"TARGET": named(site, config.RoleMeta, config.RoleStore, config.RoleWitness, gateway, s3),
 	}
 	var visit func(*cobra.Command)
 	visit = func(cmd *cobra.Command) {
 		switch words := strings.Fields(cmd.Use); {
 		case cmd.Parent() == root && (cmd.Name() == config.RoleMeta || cmd.Name() == config.RoleStore || cmd.Name() == gateway):
 			cmd.ValidArgsFunction = named(cmd.Name())
+		case cmd.Name() == "serve" && cmd.Parent().Name() == s3:
+			cmd.ValidArgsFunction = named(s3)
 		case len(words) > 1 && cmd.ValidArgsFunction == nil:
 			cmd.ValidArgsFunction = byWord[strings.Trim(words[1], "[.]")]
 		}

@@ -7,8 +7,10 @@ import (
 	"hash"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
@@ -80,4 +82,45 @@ func (s sent) Read(p []byte) (int, error) {
 		err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
 	return n, err
+}
+
+// discardLimit is how long a client may go on sending a body that has been refused.
+const discardLimit = 15 * time.Second
+
+// A rawBody is a request's body as HTTP frames it. It remembers its end, since
+// the server's own reader would go on into the next request.
+type rawBody struct {
+	stream io.Reader
+	ended  error
+}
+
+// watchBody has versitygw read an upload through a rawBody.
+func watchBody(c fiber.Ctx) *rawBody {
+	b := &rawBody{stream: c.Request().BodyStream()}
+	if b.stream != nil {
+		utils.ContextKeyBodyReader.Set(c, b)
+	}
+	return b
+}
+
+func (b *rawBody) Read(p []byte) (n int, _ error) {
+	if b.ended == nil {
+		n, b.ended = b.stream.Read(p)
+	}
+	return n, b.ended
+}
+
+// finish discards what has not been read, which must not be taken for the next request. Even a good upload
+// can leave the end of its framing. And most clients read no answer until they have sent everything, so
+// they would see a broken connection in the place of a refusal.
+func (b *rawBody) finish(c fiber.Ctx) {
+	if b.stream == nil || c.Request().BodyStream() == nil { // there was none, or it was read whole
+		return
+	}
+	conn := c.RequestCtx().Conn()
+	conn.SetReadDeadline(time.Now().Add(discardLimit))
+	defer conn.SetReadDeadline(time.Time{})
+	if _, err := io.Copy(io.Discard, b); err != nil {
+		c.Response().SetConnectionClose()
+	}
 }

@@ -94,10 +94,15 @@ func (backend) CreateBucket(ctx context.Context, in *awss3.CreateBucketInput, _ 
 
 func (backend) DeleteBucket(ctx context.Context, name string) error {
 	return act(ctx, func(x *exchange) error {
-		if _, err := x.bucket(name); err != nil {
+		bucket, err := x.bucket(name)
+		if err != nil {
 			return err
 		}
-		err := x.grid.RemoveDir(x.ctx, path.Join(x.root, name))
+		if err = x.grid.RemoveDir(x.ctx, path.Join(x.root, name)); errors.Is(err, wire.NotEmpty) {
+			if err = x.pruneBelow(bucket, 0); err == nil {
+				err = x.grid.RemoveDir(x.ctx, path.Join(x.root, name))
+			}
+		}
 		if errors.Is(err, wire.NotEmpty) {
 			return s3err.GetBucketErr(s3err.ErrBucketNotEmpty, name)
 		}

@@ -67,8 +67,9 @@ func (x *exchange) Close() error {
 func (x *exchange) atEnd(cleanUp func()) { x.cleanUps = append(x.cleanUps, cleanUp) }
 
 // handle comes before all of versitygw's routes.
-func (s *server) handle(c fiber.Ctx) error {
-	x, err := s.begin(c)
+func (s *server) handle(c fiber.Ctx, region string) error {
+	defer watchBody(c).finish(c)
+	x, err := s.begin(c, region)
 	if err == nil {
 		err = c.Next()
 	} else {
@@ -76,11 +77,7 @@ func (s *server) handle(c fiber.Ctx) error {
 		c.Response().Header.SetContentType(fiber.MIMEApplicationXML)
 		err = c.Status(refusal.StatusCode()).Send(refusal.XMLBody(utils.EnsureRequestIDs(c)))
 	}
-	request, response := c.Request(), c.Response()
-	// What is left of a refused body must not be taken for the next request.
-	if response.StatusCode() >= 400 && request.Header.ContentLength() == -1 {
-		response.SetConnectionClose()
-	}
+	response := c.Response()
 	// A stored page must not run as one: it would share cookies with any gateway on this host.
 	response.Header.Set("Content-Security-Policy", "sandbox allow-downloads")
 	response.Header.Set("X-Content-Type-Options", "nosniff")
@@ -103,11 +100,11 @@ func (s *server) handle(c fiber.Ctx) error {
 }
 
 // begin returns no exchange for a request that is not signed.
-func (s *server) begin(c fiber.Ctx) (*exchange, error) {
+func (s *server) begin(c fiber.Ctx, region string) (*exchange, error) {
 	if err := checkRequest(c); err != nil {
 		return nil, err
 	}
-	signature := signatureOf(c)
+	signature := signatureOf(c, region)
 	if signature == nil {
 		return nil, nil
 	}
@@ -132,6 +129,9 @@ func (s *server) begin(c fiber.Ctx) (*exchange, error) {
 // unsupportedHeaders begin the names of those that versitygw would ignore, though their sender relies on them.
 var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source"}
 
+// plainParameters are those with which a request is still about an object's contents.
+var plainParameters = []string{"partNumber", "uploadId", "versionId", "x-id"}
+
 // checkRequest refuses what must not reach versitygw.
 func checkRequest(c fiber.Ctx) error {
 	header, query := &c.Request().Header, c.Request().URI().QueryArgs()
@@ -144,17 +144,25 @@ func checkRequest(c fiber.Ctx) error {
 	if c.Method() == fiber.MethodPost && len(header.MultipartFormBoundary()) > 0 {
 		return notImplemented("uploading through a form; use a presigned PUT")
 	}
+	if utils.IsPresignedURLAuthV2(c) || strings.HasPrefix(c.Get("Authorization"), "AWS ") {
+		return s3err.APIError{
+			Code: "InvalidRequest", HTTPStatusCode: http.StatusBadRequest,
+			Description: "Signature Version 2 is not supported; use AWS4-HMAC-SHA256, as boto3 does if its region is " + Region,
+		}
+	}
 	if version := string(query.Peek("versionId")); version != "" && version != "null" {
 		return invalid("objects have no version ids")
 	}
-	upload := isUpload(c)
+	// versitygw would take an unknown part of an object for the object itself.
+	_, key, _ := strings.Cut(strings.TrimPrefix(c.Path(), "/"), "/")
+	upload := c.Method() == fiber.MethodPut && strings.Trim(key, "/") != "" && c.Get("X-Amz-Copy-Source") == ""
 	for name := range query.All() {
 		switch name := string(name); {
-		case name == "partNumber", name == "uploadId", name == "x-id", strings.HasPrefix(strings.ToLower(name), "x-amz-"):
-		case upload && !slices.Contains([]string{"tagging", "acl", "retention", "legal-hold", "AWSAccessKeyId", "Signature", "Expires"}, name):
-			return notImplemented("the parameter " + name) // it would be taken for a PUT of the object itself
-		default:
+		case key == "", slices.Contains(plainParameters, name), strings.HasPrefix(strings.ToLower(name), "x-amz-"):
+		case name == "tagging":
 			upload = false
+		case name == "torrent" || c.Method() == fiber.MethodPut || c.Method() == fiber.MethodDelete:
+			return notImplemented("the parameter " + name)
 		}
 	}
 	switch length := header.ContentLength(); {
@@ -165,12 +173,6 @@ func checkRequest(c fiber.Ctx) error {
 		return s3err.GetMaxMessageLengthExceeded(maxDocument)
 	}
 	return nil
-}
-
-// isUpload reports whether a request is a PUT to an object, and not a copy.
-func isUpload(c fiber.Ctx) bool {
-	_, key, _ := strings.Cut(strings.TrimPrefix(c.Path(), "/"), "/")
-	return c.Method() == fiber.MethodPut && strings.Trim(key, "/") != "" && c.Get("X-Amz-Copy-Source") == ""
 }
 
 // isStale errs on the safe side: the count is of all the key's requests.

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path"
@@ -46,9 +47,8 @@ func (x *exchange) nearestDir(bucket *client.Dir, key string) (dir *client.Dir, 
 	return bucket, key, nil
 }
 
-// inParent makes the directories that a key lacks, and has place put something at its last name.
-// If that fails, they go again.
-func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *client.Dir, name string) error) error {
+// makeParent returns the directory that is to hold a key, making those that are missing.
+func (x *exchange) makeParent(bucket *client.Dir, key string) (dir *client.Dir, made bool, err error) {
 	dir, rest, err := x.nearestDir(bucket, key)
 	names := strings.Split(rest, "/")
 	for i := 0; err == nil && i < len(names)-1; i++ {
@@ -56,10 +56,16 @@ func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *clie
 			dir, err = dir.OpenDir(x.ctx, names[i])
 		}
 	}
+	return dir, len(names) > 1, err
+}
+
+// inParent has place put something at a key's last name. If that fails, the directories that were made for it go again.
+func (x *exchange) inParent(bucket *client.Dir, key string, place func(dir *client.Dir, name string) error) error {
+	dir, made, err := x.makeParent(bucket, key)
 	if err == nil {
-		err = place(dir, names[len(names)-1])
+		err = place(dir, path.Base(key))
 	}
-	if err != nil && len(names) > 1 && !errors.Is(err, client.ErrUnknownOutcome) {
+	if err != nil && made && !errors.Is(err, client.ErrUnknownOutcome) {
 		x.prune(bucket, key)
 	}
 	if errors.Is(err, fs.ErrNotExist) && !errors.Is(err, client.ErrStale) {
@@ -77,16 +83,50 @@ func (x *exchange) prune(bucket *client.Dir, key string) {
 		entry, err := bucket.Lookup(x.ctx, above)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
-		} else if err != nil || !entry.Info().IsDir() {
+		} else if err != nil {
 			return
 		}
-		if kind, err := x.kindOfFolder(entry); err != nil || kind != impliedFolder {
+		dir, err := x.asImplied(entry)
+		if dir == nil || err != nil {
+			return
+		}
+		// Asking a near server first spares most deletions a round trip to the primary.
+		if empty, err := dir.IsEmpty(x.ctx); err != nil || !empty {
 			return
 		}
 		if err := bucket.RemoveDir(x.ctx, above); err != nil && !absent(err) {
 			return
 		}
 	}
+}
+
+// asImplied returns nil unless an entry is an implied directory.
+func (x *exchange) asImplied(entry *client.Entry) (*client.Dir, error) {
+	if kind, err := x.kindOfFolder(entry); err != nil || kind != impliedFolder || !entry.Info().IsDir() {
+		return nil, err
+	}
+	return entry.Dir(x.ctx)
+}
+
+// pruneBelow removes the implied directories whose keys have gone by another way. It fails
+// with wire.NotEmpty at the first thing that is not one.
+func (x *exchange) pruneBelow(dir *client.Dir, depth int) error {
+	for info, err := range dir.ReadDir(x.ctx, ".") {
+		if err != nil {
+			return err
+		}
+		below, err := x.asImplied(dir.Entry(info))
+		if below == nil || depth > maxKeyLength/2 {
+			return cmp.Or(err, error(wire.NotEmpty))
+		}
+		if err := x.pruneBelow(below, depth+1); err != nil {
+			return err
+		}
+		if err := dir.RemoveDir(x.ctx, info.Name()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *exchange) putFolder(bucket *client.Dir, key string) error {

@@ -22,14 +22,15 @@ import (
 // What one user may have of a gateway at once.
 const (
 	userRequests = 128 // at work; as many again may wait
-	userClients  = 16  // one for each key and day
+	userClients  = 16  // one for each scope
 	clientMemory = 64 << 20
 )
 
 // Redeeming a signature takes a connection to a metadata server, and a refusal takes four.
 const (
 	maxArrivals  = 64
-	keyArrivals  = 4
+	keyArrivals  = 8
+	maxKnown     = 1 << 17
 	arrivalLimit = 15 * time.Second
 )
 
@@ -47,9 +48,9 @@ type account struct {
 	atWork   *semaphore.Weighted
 }
 
-// A pooledClient is the client that acts for one key on one day.
+// A pooledClient is the client that acts for one scope.
 type pooledClient struct {
-	keyDay
+	scope
 	terms   *wire.KeyTerms
 	expires time.Time
 	account *account
@@ -63,13 +64,14 @@ type pooledClient struct {
 type pool struct {
 	dialer     *transport.Dialer
 	maxClients int
-	arrivals   *limits.Pool // by key
+	arrivals   *limits.Pool // by queueOf
 	admissions singleflight.Group
 	contents   *client.Cache // shared by all clients
 
 	mu      sync.Mutex
-	newest  map[keyDay]*pooledClient
+	newest  map[scope]*pooledClient
 	clients map[*pooledClient]bool // also those that have expired, until they are idle
+	known   map[string]bool        // the keys that have ever been redeemed here
 	closed  bool
 }
 
@@ -77,7 +79,7 @@ func newPool(dialer *transport.Dialer, maxClients int) *pool {
 	return &pool{
 		dialer: dialer, maxClients: maxClients, contents: client.NewCache(contentCache),
 		arrivals: limits.NewPool(maxArrivals, limits.ForAll(limits.Limit{Account: keyArrivals})),
-		newest:   map[keyDay]*pooledClient{}, clients: map[*pooledClient]bool{},
+		newest:   map[scope]*pooledClient{}, clients: map[*pooledClient]bool{}, known: map[string]bool{},
 	}
 }
 
@@ -93,7 +95,7 @@ func (p *pool) Figures(sheet monitor.Sheet) {
 }
 
 // signingKey returns nil for a key that has not been redeemed.
-func (p *pool) signingKey(of keyDay) []byte {
+func (p *pool) signingKey(of scope) []byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if v := p.newest[of]; v != nil {
@@ -102,7 +104,7 @@ func (p *pool) signingKey(of keyDay) []byte {
 	return nil
 }
 
-func (p *pool) current(of keyDay) *pooledClient {
+func (p *pool) current(of scope) *pooledClient {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if v := p.newest[of]; v != nil && time.Now().Before(v.expires) {
@@ -114,12 +116,12 @@ func (p *pool) current(of keyDay) *pooledClient {
 // enter checks a request's signature, and waits for its user's turn. Only then does it
 // count against the user, until leave, so a forger can use up nothing of theirs.
 func (p *pool) enter(ctx context.Context, s *signature) (*pooledClient, error) {
-	v := p.current(s.keyDay)
+	v := p.current(s.scope)
 	if v == nil {
 		if err := p.arrive(ctx, s); err != nil {
 			return nil, err
 		}
-		if v = p.current(s.keyDay); v == nil {
+		if v = p.current(s.scope); v == nil {
 			return nil, errCrowded
 		}
 	}
@@ -172,12 +174,12 @@ func (p *pool) arrive(ctx context.Context, s *signature) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, arrivalLimit)
 	defer cancel()
-	who := limits.Of(s.key)
+	who := limits.Of(p.queueOf(s.key))
 	if p.arrivals.Acquire(ctx, who, 1) != nil {
 		return errCrowded
 	}
 	defer p.arrivals.Release(who, 1)
-	if p.current(s.keyDay) != nil {
+	if p.current(s.scope) != nil {
 		return nil
 	}
 	dialer, terms, err := certs.KeyDialer(ctx, p.dialer, func(context.Context) (*wire.Proof, error) { return &wire.Proof{Signed: signed}, nil })
@@ -189,11 +191,21 @@ func (p *pool) arrive(ctx context.Context, s *signature) error {
 	case err != nil:
 		return err
 	}
-	_, err, _ = p.admissions.Do(s.key+s.day, func() (any, error) { return nil, p.admit(ctx, s.keyDay, dialer, terms) })
+	_, err, _ = p.admissions.Do(s.key+s.day+s.region, func() (any, error) { return nil, p.admit(ctx, s.scope, dialer, terms) })
 	return err
 }
 
-func (p *pool) admit(ctx context.Context, of keyDay, dialer *transport.Dialer, terms *wire.KeyTerms) error {
+// queueOf gives each known key a queue of its own. Anyone can invent others, so those share one.
+func (p *pool) queueOf(key string) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.known[key] {
+		return key
+	}
+	return ""
+}
+
+func (p *pool) admit(ctx context.Context, of scope, dialer *transport.Dialer, terms *wire.KeyTerms) error {
 	if p.current(of) != nil {
 		return nil
 	}
@@ -203,7 +215,7 @@ func (p *pool) admit(ctx context.Context, of keyDay, dialer *transport.Dialer, t
 	}
 	id := dialer.Cred.Identity()
 	loser, err := p.add(&pooledClient{
-		keyDay: of, terms: terms, expires: id.Expires, client: c, used: time.Now(),
+		scope: of, terms: terms, expires: id.Expires, client: c, used: time.Now(),
 		account: &account{name: id.Account(), atWork: semaphore.NewWeighted(userRequests)},
 	})
 	if loser != nil {
@@ -239,14 +251,17 @@ func (p *pool) add(v *pooledClient) (loser *pooledClient, err error) {
 	if loser != nil {
 		p.remove(loser)
 	}
-	p.clients[v], p.newest[v.keyDay] = true, v
+	if len(p.known) >= maxKnown {
+		clear(p.known)
+	}
+	p.clients[v], p.newest[v.scope], p.known[v.key] = true, v, true
 	return loser, nil
 }
 
 func (p *pool) remove(v *pooledClient) {
 	delete(p.clients, v)
-	if p.newest[v.keyDay] == v {
-		delete(p.newest, v.keyDay)
+	if p.newest[v.scope] == v {
+		delete(p.newest, v.scope)
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"reflect"
 	"sync"
 	"time"
@@ -36,8 +37,14 @@ import (
 	"github.com/twinfs/twinfs/internal/base/monitor"
 )
 
-// Region is the one that requests must be signed for. It is what clients assume if given none.
-const Region = "us-east-1"
+// Requests must be signed for one of two regions.
+const (
+	// Region is the one that users are given. For defaultRegion, boto3 presigns links with the old
+	// Signature Version 2, which could not be checked without the secret.
+	Region = "twinfs"
+	// defaultRegion is what clients assume if they are given none.
+	defaultRegion = "us-east-1"
+)
 
 // S3's own limits.
 const (
@@ -116,11 +123,43 @@ type server struct {
 
 func (s *server) webServer() (*fasthttp.Server, error) {
 	utils.SetBucketNameValidationStrict(false) // any directory that exists can be a bucket
-	// versitygw insists on a root account. Nobody knows this one, and the backend would refuse it.
+	ours, oursErr := s.routes(Region)
+	usual, err := s.routes(defaultRegion)
+	if err := errors.Join(oursErr, err); err != nil {
+		return nil, err
+	}
+	inOurRegion, inAnyOther := ours.Handler(), usual.Handler()
+	web := usual.Server()
+	web.Handler = func(request *fasthttp.RequestCtx) {
+		if isSignedFor(request, Region) {
+			inOurRegion(request)
+		} else {
+			inAnyOther(request)
+		}
+	}
+	explain := web.ErrorHandler
+	web.ErrorHandler = func(request *fasthttp.RequestCtx, err error) {
+		if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, fasthttp.ErrTimeout) {
+			request.SetStatusCode(fasthttp.StatusRequestTimeout) // a client knows then that nothing was done
+			return
+		}
+		explain(request, err)
+	}
+	web.Name, web.Logger = "twinfs", debugLog{s.log}
+	web.ReadBufferSize, web.WriteBufferSize = maxHeaderBytes, 32<<10
+	// Bodies are streamed, but for their first bytes. A form must not be spooled before its sender is known.
+	web.MaxRequestBodySize, web.DisablePreParseMultipartForm = 64<<10, true
+	return web, nil
+}
+
+// routes returns versitygw's, which are for one region.
+func (s *server) routes(region string) (*fiber.App, error) {
+	// It insists on a root account. Nobody knows this one, and the backend would refuse it.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
-	api, err := s3api.New(backend{}, root, Region, signingKeys{pool: s.pool}, nil, nil, nil, nil,
+	first := func(c fiber.Ctx) error { return s.handle(c, region) }
+	api, err := s3api.New(backend{}, root, region, signingKeys{pool: s.pool}, nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithMpMaxParts(maxParts),
-		s3api.WithConcurrencyLimiter(maxRequests, maxRequests), s3api.WithMiddleware("/", s.handle))
+		s3api.WithConcurrencyLimiter(maxRequests, maxRequests), s3api.WithMiddleware("/", first))
 	if err != nil {
 		return nil, err
 	}
@@ -130,13 +169,7 @@ func (s *server) webServer() (*fasthttp.Server, error) {
 	if !field.IsValid() || field.Type() != reflect.TypeFor[*fiber.App]() {
 		return nil, errors.New("this version of versitygw keeps its routes elsewhere")
 	}
-	app := (*fiber.App)(field.UnsafePointer())
-	web := app.Server()
-	web.Handler, web.Name, web.Logger = app.Handler(), "twinfs", debugLog{s.log}
-	web.ReadBufferSize, web.WriteBufferSize = maxHeaderBytes, 32<<10
-	// Bodies are streamed, but for their first bytes. A form must not be spooled before its sender is known.
-	web.MaxRequestBodySize, web.DisablePreParseMultipartForm = 64<<10, true
-	return web, nil
+	return (*fiber.App)(field.UnsafePointer()), nil
 }
 
 type debugLog struct{ log *slog.Logger }

@@ -1,11 +1,13 @@
 package s3
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
+	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/auth"
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
@@ -16,33 +18,39 @@ import (
 
 const timeFormat = "20060102T150405Z"
 
-// A keyDay is an access key on one day, which is what a signing key is good for.
-type keyDay struct{ key, day string }
+// A scope is what a signing key is good for.
+type scope struct{ key, day, region string }
+
+// isSignedFor only chooses the routes. It is they that check.
+func isSignedFor(request *fasthttp.RequestCtx, region string) bool {
+	end := []byte("/" + region + "/s3/aws4_request")
+	return bytes.Contains(request.Request.Header.Peek("Authorization"), end) || bytes.HasSuffix(request.QueryArgs().Peek("X-Amz-Credential"), end)
+}
 
 // A signature is a request's claim to have been signed with some key.
 type signature struct {
-	keyDay
+	scope
 	// check fails with a SignatureDoesNotMatchError unless this signing key made it.
 	check func(signingKey []byte) error
 }
 
 // signatureOf returns nil if a request has none that is well formed. It is then versitygw that says why.
-func signatureOf(c fiber.Ctx) *signature {
+func signatureOf(c fiber.Ctx, region string) *signature {
 	if utils.IsPresignedURLAuth(c) {
-		claim, err := utils.ParsePresignedURIParts(c, Region)
+		claim, err := utils.ParsePresignedURIParts(c, region)
 		if err != nil || len(claim.Date) != len(timeFormat) {
 			return nil
 		}
-		return &signature{keyDay{strings.Clone(claim.Access), strings.Clone(claim.Date[:8])}, withDecodedPath(c, func(key []byte) error {
+		return &signature{scope{strings.Clone(claim.Access), strings.Clone(claim.Date[:8]), region}, withDecodedPath(c, func(key []byte) error {
 			return utils.CheckPresignedSignature(c, claim, key)
 		})}
 	}
 	claim, claimErr := utils.ParseAuthorization(c.Get("Authorization"))
 	at, timeErr := time.Parse(timeFormat, c.Get("X-Amz-Date", c.Get("Date")))
-	if claimErr != nil || timeErr != nil || claim.Region != Region || utils.ValidateDate(at) != nil {
+	if claimErr != nil || timeErr != nil || claim.Region != region || utils.ValidateDate(at) != nil {
 		return nil
 	}
-	return &signature{keyDay{strings.Clone(claim.Access), strings.Clone(claim.Date)}, withDecodedPath(c, func(key []byte) error {
+	return &signature{scope{strings.Clone(claim.Access), strings.Clone(claim.Date), region}, withDecodedPath(c, func(key []byte) error {
 		length := int64(max(c.Request().Header.ContentLength(), 0))
 		_, err := utils.CheckValidSignature(c, claim, key, c.Get("X-Amz-Content-Sha256"), at, length)
 		return err
@@ -84,8 +92,8 @@ type signingKeys struct {
 
 // DeriveSigningKey implements auth.SigningKeyProvider. Every account is an administrator to
 // versitygw, so that it leaves permissions to the grid.
-func (k signingKeys) DeriveSigningKey(key, sessionToken, day, _, _ string) ([]byte, auth.Account, error) {
-	signingKey := k.pool.signingKey(keyDay{key, day})
+func (k signingKeys) DeriveSigningKey(key, sessionToken, day, region, _ string) ([]byte, auth.Account, error) {
+	signingKey := k.pool.signingKey(scope{key, day, region})
 	switch {
 	case signingKey == nil:
 		return nil, auth.Account{}, auth.ErrNoSuchUser

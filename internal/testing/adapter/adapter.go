@@ -1,4 +1,4 @@
-// Package adapter gives mounts, the Go client and the gateway one interface, so that a
+// Package adapter gives mounts, the Go client and the gateways one interface, so that a
 // workload can treat them alike, on a grid of real processes or in the simulation.
 //
 // It knows only what the documents say of each, and judges nothing. Names are relative

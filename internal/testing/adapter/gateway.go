@@ -13,10 +13,11 @@ import (
 	"syscall"
 )
 
-// Gateway is a folder of the grid, through a gateway.
+// Gateway is a folder of the grid, through a gateway for HTTPS or for S3.
 type Gateway struct {
 	url  string
 	http *http.Client
+	sign func(*http.Request) error // nil but for S3
 }
 
 // gatewayRequests stays under what one user may have in flight.
@@ -32,12 +33,16 @@ func DialGateway(name, site, url, credentialFile, certificateFile string) (*Clie
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificate)
-	g := &Gateway{strings.TrimSuffix(url, "/"), &http.Client{Transport: &http.Transport{
-		TLSClientConfig:     &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{identity}},
+	g := newGateway(url, &tls.Config{RootCAs: roots, Certificates: []tls.Certificate{identity}})
+	return &Client{Name: name, Site: site, Kind: KindGateway, Objects: g, Gateway: g}, nil
+}
+
+func newGateway(url string, settings *tls.Config) *Gateway {
+	return &Gateway{url: strings.TrimSuffix(url, "/"), http: &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     settings,
 		MaxIdleConnsPerHost: gatewayRequests,
 		MaxConnsPerHost:     gatewayRequests,
 	}}}
-	return &Client{Name: name, Site: site, Kind: KindGateway, Objects: g, Gateway: g}, nil
 }
 
 // Close ends the connections.
@@ -50,6 +55,11 @@ func (g *Gateway) do(method, name string, body []byte, header http.Header) (Answ
 	}
 	if header != nil {
 		request.Header = header
+	}
+	if g.sign != nil {
+		if err := g.sign(request); err != nil {
+			return Answer{}, err
+		}
 	}
 	response, err := g.http.Do(request)
 	if err != nil {

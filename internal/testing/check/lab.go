@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,13 +17,14 @@ import (
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/transport"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/internal/testing/adapter"
 	"github.com/twinfs/twinfs/internal/testing/faults"
 	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // RunLab is Run on the grid that `twinfs up` is running in dir. It works through each
-// site's first mount, the one that writes behind if it has that too, its gateway, and a Go client.
+// site's first mount, the one that writes behind if it has that too, its two gateways, and a Go client.
 func RunLab(ctx context.Context, dir string, o Options, recorder *Recorder) error {
 	grid, err := config.Load(filepath.Join(dir, config.FileName))
 	if err != nil {
@@ -35,7 +37,7 @@ func RunLab(ctx context.Context, dir string, o Options, recorder *Recorder) erro
 	}
 	router := metaclient.New(metaclient.Options{Dialer: dialer, Log: slog.New(slog.DiscardHandler)})
 	defer router.Close()
-	l := &labClients{ctx: ctx, grid: grid, folder: fmt.Sprint("check-", recorder.now())}
+	l := &labClients{ctx: ctx, grid: grid, router: router, folder: fmt.Sprint("check-", recorder.now())}
 	defer l.close()
 	cluster := faults.Lab(grid)
 	clients, err := l.connect(cluster)
@@ -68,10 +70,12 @@ func Fsck(ctx context.Context, dialer *transport.Dialer) error {
 type labClients struct {
 	ctx    context.Context
 	grid   *config.Grid
+	router *metaclient.Router
 	folder string
 
 	libraries []*client.Client
 	gateways  []*adapter.Gateway
+	key       *wire.AccessKey // for the S3 gateways
 	logs      []*os.File
 }
 
@@ -108,7 +112,33 @@ func (l *labClients) connect(cluster faults.Cluster) (clients []*adapter.Client,
 		}
 		clients, l.gateways = append(clients, c), append(l.gateways, c.Gateway)
 	}
+	for _, gateway := range l.grid.S3 {
+		if !running(gateway.Name) {
+			continue
+		}
+		c, err := l.dialS3(gateway)
+		if err != nil {
+			return nil, err
+		}
+		clients, l.gateways = append(clients, c), append(l.gateways, c.Gateway)
+	}
 	return clients, nil
+}
+
+func (l *labClients) dialS3(gateway config.Gateway) (*adapter.Client, error) {
+	if l.key == nil {
+		l.key = &wire.AccessKey{Id: rand.Text(), Secret: rand.Text() + rand.Text(), Root: "/", Note: l.folder}
+		if err := l.changeKey(&wire.KeyChange{Add: l.key}); err != nil {
+			return nil, err
+		}
+	}
+	certificate, _ := l.grid.WebCertificate(gateway.Name)
+	return adapter.DialS3(gateway.Name, gateway.Site, gateway.URL()+"/"+l.folder, l.key.Id, l.key.Secret, certificate)
+}
+
+func (l *labClients) changeKey(change *wire.KeyChange) error {
+	_, err := l.router.Do(l.ctx, &wire.Request{Op: &wire.Request_KeyChange{KeyChange: change}})
+	return err
 }
 
 func (l *labClients) dial(name, site string) (*adapter.Client, error) {
@@ -126,6 +156,9 @@ func (l *labClients) dial(name, site string) (*adapter.Client, error) {
 }
 
 func (l *labClients) close() {
+	if l.key != nil {
+		l.changeKey(&wire.KeyChange{Revoke: l.key.Id}) // it may fail if the check has; nobody else knows the secret
+	}
 	for _, c := range l.libraries {
 		c.Close()
 	}

@@ -128,6 +128,7 @@ func (p *process) end(kill bool) error {
 
 // obey is the whole life of a process. It exits with its descriptors open.
 func obey(address string) {
+	useSharedFutexHash()
 	var err error
 	if forked := len(os.Args) == 1; !forked {
 		unix.Umask(0o022)
@@ -152,6 +153,14 @@ func obey(address string) {
 		}
 		out.Encode(a)
 	}
+}
+
+// useSharedFutexHash has the process's mappings end with it. Since Linux 6.17, one that has lately
+// started threads keeps its memory for some 70 ms more, while the kernel replaces its table of futexes.
+// The locks of files that it had mapped then outlive it, on a local disk too.
+func useSharedFutexHash() {
+	const futexHash, setSlots = 78, 1
+	_ = unix.Prctl(futexHash, setSlots, 0, 0, 0) // older kernels have no other table
 }
 
 func errorName(err error) string {

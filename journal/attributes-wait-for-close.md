@@ -38,9 +38,20 @@ a range lease is recalled only by changes, and a [hold](directory-holds.md) was 
 where it would have paid for three commits. And `unzip` got no hold at all, since it sets a directory's mode just before it fills it, and what has just changed
 gets no callback. The primary now overlooks the holder's own change.
 
+**Measured.** [The benchmarks](../docs/benchmarks.md#the-programs-that-people-save-with) have the times at 9 ms, where a commit's own 3 ms makes every tool miss its goal.
+At 50 ms that matters less. These are whole times over the round trip, with 40 files in each directory, from one run on a busy machine:
+
+| round trips a file | goal | primary's site | other site |
+|---|--:|--:|--:|
+| `cp -a` | 2.5 | 2.37 | 2.41 |
+| `tar x` | 2.5 | 2.29 | 2.33 |
+| `git clone`, 600 files | 2.5 | 2.44 | 2.46 |
+| `rsync -a` | 5.5 | **5.73** | **5.66** |
+| create with `O_EXCL`, close, rename (median) | 3.5 | 3.22 | 3.23 |
+
 **What is left.**
 
-- A directory costs `tar` four commits and `cp -a` five, so a tree with few files in each misses 2.5 trips a file. None of those calls is on an open file.
+- A directory costs `tar` four commits and `cp -a` five, so a tree with 20 files in each takes 2.5 to 2.7 trips a file. None of those calls is on an open file.
 - A file over 64 KiB, one given to another owner, or one in a directory that others are using, costs what it did before.
 - At a centre a commit is two trips: to the primary, and from there to the other site. A `mkdir` is three (31 ms, at 9 ms), since the kernel first looks the name up,
   and only a hold can say that a name is free in a directory that is changing. Likewise each look at a file that has just been saved is a trip, and `rsync` makes seven.
@@ -49,3 +60,7 @@ gets no callback. The primary now overlooks the holder's own change.
 `fchmod` by 1.1 s brings that about: a `close` that comes a second after the save [asks whether that is still safe](a-close-after-an-earlier-save.md), with a save of nothing.
 A save that is redirected to the stores would count twice as well, and the log could not say which it had been. Neither changes anything, so the servers
 now count the first as `confirm`, and the test counts neither.
+
+**A lock that outlived its process.** While this was tested, the differential test once found the lock of a killed process that had mapped its file. The first guess, that
+`ps` had held its memory, would not reproduce. The case's last ten calls did, a third of the time, and on older builds too. Since Linux 6.17 a process that has lately started threads
+keeps its memory for about 70 ms after it ends, while the kernel replaces its table of futexes. A local disk keeps the lock just as long, so the test's processes now do without that table.

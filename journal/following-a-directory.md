@@ -26,6 +26,7 @@ Another user saved small files throughout.
 | no sync | | 15, 12, 13 | 31, 23, 30 |
 | the first | 12.6, 10.6, 15.2 | 14, 13, 16 | 31, 33, 52 |
 | with nothing to do | 2.6, 2.9, 3.2 | 12, 13, 13 | 24, 33, 29 |
+| the first, with the index of members (below), and the machine busier | 17.1, 14.1, 15.3 | 16, 14, 15 | 42, 37, 57 |
 
 **What else did not scale.**
 

@@ -157,6 +157,8 @@ func (c *call) inScope(req *wire.Request) bool {
 		return may(op.ListXattr.GetFile(), mayRead)
 	case *wire.Request_HistoryQuery:
 		return sees(op.HistoryQuery.GetDir()) && (len(op.HistoryQuery.GetName()) > 0 || may(op.HistoryQuery.GetDir(), mayRead))
+	case *wire.Request_TrashChange:
+		return c.restoreInScope(op.TrashChange)
 	case *wire.Request_OpenVersion:
 		return c.pastInScope(op.OpenVersion.GetFile().GetIno())
 	case *wire.Request_VersionChange:
@@ -259,6 +261,11 @@ func (c *call) createInScope(op *wire.Create) bool {
 // mayMove allows a new name only if it gives the token nothing that the old one
 // did not, over the file or over anything beneath it.
 func mayMove(from, to reach) bool { return to.at&auth.Create != 0 && to.within&^from.at == 0 }
+
+// restoreInScope treats taking a file out of the trash as a rename from where it was. No scope allows discarding one.
+func (c *call) restoreInScope(op *wire.TrashChange) bool {
+	return !op.GetDiscard() && c.pastInScope(op.GetIno()) && mayMove(c.reachOfInode(op.GetIno()), c.reachOfName(op.GetDir().GetIno(), op.GetName()))
+}
 
 func (c *call) renameInScope(op *wire.Rename) bool {
 	from := c.reachOfName(op.GetFromDir().GetIno(), op.GetFromName())

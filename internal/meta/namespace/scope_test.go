@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -34,6 +35,24 @@ func (c *client) withScopes(paths scopes) *client {
 // forged returns a handle signature that is good for c, as one from before a rename would be.
 func (c *client) forged(ref *wire.Ref) *wire.Ref {
 	return &wire.Ref{Ino: ref.Ino, Signature: c.env.Seal.Signature(c.peer.Holder(), ref.Ino)}
+}
+
+func TestATokenRestoresOnlyWithinItsScopes(t *testing.T) {
+	ada := scopedGrid(t)
+	ada.keepTrash("", time.Hour)
+	ada.adoptAll()
+	inside, outside := ada.stat("in/f").Ino, ada.stat("out/f").Ino
+	ada.ok(ada.removeOf("in/f", false))
+	ada.ok(ada.removeOf("out/f", false))
+	restore := func(c *client, ino uint64, dir string) *wire.TrashChange {
+		return &wire.TrashChange{Ino: ino, Dir: c.forged(ada.ref(dir)), Name: []byte("back")}
+	}
+	writer, c := ada.withScopes(scopes{"/in": auth.Modify}), ada.withScopes(scopes{"/in": auth.Read | auth.Modify})
+	writer.refused(wire.AccessDenied, restore(writer, inside, "in"))
+	c.refused(wire.AccessDenied, restore(c, outside, "in"))
+	c.refused(wire.AccessDenied, restore(c, inside, "out"))
+	c.refused(wire.AccessDenied, &wire.TrashChange{Ino: inside, Discard: true})
+	c.ok(restore(c, inside, "in"))
 }
 
 func TestScopesHoldEvenAgainstGoodSignatures(t *testing.T) {

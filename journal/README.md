@@ -137,6 +137,8 @@ Entries are numbered in the order in which they were begun.
 - [salvage-and-restore](salvage-and-restore.md): finding the files that a forced promotion gave up, and why a restore starts a new history.
 - [copying-can-be-run-again](copying-can-be-run-again.md): `twinfs cp` keeps no state, yet resumes.
 - [copies-keep-or-refuse](copies-keep-or-refuse.md): `cp -a` and `sync` lose nothing in silence, and resume only their own work.
+- [the-file-browser](the-file-browser.md): one static page, tokens in cookies, and how a person gets to see a stale flag.
+- [share-links](share-links.md): a link is its maker's right to read one path, judged afresh at each request.
 - [third-party-copy](third-party-copy.md): WLCG's pull and push, kept to the operator's hosts; why davix got 400.
 - [who-may-record-a-digest](who-may-record-a-digest.md): checksums live in the inode, go with their generation, and only a gateway's word is taken.
 - [a-put-makes-a-new-file](a-put-makes-a-new-file.md): a PUT replaces the name, and inherits who may use the file.

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // Access is a set of the things that a token can allow.
@@ -32,8 +33,9 @@ func NewScopes(paths map[string]Access) (*Scopes, error) {
 	s := &Scopes{paths: map[string]Access{}}
 	sum := sha256.New()
 	for _, p := range slices.Sorted(maps.Keys(paths)) {
-		if !path.IsAbs(p) || path.Clean(p) != p {
-			return nil, fmt.Errorf("the scope's path %.80q is not absolute and plain", p)
+		// A certificate holds scopes as JSON, which would make any other bytes into another path.
+		if !path.IsAbs(p) || path.Clean(p) != p || !utf8.ValidString(p) {
+			return nil, fmt.Errorf("the scope's path %.80q is not absolute, plain and in UTF-8", p)
 		}
 		s.paths[p] = paths[p]
 		if paths[p]&Modify != 0 {

@@ -28,6 +28,7 @@ const (
 	forSignature
 	forSession
 	forDependencies
+	forLink
 )
 
 // sealer keeps its buffers between uses, so that sealing does not allocate.
@@ -98,6 +99,25 @@ func (s *Seal) SealReceipt(r *wire.Receipt) {
 func (s *Seal) CheckReceipt(r *wire.Receipt) bool {
 	sum := s.receiptSum(r)
 	return hmac.Equal(sum[:], r.GetSeal())
+}
+
+func (s *Seal) linkSum(link *wire.ShareLink) [sealLength]byte {
+	unsealed := link.CloneVT()
+	unsealed.Seal = nil
+	message, _ := unsealed.MarshalVT() // it has nothing that could fail
+	return s.sum(forLink, string(message))
+}
+
+// SealLink sets the link's seal.
+func (s *Seal) SealLink(link *wire.ShareLink) {
+	sum := s.linkSum(link)
+	link.Seal = sum[:]
+}
+
+// CheckLink reports whether a server sealed the link as it stands.
+func (s *Seal) CheckLink(link *wire.ShareLink) bool {
+	sum := s.linkSum(link)
+	return hmac.Equal(sum[:], link.GetSeal())
 }
 
 // Signature returns the proof that holder was shown an inode.

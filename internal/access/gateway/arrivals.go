@@ -50,6 +50,9 @@ func (a *arrivals) inTurn(ctx context.Context, proof *wire.Proof, redeem func() 
 func (a *arrivals) accountOf(ctx context.Context, proof *wire.Proof) (string, error) {
 	var id auth.Identity
 	var doubt error
+	if proof.Link != "" {
+		return "links", nil // only a server can check one, and forged ones should delay no token
+	}
 	if proof.Token != "" {
 		if _, err := token.Peek(proof.Token); err != nil {
 			return "", wire.Errorf(wire.Unauthorized, "the token is refused: %v", err)

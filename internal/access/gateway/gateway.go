@@ -1,4 +1,4 @@
-// Package gateway serves the grid over HTTPS and WebDAV.
+// Package gateway serves the grid over HTTPS and WebDAV, and to browsers.
 //
 // It decides no permission. Each user's token or certificate is redeemed for a
 // pass, and their requests go through a client of their own that holds it.
@@ -8,6 +8,7 @@
 //   - A response's body, ETag and digests are all of one generation.
 //   - A condition on a file is checked again by the primary, in the change itself.
 //   - Nothing that a user has stored is ever shown as a page.
+//   - No other origin can have a browser change anything.
 //   - It connects to no server that the operator has not listed.
 //   - Work that can be far larger than its request is limited for each user.
 //
@@ -33,6 +34,8 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/gateway/page"
+	"github.com/twinfs/twinfs/internal/access/gateway/signin"
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -89,7 +92,7 @@ func Run(ctx context.Context, o Options) error {
 	settings := certs.Follow(dialer.Grid, o.Log)
 	s := &server{
 		pool: newPool(dialer, o.MaxClients, newArrivals(dialer.Cred, settings)), log: o.Log,
-		remotes: &remotes{name: name, settings: settings},
+		name: name, settings: settings, remotes: &remotes{name: name, settings: settings}, signin: signin.New(ownPrefix, settings),
 	}
 	web := &http.Server{
 		Handler: s, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: maxHeaderBytes,
@@ -109,9 +112,12 @@ func Run(ctx context.Context, o Options) error {
 }
 
 type server struct {
-	pool    *pool
-	remotes *remotes
-	log     *slog.Logger
+	name     string
+	settings *certs.Settings
+	signin   *signin.Handler
+	pool     *pool
+	remotes  *remotes
+	log      *slog.Logger
 }
 
 func (s *server) serve(ctx context.Context, web *http.Server, listener net.Listener) error {
@@ -137,14 +143,16 @@ func (s *server) serve(ctx context.Context, web *http.Server, listener net.Liste
 
 // An exchange is one request, from a user who has been admitted.
 type exchange struct {
+	*server
 	*http.Request
-	ctx     context.Context
-	w       *response
-	path    string // absolute and clean
-	grid    *client.Client
-	account *account
-	remotes *remotes
-	log     *slog.Logger
+	ctx      context.Context
+	w        *response
+	path     string // absolute and clean
+	grid     *client.Client
+	account  *account
+	identity auth.Identity
+	proof    *wire.Proof
+	link     *wire.ShareLink // nil unless that is the proof
 }
 
 var methods = map[string]func(*exchange) error{
@@ -152,6 +160,12 @@ var methods = map[string]func(*exchange) error{
 	http.MethodDelete: (*exchange).remove, "MKCOL": (*exchange).mkdir, "COPY": (*exchange).copy, "MOVE": (*exchange).move,
 	"PROPFIND": (*exchange).properties, "PROPPATCH": (*exchange).properties,
 }
+
+// ownPrefix is where the gateway's own addresses are. It hides whatever has that name in the grid.
+const ownPrefix = "/.gateway/"
+
+// sameOrigin refuses the changes that another site's page has a browser ask for.
+var sameOrigin = http.NewCrossOriginProtection()
 
 const allowed = "OPTIONS, GET, HEAD, PUT, DELETE, MKCOL, COPY, MOVE, PROPFIND, PROPPATCH"
 
@@ -163,6 +177,8 @@ func (s *server) ServeHTTP(inner http.ResponseWriter, r *http.Request) {
 	h.Set("Content-Security-Policy", "sandbox allow-downloads; default-src 'none'; frame-ancestors 'none'")
 	h.Set("X-Content-Type-Options", "nosniff")
 	h.Set("Cross-Origin-Resource-Policy", "same-origin")
+	h.Set("Referrer-Policy", "same-origin") // an address may be a link's secret
+	h.Set("Vary", "Sec-Fetch-Mode")
 	h.Set("Cache-Control", "private, no-cache")
 
 	r.Body = w.watch(r.Body)
@@ -170,6 +186,7 @@ func (s *server) ServeHTTP(inner http.ResponseWriter, r *http.Request) {
 	broken := err != nil && w.sent
 	if err != nil && !broken {
 		w.fail(r, err)
+		s.challenge(w, r)
 	}
 	w.send()
 	method, level := "other", slog.LevelDebug
@@ -180,41 +197,112 @@ func (s *server) ServeHTTP(inner http.ResponseWriter, r *http.Request) {
 		level = slog.LevelWarn
 	}
 	answered.WithLabelValues(method, strconv.Itoa(w.status)).Inc()
-	s.log.Log(r.Context(), level, "request", "user", who, "method", method, "path", r.URL.Path, "status", w.status, "error", err)
+	s.log.Log(r.Context(), level, "request", "user", who, "method", method, "path", withoutLink(r.URL.Path), "status", w.status, "error", err)
 	if broken {
 		panic(http.ErrAbortHandler) // so that half a response cannot pass for a whole one
 	}
 }
 
+// challenge says how a request that was refused for want of a proof can bring one.
+func (s *server) challenge(w *response, r *http.Request) {
+	if w.status != http.StatusUnauthorized {
+		return
+	}
+	w.Header().Add("WWW-Authenticate", `Bearer realm="twinfs"`)
+	// A browser would put its own box for a password in front of the page's way to sign in.
+	if r.Header.Get("Sec-Fetch-Site") == "" || len(s.signin.Issuers()) == 0 {
+		w.Header().Add("WWW-Authenticate", `Basic realm="twinfs: any name, and a token as the password"`)
+	}
+}
+
 func (s *server) answer(w *response, r *http.Request) (who string, err error) {
-	method := methods[r.Method]
+	x := &exchange{server: s, Request: r, ctx: r.Context(), w: w, path: path.Clean("/" + r.URL.Path)}
+	byLink := strings.HasPrefix(x.path, linkPrefix)
 	switch {
+	case sameOrigin.Check(r) != nil:
+		return "", refuse(http.StatusForbidden, "another site's page may not do this")
 	case r.Method == http.MethodOptions:
 		w.Header().Set("Allow", allowed)
 		w.Header().Set("DAV", "1")
 		return "", nil
-	case method == nil:
-		return "", refuse(http.StatusMethodNotAllowed, "the method is not supported")
+	case strings.HasPrefix(x.path+"/", ownPrefix) && !byLink:
+		s.signin.ServeHTTP(w, r)
+		return "", nil
+	case isNavigation(r):
+		page.Serve(w, r)
+		return "", nil
+	}
+	work, err := workFor(r, byLink)
+	if err != nil {
+		return "", err
+	}
+	if byLink {
+		x.proof = new(wire.Proof)
+		x.proof.Link, x.link, x.path, err = splitLink(x.path)
+	} else {
+		x.proof, err = proofOf(r)
+	}
+	if err != nil {
+		return "", err
+	}
+	return x.admitTo(work)
+}
+
+// workFor returns what a request asks for.
+func workFor(r *http.Request, byLink bool) (func(*exchange) error, error) {
+	a := action{r.Method, methods[r.Method], usersOnly}
+	if name := r.URL.Query().Get("do"); name != "" {
+		a = actions[name]
+	} else if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		a.reach = linksToo
+	}
+	switch {
+	case a.run == nil, a.method != r.Method && (a.method != http.MethodGet || r.Method != http.MethodHead):
+		return nil, refuse(http.StatusMethodNotAllowed, "the method or the action is not supported")
+	case byLink && a.reach != linksToo:
+		return nil, refuse(http.StatusForbidden, "a link is only for reading")
 	case r.Header.Get("If") != "":
-		return "", refuse(http.StatusNotImplemented, "there are no WebDAV locks; use If-Match")
+		return nil, refuse(http.StatusNotImplemented, "there are no WebDAV locks; use If-Match")
 	}
-	proof, err := proofOf(r)
-	if err != nil {
+	return a.run, nil
+}
+
+// admitTo does the work as whoever the proof stands for.
+func (x *exchange) admitTo(work func(*exchange) error) (who string, err error) {
+	v, err := x.pool.enter(x.ctx, x.proof)
+	if x.link != nil && errors.Is(err, wire.Unauthorized) {
+		return "", errLinkEnded
+	} else if err != nil {
 		return "", err
 	}
-	v, err := s.pool.enter(r.Context(), proof)
-	if err != nil {
-		return "", err
+	defer x.pool.leave(v)
+	x.grid, x.account, x.identity = v.client, v.account, v.identity
+	if x.link != nil {
+		err = x.checkMark()
 	}
-	defer s.pool.leave(v)
-	x := &exchange{Request: r, ctx: r.Context(), w: w, path: path.Clean("/" + r.URL.Path), grid: v.client, account: v.account, remotes: s.remotes, log: s.log}
-	return v.account.name, method(x)
+	if err == nil {
+		err = work(x)
+	}
+	return v.account.name, x.unlessExpired(err)
+}
+
+// unlessExpired gives the true reason for a failure if the proof ran out in mid-request. The
+// servers then close its connections, which would look like an outage.
+func (x *exchange) unlessExpired(err error) error {
+	cutOff := (errors.Is(err, wire.Unreachable) || errors.Is(err, wire.ReadOnly)) && !errors.Is(err, client.ErrUnknownOutcome)
+	switch {
+	case !cutOff || time.Now().Before(x.identity.Expires):
+		return err
+	case x.link != nil:
+		return errLinkEnded
+	}
+	return wire.Errorf(wire.Unauthorized, "the token expired before the request was done; repeat it with a new one")
 }
 
 // proofOf also takes a token as a password, for clients that know nothing else.
 func proofOf(r *http.Request) (*wire.Proof, error) {
 	_, password, _ := r.BasicAuth()
-	switch token := cmp.Or(bearerOf(r), password); {
+	switch token := cmp.Or(bearerOf(r), password, signin.Token(r)); {
 	case token != "":
 		return &wire.Proof{Token: token}, nil
 	case r.Header.Get("Authorization") == "" && len(r.TLS.PeerCertificates) > 0:

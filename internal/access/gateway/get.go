@@ -29,6 +29,11 @@ func (x *exchange) get() error {
 	case err != nil:
 		return err
 	}
+	return x.serve(f)
+}
+
+// serve answers with a file, and closes it.
+func (x *exchange) serve(f *client.File) error {
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
@@ -189,7 +194,7 @@ var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
 {{end}}</ul>
 `))
 
-// index shows a directory to a browser.
+// index shows a directory to a program that follows links, such as wget.
 func (x *exchange) index() error {
 	return x.list(true, func(l *listing) error {
 		names := make([]string, len(l.entries))
@@ -200,6 +205,6 @@ func (x *exchange) index() error {
 			}
 		}
 		x.w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		return indexPage.Execute(x.w, map[string]any{"Dir": x.path, "Names": names, "Stale": x.w.Header().Get(staleHeader) == "1"})
+		return indexPage.Execute(x.w, map[string]any{"Dir": path.Clean("/" + x.URL.Path), "Names": names, "Stale": x.w.Header().Get(staleHeader) == "1"})
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/monitor"
 	"github.com/twinfs/twinfs/internal/base/wait"
@@ -56,10 +57,10 @@ func newAccount(name string) *account {
 
 // A pooledClient is the client that acts for one token or certificate.
 type pooledClient struct {
-	proof   string // a digest of it
-	expires time.Time
-	account *account
-	client  *client.Client
+	proof    string // a digest of it
+	identity auth.Identity
+	account  *account
+	client   *client.Client
 
 	requests int // guarded by pool.mu, as is used
 	used     time.Time
@@ -97,7 +98,7 @@ var errCrowded = refuse(http.StatusServiceUnavailable, "the gateway has too many
 
 // enter counts a request against its user, until leave.
 func (p *pool) enter(ctx context.Context, proof *wire.Proof) (*pooledClient, error) {
-	digest := string(new(sha256.Sum256(fmt.Appendf(nil, "%d %s%s", len(proof.Token), proof.Token, proof.Certificate)))[:])
+	digest := string(new(sha256.Sum256(fmt.Appendf(nil, "%q %q %s", proof.Token, proof.Link, proof.Certificate)))[:])
 	if v, err := p.claim(digest); v != nil || err != nil {
 		return v, err
 	}
@@ -118,7 +119,7 @@ func (p *pool) claim(digest string) (*pooledClient, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
-	i := slices.IndexFunc(p.clients, func(v *pooledClient) bool { return v.proof == digest && now.Before(v.expires) })
+	i := slices.IndexFunc(p.clients, func(v *pooledClient) bool { return v.proof == digest && now.Before(v.identity.Expires) })
 	if i < 0 {
 		return nil, nil
 	}
@@ -154,7 +155,11 @@ func (p *pool) admit(ctx context.Context, digest string, proof *wire.Proof) erro
 	if err != nil {
 		return err
 	}
-	loser, err := p.member(&pooledClient{proof: digest, expires: id.Expires, account: newAccount(id.Account()), client: c, used: time.Now()})
+	name := id.Account()
+	if proof.Link != "" {
+		name = "links of " + name // so that strangers cannot use up what the user may have
+	}
+	loser, err := p.member(&pooledClient{proof: digest, identity: id, account: newAccount(name), client: c, used: time.Now()})
 	if loser != nil {
 		loser.client.Close()
 	}

@@ -122,7 +122,7 @@ var statuses = map[wire.Kind]struct {
 }
 
 func reads(r *http.Request) bool {
-	return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == "PROPFIND"
+	return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == "PROPFIND" || r.URL.Query().Get("do") == "describe"
 }
 
 func refusesStale(r *http.Request) bool { return r.Header.Get(staleHeader) == "refuse" }
@@ -157,9 +157,6 @@ func (w *response) fail(r *http.Request, err error) {
 		h.Set(staleHeader, "1")
 	}
 	switch status {
-	case http.StatusUnauthorized:
-		h.Add("WWW-Authenticate", `Bearer realm="twinfs"`)
-		h.Add("WWW-Authenticate", `Basic realm="twinfs: any name, and a token as the password"`)
 	case http.StatusMethodNotAllowed:
 		h.Set("Allow", allowed)
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable:

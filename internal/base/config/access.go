@@ -18,6 +18,9 @@ import (
 // else, so it is handed out with the configuration.
 const Guest = "guest"
 
+// maxLinkDays is less than the time for which the revocation of an expired certificate is remembered.
+const maxLinkDays = 365
+
 // Gateway is a front end, for HTTPS and WebDAV or for S3. It keeps no data.
 type Gateway struct {
 	Name    string `toml:"name"`              // a name that no node, site or other gateway has
@@ -28,6 +31,9 @@ type Gateway struct {
 	// Admins lets administrators' certificates or keys in. Whoever steals the gateway after
 	// one has been shown to it is an administrator.
 	Admins bool `toml:"admins,omitempty"`
+	// LinkDays is the longest that a user's link to share a file may last. With none, links are
+	// neither made nor honoured here.
+	LinkDays int `toml:"link_days,omitempty"`
 	// CopyHosts are the servers that third-party copies may reach: each is HOST or *.DOMAIN, with
 	// :PORT if only that port is meant. With none, such copies are refused.
 	CopyHosts []string `toml:"copy_hosts,omitempty"`
@@ -66,8 +72,8 @@ type Issuer struct {
 	UserClaim   string            `toml:"user_claim,omitempty"`   // a claim that holds the user's name, for subjects that are not in Users
 	DefaultUser string            `toml:"default_user,omitempty"` // the user, if neither Users nor UserClaim gives one
 
-	ClientID string   `toml:"client_id,omitempty"` // a public client with the device flow, for `twinfs login`
-	Scopes   []string `toml:"scopes,omitempty"`    // what `twinfs login` asks for
+	ClientID string   `toml:"client_id,omitempty"` // a public client: with the device flow for `twinfs login`, and the code flow for browsers
+	Scopes   []string `toml:"scopes,omitempty"`    // what a login asks for
 }
 
 // Gateway finds an HTTPS and WebDAV gateway by name.
@@ -113,6 +119,9 @@ func (g *Grid) checkAccess() error {
 		names[w.Name] = true
 		if err := errors.Join(checkName("the name", w.Name), checkAddress(w.Address)); err != nil {
 			return fmt.Errorf("gateway %q: %w", w.Name, err)
+		}
+		if w.LinkDays < 0 || w.LinkDays > maxLinkDays {
+			return fmt.Errorf("gateway %q: link_days must be from 0 to %d", w.Name, maxLinkDays)
 		}
 		for _, host := range w.CopyHosts {
 			if !copyHostPattern.MatchString(host) {

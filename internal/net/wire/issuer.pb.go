@@ -24,6 +24,7 @@ const (
 // Proof is what shows who a user is.
 type Proof struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Link          string                 `protobuf:"bytes,10,opt,name=link,proto3" json:"link,omitempty"`                           // from a gateway, in place of all but the key: a ShareLink
 	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // Ed25519: the key that the certificate is to be made out to
 	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`                          // a bearer token, or else
 	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`              // from a gateway: the one that its client showed
@@ -62,6 +63,13 @@ func (*Proof) Descriptor() ([]byte, []int) {
 	return file_issuer_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Proof) GetLink() string {
+	if x != nil {
+		return x.Link
+	}
+	return ""
+}
+
 func (x *Proof) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
@@ -90,6 +98,161 @@ func (x *Proof) GetSigned() *KeySignature {
 	return nil
 }
 
+// ShareRequest asks for a link by which anyone may read a path as the user of the proof.
+type ShareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proof         *Proof                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"` // a token or a certificate
+	Path          []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Lifetime      int64                  `protobuf:"varint,3,opt,name=lifetime,proto3" json:"lifetime,omitempty"` // in nanoseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareRequest) Reset() {
+	*x = ShareRequest{}
+	mi := &file_issuer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareRequest) ProtoMessage() {}
+
+func (x *ShareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_issuer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
+func (*ShareRequest) Descriptor() ([]byte, []int) {
+	return file_issuer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ShareRequest) GetProof() *Proof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *ShareRequest) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ShareRequest) GetLifetime() int64 {
+	if x != nil {
+		return x.Lifetime
+	}
+	return 0
+}
+
+// ShareLink is, in unpadded URL-safe base64, the secret part of a link's address.
+type ShareLink struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Path    []byte                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Expires int64                  `protobuf:"varint,3,opt,name=expires,proto3" json:"expires,omitempty"` // in seconds since 1970
+	// Of the user's proof, so that a revocation of that covers the link.
+	Serial        string `protobuf:"bytes,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	TokenIssued   int64  `protobuf:"varint,5,opt,name=token_issued,json=tokenIssued,proto3" json:"token_issued,omitempty"`
+	Nonce         []byte `protobuf:"bytes,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Seal          []byte `protobuf:"bytes,7,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareLink) Reset() {
+	*x = ShareLink{}
+	mi := &file_issuer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareLink) ProtoMessage() {}
+
+func (x *ShareLink) ProtoReflect() protoreflect.Message {
+	mi := &file_issuer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareLink.ProtoReflect.Descriptor instead.
+func (*ShareLink) Descriptor() ([]byte, []int) {
+	return file_issuer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShareLink) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ShareLink) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *ShareLink) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *ShareLink) GetSerial() string {
+	if x != nil {
+		return x.Serial
+	}
+	return ""
+}
+
+func (x *ShareLink) GetTokenIssued() int64 {
+	if x != nil {
+		return x.TokenIssued
+	}
+	return 0
+}
+
+func (x *ShareLink) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *ShareLink) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
 // A ShortLivedCertificate is signed by the server that answered.
 type ShortLivedCertificate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -101,7 +264,7 @@ type ShortLivedCertificate struct {
 
 func (x *ShortLivedCertificate) Reset() {
 	*x = ShortLivedCertificate{}
-	mi := &file_issuer_proto_msgTypes[1]
+	mi := &file_issuer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +276,7 @@ func (x *ShortLivedCertificate) String() string {
 func (*ShortLivedCertificate) ProtoMessage() {}
 
 func (x *ShortLivedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_issuer_proto_msgTypes[1]
+	mi := &file_issuer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +289,7 @@ func (x *ShortLivedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShortLivedCertificate.ProtoReflect.Descriptor instead.
 func (*ShortLivedCertificate) Descriptor() ([]byte, []int) {
-	return file_issuer_proto_rawDescGZIP(), []int{1}
+	return file_issuer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShortLivedCertificate) GetCertificate() []byte {
@@ -147,18 +310,33 @@ var File_issuer_proto protoreflect.FileDescriptor
 
 const file_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\fissuer.proto\x12\ttwinfs.v1\x1a\bs3.proto\"\x90\x01\n" +
-	"\x05Proof\x12\x1d\n" +
+	"\fissuer.proto\x12\ttwinfs.v1\x1a\bs3.proto\"\xa4\x01\n" +
+	"\x05Proof\x12\x12\n" +
+	"\x04link\x18\n" +
+	" \x01(\tR\x04link\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x120\n" +
-	"\x06signed\x18\x84\x02 \x01(\v2\x17.twinfs.v1.KeySignatureR\x06signed\"a\n" +
+	"\x06signed\x18\x84\x02 \x01(\v2\x17.twinfs.v1.KeySignatureR\x06signed\"f\n" +
+	"\fShareRequest\x12&\n" +
+	"\x05proof\x18\x01 \x01(\v2\x10.twinfs.v1.ProofR\x05proof\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x1a\n" +
+	"\blifetime\x18\x03 \x01(\x03R\blifetime\"\xb2\x01\n" +
+	"\tShareLink\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
+	"\aexpires\x18\x03 \x01(\x03R\aexpires\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\tR\x06serial\x12!\n" +
+	"\ftoken_issued\x18\x05 \x01(\x03R\vtokenIssued\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\fR\x05nonce\x12\x12\n" +
+	"\x04seal\x18\a \x01(\fR\x04seal\"a\n" +
 	"\x15ShortLivedCertificate\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12&\n" +
-	"\x03key\x18\x84\x02 \x01(\v2\x13.twinfs.v1.KeyTermsR\x03key2F\n" +
+	"\x03key\x18\x84\x02 \x01(\v2\x13.twinfs.v1.KeyTermsR\x03key2~\n" +
 	"\x06Issuer\x12<\n" +
-	"\x06Redeem\x12\x10.twinfs.v1.Proof\x1a .twinfs.v1.ShortLivedCertificateB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
+	"\x06Redeem\x12\x10.twinfs.v1.Proof\x1a .twinfs.v1.ShortLivedCertificate\x126\n" +
+	"\x05Share\x12\x17.twinfs.v1.ShareRequest\x1a\x14.twinfs.v1.ShareLinkB,Z*github.com/twinfs/twinfs/internal/net/wireb\x06proto3"
 
 var (
 	file_issuer_proto_rawDescOnce sync.Once
@@ -172,23 +350,28 @@ func file_issuer_proto_rawDescGZIP() []byte {
 	return file_issuer_proto_rawDescData
 }
 
-var file_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_issuer_proto_goTypes = []any{
 	(*Proof)(nil),                 // 0: twinfs.v1.Proof
-	(*ShortLivedCertificate)(nil), // 1: twinfs.v1.ShortLivedCertificate
-	(*KeySignature)(nil),          // 2: twinfs.v1.KeySignature
-	(*KeyTerms)(nil),              // 3: twinfs.v1.KeyTerms
+	(*ShareRequest)(nil),          // 1: twinfs.v1.ShareRequest
+	(*ShareLink)(nil),             // 2: twinfs.v1.ShareLink
+	(*ShortLivedCertificate)(nil), // 3: twinfs.v1.ShortLivedCertificate
+	(*KeySignature)(nil),          // 4: twinfs.v1.KeySignature
+	(*KeyTerms)(nil),              // 5: twinfs.v1.KeyTerms
 }
 var file_issuer_proto_depIdxs = []int32{
-	2, // 0: twinfs.v1.Proof.signed:type_name -> twinfs.v1.KeySignature
-	3, // 1: twinfs.v1.ShortLivedCertificate.key:type_name -> twinfs.v1.KeyTerms
-	0, // 2: twinfs.v1.Issuer.Redeem:input_type -> twinfs.v1.Proof
-	1, // 3: twinfs.v1.Issuer.Redeem:output_type -> twinfs.v1.ShortLivedCertificate
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: twinfs.v1.Proof.signed:type_name -> twinfs.v1.KeySignature
+	0, // 1: twinfs.v1.ShareRequest.proof:type_name -> twinfs.v1.Proof
+	5, // 2: twinfs.v1.ShortLivedCertificate.key:type_name -> twinfs.v1.KeyTerms
+	0, // 3: twinfs.v1.Issuer.Redeem:input_type -> twinfs.v1.Proof
+	1, // 4: twinfs.v1.Issuer.Share:input_type -> twinfs.v1.ShareRequest
+	3, // 5: twinfs.v1.Issuer.Redeem:output_type -> twinfs.v1.ShortLivedCertificate
+	2, // 6: twinfs.v1.Issuer.Share:output_type -> twinfs.v1.ShareLink
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_issuer_proto_init() }
@@ -203,7 +386,7 @@ func file_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_issuer_proto_rawDesc), len(file_issuer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

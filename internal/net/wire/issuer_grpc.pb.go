@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Issuer_Redeem_FullMethodName = "/twinfs.v1.Issuer/Redeem"
+	Issuer_Share_FullMethodName  = "/twinfs.v1.Issuer/Share"
 )
 
 // IssuerClient is the client API for Issuer service.
@@ -30,6 +31,8 @@ const (
 // offers it, with or without a lease.
 type IssuerClient interface {
 	Redeem(ctx context.Context, in *Proof, opts ...grpc.CallOption) (*ShortLivedCertificate, error)
+	// Share is only for gateways.
+	Share(ctx context.Context, in *ShareRequest, opts ...grpc.CallOption) (*ShareLink, error)
 }
 
 type issuerClient struct {
@@ -50,6 +53,16 @@ func (c *issuerClient) Redeem(ctx context.Context, in *Proof, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *issuerClient) Share(ctx context.Context, in *ShareRequest, opts ...grpc.CallOption) (*ShareLink, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ShareLink)
+	err := c.cc.Invoke(ctx, Issuer_Share_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // IssuerServer is the server API for Issuer service.
 // All implementations should embed UnimplementedIssuerServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *issuerClient) Redeem(ctx context.Context, in *Proof, opts ...grpc.CallO
 // offers it, with or without a lease.
 type IssuerServer interface {
 	Redeem(context.Context, *Proof) (*ShortLivedCertificate, error)
+	// Share is only for gateways.
+	Share(context.Context, *ShareRequest) (*ShareLink, error)
 }
 
 // UnimplementedIssuerServer should be embedded to have
@@ -69,6 +84,9 @@ type UnimplementedIssuerServer struct{}
 
 func (UnimplementedIssuerServer) Redeem(context.Context, *Proof) (*ShortLivedCertificate, error) {
 	return nil, status.Error(codes.Unimplemented, "method Redeem not implemented")
+}
+func (UnimplementedIssuerServer) Share(context.Context, *ShareRequest) (*ShareLink, error) {
+	return nil, status.Error(codes.Unimplemented, "method Share not implemented")
 }
 func (UnimplementedIssuerServer) testEmbeddedByValue() {}
 
@@ -108,6 +126,24 @@ func _Issuer_Redeem_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Issuer_Share_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ShareRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IssuerServer).Share(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Issuer_Share_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IssuerServer).Share(ctx, req.(*ShareRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Issuer_ServiceDesc is the grpc.ServiceDesc for Issuer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -118,6 +154,10 @@ var Issuer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Redeem",
 			Handler:    _Issuer_Redeem_Handler,
+		},
+		{
+			MethodName: "Share",
+			Handler:    _Issuer_Share_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

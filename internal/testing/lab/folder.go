@@ -63,7 +63,7 @@ func prepare(dir string, o Options, reserved *ports.Set) (*config.Grid, error) {
 		provision.Grow(grid, site, config.RoleStore, o.Stores)
 		if _, ok := grid.Gateway(site + "-gateway"); !ok {
 			// It lets the administrator in, so that the grid's owner needs no setting up.
-			grid.Gateways = append(grid.Gateways, config.Gateway{Name: site + "-gateway", Site: site, Admins: true})
+			grid.Gateways = append(grid.Gateways, config.Gateway{Name: site + "-gateway", Site: site, Admins: true, LinkDays: 30})
 		}
 		if _, ok := grid.S3Gateway(site + "-s3"); !ok {
 			grid.S3 = append(grid.S3, config.Gateway{Name: site + "-s3", Site: site, Admins: true})

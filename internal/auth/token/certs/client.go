@@ -53,17 +53,26 @@ func KeyDialer(ctx context.Context, from *transport.Dialer, source Source) (*tra
 	return &transport.Dialer{Grid: from.Grid, Cred: cred, Site: from.Site, Place: from.Place}, terms.Load(), nil
 }
 
-type answer struct {
-	issued *wire.ShortLivedCertificate
+func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wire.ShortLivedCertificate, error) {
+	return askAny(ctx, from, func(ctx context.Context, issuer wire.IssuerClient) (*wire.ShortLivedCertificate, error) {
+		return issuer.Redeem(ctx, proof)
+	})
+}
+
+// A question is a call that any metadata server's Issuer can answer.
+type question[T any] = func(context.Context, wire.IssuerClient) (*T, error)
+
+type answer[T any] struct {
+	issued *T
 	err    error
 }
 
-// redeem asks the near servers first. One refusal is not the last word: that
+// askAny asks the near servers first. One refusal is not the last word: that
 // server may not have heard of a new user yet, or may not reach the issuer.
-func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wire.ShortLivedCertificate, error) {
+func askAny[T any](ctx context.Context, from *transport.Dialer, q question[T]) (*T, error) {
 	metas := from.Grid.Metas()
 	near, _ := from.Grid.SiteIndex(from.Site)
-	answers := make(chan answer, len(metas))
+	answers := make(chan answer[T], len(metas))
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -74,7 +83,7 @@ func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wi
 		if asked < len(metas) {
 			server := metas[(2*near+asked)%len(metas)]
 			asked++
-			asking.Go(func() { answers <- ask(ctx, from, server, proof) })
+			asking.Go(func() { answers <- ask(ctx, from, server, q) })
 		}
 		select {
 		case a := <-answers:
@@ -93,12 +102,12 @@ func redeem(ctx context.Context, from *transport.Dialer, proof *wire.Proof) (*wi
 	return nil, failure
 }
 
-func ask(ctx context.Context, from *transport.Dialer, server config.Node, proof *wire.Proof) answer {
+func ask[T any](ctx context.Context, from *transport.Dialer, server config.Node, q question[T]) answer[T] {
 	channel, err := from.Dial(server)
 	if err != nil {
-		return answer{err: err}
+		return answer[T]{err: err}
 	}
 	defer channel.Close()
-	issued, err := wire.NewIssuerClient(channel).Redeem(ctx, proof)
-	return answer{issued, transport.FromError(err)}
+	issued, err := q(ctx, wire.NewIssuerClient(channel))
+	return answer[T]{issued, transport.FromError(err)}
 }

@@ -4,7 +4,8 @@
 //
 // Invariants:
 //   - A certificate allows no more than its proof does, and ends no later.
-//   - It is never a proof, so it cannot be used to prolong itself.
+//   - A share link may outlast its proof, but allows only reading, and is revoked with it.
+//   - Neither is ever a proof for another of its kind, so it cannot prolong itself.
 //   - Giving one out changes nothing, so a site that is cut off can do it too.
 package certs
 
@@ -105,6 +106,9 @@ func (i *Issuer) redeem(ctx context.Context, peer auth.Identity, proof *wire.Pro
 // identify returns whom a proof stands for, with the lifetime that the proof has left.
 func (i *Issuer) identify(ctx context.Context, peer auth.Identity, proof *wire.Proof) (auth.Identity, error) {
 	grid := i.settings.Current()
+	if proof.Link != "" {
+		return i.identifyLink(peer, proof.Link)
+	}
 	if proof.Token != "" {
 		return i.tokens.Verify(ctx, grid, proof.Token)
 	}

@@ -41,6 +41,17 @@ func withTimeouts(ctx context.Context) context.Context {
 	return oidc.ClientContext(ctx, &http.Client{Timeout: requestTimeout})
 }
 
+func withOpenID(scopes []string) []string {
+	scopes = slices.Concat([]string{oidc.ScopeOpenID, oidc.ScopeOfflineAccess}, scopes)
+	slices.Sort(scopes)
+	return slices.Compact(scopes)
+}
+
+// audienceOf names the grid as WLCG's issuers want it. Others ignore it.
+func audienceOf(issuer config.Issuer) oauth2.AuthCodeOption {
+	return oauth2.SetAuthURLParam("audience", issuer.Audiences[0])
+}
+
 // Device runs the device flow of RFC 8628. It calls prompt with the address that
 // the user must visit and the code to give there, and waits for them.
 func Device(ctx context.Context, issuer config.Issuer, scopes []string, prompt func(address, code string)) (*Login, error) {
@@ -49,12 +60,9 @@ func Device(ctx context.Context, issuer config.Issuer, scopes []string, prompt f
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach %s: %w", issuer.URL, err)
 	}
-	scopes = slices.Concat([]string{oidc.ScopeOpenID, oidc.ScopeOfflineAccess}, scopes)
-	slices.Sort(scopes)
-	flow := oauth2.Config{ClientID: issuer.ClientID, Endpoint: provider.Endpoint(), Scopes: slices.Compact(scopes)}
+	flow := oauth2.Config{ClientID: issuer.ClientID, Endpoint: provider.Endpoint(), Scopes: withOpenID(scopes)}
 	flow.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	// WLCG's issuers take the audience this way, and others ignore it.
-	audience := oauth2.SetAuthURLParam("audience", issuer.Audiences[0])
+	audience := audienceOf(issuer)
 	device, err := flow.DeviceAuth(ctx, audience)
 	if err != nil {
 		return nil, fmt.Errorf("%s would not start a login: %w", issuer.URL, err)
@@ -169,11 +177,18 @@ func (l *Login) refresh(ctx context.Context, grid *config.Grid, path string) err
 		*l = *newest
 		return nil
 	}
+	if err := l.renew(ctx); err != nil {
+		return err
+	}
+	return l.Save(grid)
+}
+
+func (l *Login) renew(ctx context.Context) error {
 	flow := oauth2.Config{ClientID: l.ClientID, Endpoint: oauth2.Endpoint{TokenURL: l.TokenURL, AuthStyle: oauth2.AuthStyleInParams}}
 	granted, err := flow.TokenSource(withTimeouts(ctx), &oauth2.Token{RefreshToken: l.Refresh}).Token()
 	if err != nil {
 		return err
 	}
 	l.take(granted)
-	return l.Save(grid)
+	return nil
 }

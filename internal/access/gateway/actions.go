@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"encoding/json"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinfs/twinfs/client"
+	"github.com/twinfs/twinfs/internal/access/gateway/signin"
+)
+
+// An action is what the file browser needs and WebDAV lacks. A request names one in its query, as in ?do=list.
+type action struct {
+	method string
+	run    func(*exchange) error
+	reach  reach
+}
+
+// reach says who may ask for an action.
+type reach int
+
+const (
+	usersOnly reach = iota
+	linksToo
+)
+
+var actions = map[string]action{
+	"whoami":   {http.MethodGet, (*exchange).whoami, linksToo},
+	"list":     {http.MethodGet, (*exchange).listRows, linksToo},
+	"describe": {http.MethodPost, (*exchange).describeRows, linksToo}, // only reads, but its names need a body
+	"download": {http.MethodGet, (*exchange).download, linksToo},
+	"versions": {http.MethodGet, (*exchange).listVersions, usersOnly},
+	"earlier":  {http.MethodGet, (*exchange).downloadEarlier, usersOnly},
+	"restore":  {http.MethodPost, (*exchange).restore, usersOnly},
+	"links":    {http.MethodGet, (*exchange).listLinks, usersOnly},
+	"share":    {http.MethodPost, (*exchange).share, usersOnly},
+	"withdraw": {http.MethodPost, (*exchange).withdraw, usersOnly},
+}
+
+// isNavigation reports whether a person is pointing a browser at the address. They get the file
+// browser even for a file, since it can show them that a copy may be stale, and a header cannot.
+func isNavigation(r *http.Request) bool {
+	return r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Mode") == "navigate" && !r.URL.Query().Has("do")
+}
+
+func (x *exchange) reply(value any) error {
+	x.w.Header().Set("Content-Type", "application/json")
+	x.w.Header().Set("Cache-Control", "no-store")
+	return json.NewEncoder(x.w).Encode(value)
+}
+
+func (x *exchange) whoami() error {
+	var places []string // the paths that its scopes name, since it may be unable to list its way there
+	for _, scope := range x.identity.Scopes.List() {
+		if place, ok := strings.CutPrefix(scope, "read:"); ok && x.link == nil {
+			places = append(places, (&url.URL{Path: place}).EscapedPath())
+		}
+	}
+	grid := x.settings.Current()
+	gateway, _ := grid.Gateway(x.name)
+	answer := map[string]any{
+		"user": x.identity.Name, "places": places,
+		"sites": grid.Sites, "site": gateway.Site, "linkDays": gateway.LinkDays,
+	}
+	if x.proof.Token != "" && x.proof.Token == signin.Token(x.Request) {
+		issued := time.Unix(0, x.identity.TokenIssued)
+		answer["signedIn"], answer["renewIn"] = true, max(time.Until(issued.Add(x.identity.Expires.Sub(issued)/2)), time.Second).Milliseconds()
+	}
+	if x.link != nil {
+		answer["linkExpires"] = time.Unix(x.link.Expires, 0)
+	}
+	return x.reply(answer)
+}
+
+// A row is one line of the file browser.
+type row struct {
+	// Name is escaped as in an address, since JSON cannot carry one that is not UTF-8.
+	Name     string   `json:"name"`
+	Dir      bool     `json:"dir,omitempty"`
+	Size     int64    `json:"size"`
+	Modified int64    `json:"modified"` // in milliseconds
+	ETag     string   `json:"etag,omitempty"`
+	Sites    []string `json:"sites,omitempty"`
+	Stale    bool     `json:"stale,omitempty"`
+}
+
+func rowOf(name string, info *client.Info) row {
+	r := row{Name: url.PathEscape(name), Dir: info.IsDir(), Modified: info.ModTime().UnixMilli(), Stale: info.Stale()}
+	if !r.Dir {
+		r.Size, r.ETag, r.Sites = info.Size(), etag(info), info.Sites()
+	}
+	return r
+}
+
+func (x *exchange) listRows() error {
+	return x.list(true, func(l *listing) error {
+		rows := make([]row, len(l.entries))
+		for i, e := range l.entries {
+			rows[i] = rowOf(e.name, e.Info)
+		}
+		return x.reply(map[string]any{"self": rowOf(path.Base(x.path), l.self), "rows": rows, "stale": x.w.Header().Get(staleHeader) == "1"})
+	})
+}
+
+const (
+	maxDescribed    = 200
+	describedAtOnce = 16
+)
+
+// describeRows says where some of a directory's files are, which a listing does not. That
+// costs a look-up for each, so the browser asks only about those that it shows. A file that
+// cannot be described is left out.
+func (x *exchange) describeRows() error {
+	var names []string
+	if err := json.NewDecoder(http.MaxBytesReader(nil, x.Body, 1<<10*maxDescribed)).Decode(&names); err != nil || len(names) > maxDescribed {
+		return refuse(http.StatusBadRequest, "send a JSON list of at most 200 names")
+	}
+	for i, escaped := range names {
+		name, err := url.PathUnescape(escaped)
+		if err != nil || name == "" || name == ".." || strings.Contains(name, "/") {
+			return refuse(http.StatusBadRequest, "each must be a name in the directory, escaped as in an address")
+		}
+		names[i] = name
+	}
+	dir, err := x.grid.OpenDir(x.ctx, x.path)
+	if err != nil {
+		return err
+	}
+	rows := make([]*row, len(names))
+	var asking errgroup.Group
+	asking.SetLimit(describedAtOnce)
+	for i, name := range names {
+		asking.Go(func() error {
+			if info, err := dir.Stat(x.ctx, name); err == nil && info.Mode()&fs.ModeType == 0 {
+				rows[i] = new(rowOf(name, info))
+			}
+			return nil
+		})
+	}
+	asking.Wait()
+	return x.reply(rows)
+}
+
+func (x *exchange) download() error {
+	x.refuseStaleUnlessAsked()
+	return x.get()
+}
+
+// refuseStaleUnlessAsked is for a browser's download, which can neither send a header nor show one.
+// The page asks its user before it takes a copy that may be stale.
+func (x *exchange) refuseStaleUnlessAsked() {
+	if x.URL.Query().Get("stale") != "accept" {
+		x.Header.Set(staleHeader, "refuse")
+	}
+}

@@ -1,0 +1,122 @@
+// What can be done with one file or folder. Each takes its path and its row.
+
+// actionsFor lists them: an icon, a label, and what to call.
+function actionsFor(path, row) {
+  const { linkExpires, linkDays } = login.me;
+  return [
+    !row.dir && ["down", "Download", () => download(path, row)],
+    ...linkExpires ? [] : [
+      linkDays > 0 && ["link", "Share a link", () => askToShare(path, row)],
+      !row.dir && ["clock", "Earlier versions", () => showVersions(path, row)],
+      ["pen", "Rename", () => askToRename(path, row)],
+      ["bin", "Delete", () => askToDelete(path, row)],
+    ],
+  ].filter(Boolean);
+}
+
+function factsOf(row) {
+  const [tone, , sentence] = !row.dir && safetyOf(row) || [];
+  return el("p.soft", !row.dir && sizeOf(row.size) + " · ", "Modified ", dateOf(row.modified), tone && el("br"), tone && el("span.where.wraps." + tone, sentence));
+}
+
+function showActions(path, row) {
+  const dialog = new Dialog(shownName(row.name));
+  dialog.show(factsOf(row), el("div.menu", actionsFor(path, row).map(([picture, label, act]) =>
+    button(picture === "bin" ? ".bad" : "", () => { dialog.close(); act(); }, icon(picture), label))));
+}
+
+// askForName calls use with the escaped name. WebDAV has several statuses for one that is taken.
+function askForName(title, label, name, use) {
+  const dialog = new Dialog(title);
+  const input = el("input", { value: name, ariaLabel: "Name", spellcheck: false, autocapitalize: "off" });
+  dialog.show(input, dialog.choices(".primary", label, () => use(checkedName(input.value)).catch(error => {
+    throw error.status === 405 || error.status === 412 ? new Error("That name is taken.") : error;
+  })));
+  input.focus();
+  input.setSelectionRange(0, name.lastIndexOf(".") > 0 ? name.lastIndexOf(".") : name.length);
+}
+
+function askForFolder(dir) {
+  askForName("New folder", "Create", "", async name => {
+    await send("MKCOL", join(dir, name));
+    refresh();
+  });
+}
+
+function askToRename(path, row) {
+  askForName("Rename", "Rename", unescaped(row.name), async name => {
+    if (unescaped(name) === unescaped(row.name)) return;
+    const to = join(parentOf(path), name);
+    await send("MOVE", path, { headers: { Destination: to, Overwrite: "F" } });
+    path === here() ? go(to) : refresh();
+  });
+}
+
+function askToDelete(path, row) {
+  const dialog = new Dialog("Delete ", shownName(row.name), "?");
+  dialog.show(
+    el("p", row.dir ? "The folder and everything in it" : "The file", " will be deleted at both sites. It can be brought back only if its project keeps deleted files."),
+    dialog.choices(".danger", "Delete", async () => {
+      try {
+        await send("DELETE", path);
+        if (path === here()) go(parentOf(path));
+      } finally {
+        refresh(); // part of a folder may be gone even so
+      }
+    }));
+}
+
+function askToShare(path, row) {
+  const dialog = new Dialog("Share ", shownName(row.name)), longest = login.me.linkDays * 24;
+  const hours = [1, 24, 7 * 24, 30 * 24, 90 * 24].filter(h => h < longest).concat(longest);
+  const lifetime = el("select", { ariaLabel: "How long" }, hours.map(h => el("option", { value: h + "h" }, "For " + (h < 24 ? count(h, "hour") : count(h / 24, "day")))));
+  lifetime.selectedIndex = Math.min(2, hours.length - 1);
+  const made = el("div"), existing = el("ul.items");
+
+  const withdraw = link => async () => {
+    await post(path, "withdraw", { id: link.id });
+    if (made.dataset.id === link.id) fill(made);
+    await list();
+  };
+  const list = async () => {
+    const answer = await ask(path, "links");
+    fill(existing, answer.links.map(link => el("li",
+      el("div", "Until ", dateOf(link.expires), el("small", "Made by " + link.by, link.path !== answer.path && `, and works only at ${link.path}`)),
+      dialog.button(".small", "Withdraw", withdraw(link)))));
+  };
+  const create = async () => {
+    const link = await (await post(path, "share", { for: lifetime.value })).json();
+    const address = el("input", { value: link.url, readOnly: true, ariaLabel: "The link", onfocus: () => address.select() });
+    const copy = dialog.button("", "Copy", async () => { await navigator.clipboard.writeText(link.url); copy.textContent = "Copied"; });
+    fill(made, el("p.buttons", address, copy), el("p.hint", "Copy it now: it cannot be shown again.")).dataset.id = link.id;
+    address.focus();
+    await list();
+  };
+  dialog.show(
+    el("p.soft", `Anyone who has the link can read ${row.dir ? "all that you can in this folder, now or later" : "this file"}, without signing in. It stops working if you lose access, or if it is renamed.`),
+    el("p.buttons", lifetime, dialog.button(".primary", "Create link", create)), made, existing);
+  dialog.run(list);
+}
+
+// showVersions is of one file or, for a folder, of the files that have been deleted from it.
+function showVersions(path, row) {
+  const dialog = row.dir ? new Dialog("Deleted files") : new Dialog("Earlier versions of ", shownName(row.name));
+  const dir = row.dir ? path : parentOf(path);
+  const item = version => el("li",
+    el("div", row.dir ? shownName(version.name) : exactTimes.format(version.modified),
+      el("small", (version.dir ? "Folder" : sizeOf(version.size)) + " · ", row.dir ? "deleted " : "replaced ", dateOf(version.until))),
+    !version.dir && iconButton("down", "Download", () => { dialog.close(); download(join(dir, version.label), version, "earlier"); }),
+    dialog.button(".small", "Restore", async () => {
+      await post(join(dir, version.label), "restore");
+      dialog.close();
+      refresh();
+    }));
+  dialog.run(async () => {
+    const { versions, stale, more } = await ask(path, "versions");
+    dialog.show(
+      stale && staleNotice(),
+      versions.length === 0 ? el("p.soft", "There are none. They are kept only in projects that have asked for it.") : el("ul.items", versions.map(item)),
+      versions.some(version => version.dir) && el("p.hint", "A folder comes back empty. What it had is then among its own deleted files."),
+      more && el("p.soft", "Only the newest are shown."));
+  });
+}

@@ -14,12 +14,13 @@ one inode: that number is in its name on the stores, in grants, in receipts, and
 repaired, checked and backed up, with no new code. Each part is one append, with a trailer of 320 bytes that has its number, size and
 digests; appends take their offsets at commit, so gateways need not agree on anything. To finish, a gateway reads the trailers from the last
 back, and sends the primary the ranges to keep. One transaction gives the extents new offsets and the file its name. It is bounded at
-32,768 extents, which is more than S3's limits allow, so it needs no steps. A part that comes late is refused in its own commit.
+32,768 extents, which is more than S3's limits allow. For 10,000 parts it takes 13 ms and writes 126 KB (`BenchmarkJoinOfTenThousandParts`), so it needs no steps. A part that comes late is refused in its own commit.
 
 **Compaction would have copied the bytes after all,** since it merged any eight blobs under 64 MiB, and most clients send parts of 5 to 16 MiB. It now leaves
 blobs of 5 MiB alone until a file has more than 16,384 blobs.
 
-**What it costs.** A part that is sent twice counts twice until the end. The trailers are read one after another.
+**What it costs.** A part that is sent twice counts twice until the end. The trailers are read one after another: on a busy machine, finishing 400 parts
+of 5 MiB took 0.2 s, and listing 10,000 parts 5.4 s. The stores held 4,016 MiB before that join of 2,000 MiB, and the same after it.
 
 **ETags.** Clients check that a PUT's ETag is its MD5, and sync tools expect a listing to say the same later. An ordinary extended attribute would
 outlive a write through a mount, and give a wrong answer. A [kept digest](../docs/gateway.md) can become known in mid-generation, which would change

@@ -84,10 +84,16 @@ func (a *app) keyCommand(cmd *cobra.Command, run func(k keyring, args []string) 
 		return run(keyring{r.ctx, r.router, *user, r.out, func() (string, string) { return s3Endpoint(r.grid, a.site) }}, args)
 	}).RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		return a.orThroughMount(direct, func(through *agent.Client) error {
-			endpoint := func() (string, string) { return s3EndpointOfMount(cmd.Context(), through), "" }
-			return run(keyring{cmd.Context(), through, *user, cmd.OutOrStdout(), endpoint}, args)
-		})(cmd, args)
+		root, _ := cmd.Flags().GetString("root") // if the command has one, it may say which mount is meant
+		through, err := a.findAgent(cmd.Context(), cmp.Or(root, "."))
+		if err != nil {
+			return err
+		} else if through == nil {
+			return direct(cmd, args)
+		}
+		defer through.Close()
+		endpoint := func() (string, string) { return s3EndpointOfMount(cmd.Context(), through), "" }
+		return run(keyring{cmd.Context(), through, *user, cmd.OutOrStdout(), endpoint}, args)
 	}
 	return cmd
 }
@@ -130,10 +136,9 @@ func (k keyring) change(change *wire.KeyChange) error {
 // checkRoot refuses a path that is not a directory, if the caller can tell.
 func (k keyring) checkRoot(root string) error {
 	lookup := &wire.Lookup{Dir: &wire.Ref{Ino: wire.RootIno}}
-	for name := range strings.SplitSeq(strings.TrimPrefix(path.Join(root, "x"), "/"), "/") {
+	for name := range strings.FieldsFuncSeq(root+"/.", func(r rune) bool { return r == '/' }) {
 		lookup.Names = append(lookup.Names, []byte(name))
 	}
-	lookup.Names[len(lookup.Names)-1] = []byte(".")
 	_, err := k.servers.Do(k.ctx, &wire.Request{Op: &wire.Request_Lookup{Lookup: lookup}})
 	if errors.Is(err, wire.NotFound) || errors.Is(err, wire.NotDirectory) {
 		return fmt.Errorf("the grid has no directory %s; make it first, or give another --root", root)
@@ -165,7 +170,9 @@ the credential or token that made it. Its buckets are the directories in its roo
 		if err != nil {
 			return err
 		}
-		key.Root = path.Clean("/" + strings.TrimPrefix(onGrid, "twinfs:"))
+		if key.Root = path.Clean(strings.TrimPrefix(onGrid, "twinfs:")); !path.IsAbs(key.Root) {
+			return fmt.Errorf("%s is not on a mount; give --root a path from the grid's root, such as /home/ada", *root)
+		}
 		if *valid > 0 {
 			key.Expires = time.Now().Add(*valid).UnixNano()
 		}

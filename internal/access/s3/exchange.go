@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,8 +155,13 @@ func checkRequest(c fiber.Ctx) error {
 		return invalid("objects have no version ids")
 	}
 	// versitygw would take an unknown part of an object for the object itself.
-	_, key, _ := strings.Cut(strings.TrimPrefix(c.Path(), "/"), "/")
-	upload := c.Method() == fiber.MethodPut && strings.Trim(key, "/") != "" && c.Get("X-Amz-Copy-Source") == ""
+	decoded, err := url.PathUnescape(c.Path())
+	if err != nil {
+		return s3err.GetAPIError(s3err.ErrInvalidURI)
+	}
+	_, key, _ := strings.Cut(strings.TrimLeft(decoded, "/"), "/")
+	key = strings.Trim(key, "/")
+	upload := c.Method() == fiber.MethodPut && key != "" && c.Get("X-Amz-Copy-Source") == ""
 	for name := range query.All() {
 		switch name := string(name); {
 		case key == "", slices.Contains(plainParameters, name), strings.HasPrefix(strings.ToLower(name), "x-amz-"):

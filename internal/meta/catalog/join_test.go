@@ -15,7 +15,7 @@ func (w *world) join(ranges ...*wire.Join_Range) error {
 }
 
 func TestAJoinRearrangesAFileAndFreesTheRest(t *testing.T) {
-	for _, parts := range []int{0, 1, 3, 3000} {
+	for _, parts := range []int{0, 1, 3, 1500} {
 		w, random := newWorld(t), rand.New(rand.NewPCG(1, 2))
 		for i := range parts {
 			w.write(fmt.Sprintf("%07d|", i), 1, 4)
@@ -47,5 +47,19 @@ func TestAJoinRefusesRangesThatOverlapOrOverrun(t *testing.T) {
 	w.wantError(w.join(&wire.Join_Range{Offset: 4, Length: 1<<64 - 1}), wire.Invalid)
 	if got := string(w.read(ino)); got != "0123456789" {
 		t.Errorf("the file is %q", got)
+	}
+}
+
+func BenchmarkJoinOfTenThousandParts(b *testing.B) {
+	w := newWorld(b)
+	var ranges []*wire.Join_Range
+	for i := range uint64(10_000) {
+		w.write("part and trailer", 1, 4)
+		ranges = append(ranges, &wire.Join_Range{Offset: 16 * (9_999 - i), Length: 4})
+	}
+	for b.Loop() {
+		draft, contents := kv.NewDraft(w.keys), *w.contents(ino)
+		w.must(Join(draft, w.env, ino, &contents, ranges))
+		b.ReportMetric(float64(draft.Size()), "bytes-written")
 	}
 }

@@ -151,6 +151,16 @@ func TestAnAccessKeyAllowsNoMoreThanItsMaker(t *testing.T) {
 	writer.create("f", 0o644)
 	writer.refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
 
+	change(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: "c"}}})
+	mapping := &wire.AccountChange_Map{Centre: "c", Name: "ada", Local: 1001}
+	change(&wire.AccountChange{Op: &wire.AccountChange_Map_{Map: mapping}})
+	const atCentre = "EEEEEEEEEEEEEEEE"
+	g.connect(auth.RoleCentre, "c").as(writer.stat("f").Uid, 0).ok(add(atCentre))
+	fromCentre := withKey(atCentre)
+	mapping.Remove = true
+	change(&wire.AccountChange{Op: &wire.AccountChange_Map_{Map: mapping}})
+	fromCentre.refused(wire.Unauthorized, lookupOf("f"))
+
 	revoke := func(serial string) {
 		change(&wire.AccountChange{Op: &wire.AccountChange_Revoke_{Revoke: &wire.AccountChange_Revoke{Holder: "user/ada", Serial: serial}}})
 	}

@@ -245,6 +245,8 @@ class Rights(Case):
         self.refused("SignatureDoesNotMatch", self.get, "f", connect("northgate", key["id"], "wrong"))
         self.assertEqual(self.get("a b%41+", connect("northgate", key["id"], key["secret"], region_name="us-east-1")), b"shared")
         self.assertEqual([fetch(link, "DELETE")[0], fetch(link.replace("a%20b", "c"))[0], fetch(link.split("?")[0])[0]], [403, 403, 403])
+        copy = {"X-Amz-Copy-Source": self.bucket + "/a%20b%2541%2B"}
+        self.assertEqual(fetch(client.generate_presigned_url("put_object", self.at("drop")), "PUT", b"", copy)[0], 403)
         twinfs("s3", "key", "revoke", "--credential", "ada", key["id"])
         self.assertEqual([fetch(link)[0], fetch(link)[0]], [403, 403])
 

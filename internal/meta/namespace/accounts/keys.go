@@ -66,9 +66,17 @@ func Key(r kv.Reader, id string) (*wire.AccessKey, auth.Identity, error) {
 	return key, who, err
 }
 
+// makerRevoked reports whether the credential that made a key may no longer act for its owner.
 func makerRevoked(r kv.Reader, key *wire.AccessKey) bool {
 	m := key.Maker
-	return checkRevoked(r, auth.Identity{Role: auth.Role(m.GetRole()), Name: m.GetName(), Serial: m.GetSerial(), TokenIssued: m.GetTokenIssued()}) != nil
+	maker := auth.Identity{Role: auth.Role(m.GetRole()), Name: m.GetName(), Serial: m.GetSerial(), TokenIssued: m.GetTokenIssued()}
+	if maker.Role == auth.RoleCentre {
+		_, name, _ := strings.Cut(key.Owner, "/")
+		if user, err := userNamed(r, name); err != nil || localIndex(user.Locals, maker.Name) < 0 {
+			return true
+		}
+	}
+	return checkRevoked(r, maker) != nil
 }
 
 // keyOwner returns the account whose keys a request is about.

@@ -87,12 +87,13 @@ func TestWithNoFault(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, "--both-kinds", "--stores=2", "--rtt=20ms")
 	for name, test := range map[string]func(*testing.T, *gridtest.Grid){
-		"others see the same":     othersSeeTheSame,
-		"copies keep their times": copiesKeepTheirTimes,
-		"a tree is removed":       aTreeIsRemoved,
-		"a quota is not passed":   aQuotaIsNotPassed,
-		"users are kept apart":    usersAreKeptApart,
-		"another has it open":     anotherHasItOpen,
+		"others see the same":       othersSeeTheSame,
+		"copies keep their times":   copiesKeepTheirTimes,
+		"bytes come with the times": bytesComeWithTheTimes,
+		"a tree is removed":         aTreeIsRemoved,
+		"a quota is not passed":     aQuotaIsNotPassed,
+		"users are kept apart":      usersAreKeptApart,
+		"another has it open":       anotherHasItOpen,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, g) })
 	}
@@ -147,6 +148,19 @@ func copiesKeepTheirTimes(t *testing.T, g *gridtest.Grid) {
 				t.Errorf("%s left\n%s\nand not\n%s", tool, got, want)
 			}
 		}
+	}
+}
+
+// A strict mount saves a file before it sets its times, so this one must not show the times alone.
+func bytesComeWithTheTimes(t *testing.T, g *gridtest.Grid) {
+	dir, strict := delegated(t, g)
+	f, err := os.Create(dir + "/f")
+	succeed(t, err)
+	defer f.Close()
+	_, err = f.WriteString("data")
+	succeed(t, err, os.Chtimes(f.Name(), time.Unix(1, 0), time.Unix(2, 0)))
+	if st := lstat(t, strict+"/f"); st.Size != 4 || st.Mtim.Sec != 2 {
+		t.Errorf("another mount sees %d bytes, from %d", st.Size, st.Mtim.Sec)
 	}
 }
 

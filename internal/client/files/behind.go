@@ -12,46 +12,81 @@ import (
 //
 // But where the change would be written behind, it passes the bytes of a new file, whose save then
 // keeps the mtime that was set. So cp and tar, which set a file's attributes before they close it,
-// wait only once. If the mount dies between the two, the file is plainly unfinished: it is empty.
+// wait only once. The bytes are saved before any other client is let in to see the change.
+// If the mount dies between the two, the file is plainly unfinished: it is empty.
 func (e *Engine) ChangeAttrs(ctx context.Context, caller *wire.Caller, file *wire.Ref, change *wire.AttrChange, do func() error) error {
 	v := e.vnodes.find(file.GetIno())
 	if v == nil {
 		return do()
 	}
-	var undo func()
-	if change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) == 0 && e.router.WritesBehind(caller, file) {
-		undo = v.letPass(caller, change.Mtime != nil || change.MtimeNow)
+	var p *passed
+	if change.GetMode()&(syscall.S_ISUID|syscall.S_ISGID) == 0 {
+		p = v.toPass(caller)
 	}
-	if undo == nil {
-		if err := e.SaveBeforeChange(ctx, file.GetIno()); err != nil {
+	if p != nil {
+		if allowed := e.router.LetPass(caller, file, p); allowed {
+			return p.pass(ctx, change.Mtime != nil || change.MtimeNow, do)
+		}
+	}
+	if err := e.SaveBeforeChange(ctx, file.GetIno()); err != nil {
+		return err
+	}
+	return do()
+}
+
+// maxPassed bounds the bytes that a change may pass, since another client's look then waits for their save.
+const maxPassed = 4 << 20
+
+// passed is unsaved bytes that a change of attributes goes ahead of. It implements metaclient.Deferred.
+type passed struct {
+	vnode *vnode
+	dirty *dirtySet
+}
+
+// toPass returns nil unless the file is new, and all its unsaved bytes are the caller's and few.
+// Whoever may set the mtime then has a save that may keep it.
+func (v *vnode) toPass(caller *wire.Caller) *passed {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	d := v.open
+	if d == nil || d.state != dirtyTaking || d.buffered() > maxPassed || v.saving != nil || v.base.generation() != 0 || len(v.writers) != 1 {
+		return nil
+	}
+	if h := v.writers[0]; !h.created || h.failed != nil || h.user() != caller.GetUid() {
+		return nil
+	}
+	return &passed{v, d}
+}
+
+func (p *passed) pass(ctx context.Context, setsMtime bool, do func() error) error {
+	v, d := p.vnode, p.dirty
+	v.mu.Lock()
+	taken, kept := v.open != d, d.keepsMtime
+	if !taken {
+		d.keepsMtime = kept || setsMtime
+	}
+	v.mu.Unlock()
+	if taken { // for a save, just now
+		if err := d.outcome(ctx); err != nil {
 			return err
 		}
 		return do()
 	}
 	err := do()
 	if err != nil {
-		undo()
-	}
-	return err
-}
-
-// letPass prepares for a change that is to pass the unsaved bytes, or returns nil if it must not.
-func (v *vnode) letPass(caller *wire.Caller, setsMtime bool) (undo func()) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	d := v.open
-	if d == nil || d.state != dirtyTaking || v.saving != nil || v.base.generation() != 0 || len(v.writers) != 1 {
-		return nil
-	}
-	// Whoever may set the mtime has a save that may keep it.
-	if h := v.writers[0]; !h.created || h.failed != nil || h.user() != caller.GetUid() {
-		return nil
-	}
-	kept := d.keepsMtime
-	d.keepsMtime = kept || setsMtime
-	return func() {
 		v.mu.Lock()
 		defer v.mu.Unlock()
 		d.keepsMtime = d.keepsMtime && kept
 	}
+	return err
 }
+
+// Send asks for the bytes to be saved.
+func (p *passed) Send() {
+	p.vnode.mu.Lock()
+	defer p.vnode.mu.Unlock()
+	p.vnode.want(p.dirty)
+}
+
+// Done is closed once they have been, or have failed.
+func (p *passed) Done() <-chan struct{} { return p.dirty.done }

@@ -74,7 +74,7 @@ func (w *writeBehind) askThen(u *user, session *Session, caller *wire.Caller, di
 	if first {
 		u.delegation, w.atWork[u] = &delegation{
 			id: session.NewIno(), session: session, caller: caller, used: time.Now(), news: wait.NewNotifier(),
-			dirs: map[uint64]*delegatedDir{}, joining: map[uint64]bool{}, rights: map[string]*right{},
+			dirs: map[uint64]*delegatedDir{}, joining: map[uint64]bool{}, rights: map[string]*right{}, passed: map[uint64]Deferred{},
 		}, true
 		w.cache.Use(leaseclock.Now()) // the primary delegates only to clients that it knows to cache
 	}

@@ -3,6 +3,7 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ const (
 	lateAfter = 250 * time.Millisecond
 	// delegationIdle ends a delegation that has made no change for so long.
 	delegationIdle = 2 * time.Second
+	// passedLimit is how long the end of a delegation waits for saves.
+	passedLimit = time.Second
 	// resendAfter is the pause before changes that found no primary are sent again.
 	resendAfter = 100 * time.Millisecond
 )
@@ -57,10 +60,11 @@ type delegation struct {
 	dirs    map[uint64]*delegatedDir
 	joining map[uint64]bool // the directories that have been asked for
 	rights  map[string]*right
-	asking  int           // requests to the primary in flight
+	asking  int           // requests for directories, and waits for saves, that must end before it does
 	skew    time.Duration // by which the primary's clock is ahead
 	stamp   int64         // the latest time that an inode has been given
 	ahead   lookAhead
+	passed  map[uint64]Deferred // by inode: the saves that changes have gone ahead of
 
 	// Changes are numbered from one: committed ≤ sent ≤ answered.
 	committed, sent uint64
@@ -244,6 +248,9 @@ func (w *writeBehind) run(ctx context.Context, u *user, d *delegation) {
 		if d.state == active && w.shouldEnd(d) {
 			d.end()
 		}
+		if d.state == draining && len(d.passed) > 0 {
+			w.savePassed(d)
+		}
 		if ctx.Err() != nil || d.state == draining && len(d.queue) == 0 && d.asking == 0 {
 			break
 		}
@@ -275,6 +282,23 @@ func (w *writeBehind) shouldEnd(d *delegation) bool {
 		}
 	}
 	return time.Since(d.used) > delegationIdle || d.session.Ended() || d.shadow.Size() > maxShadowed/w.delegations()
+}
+
+// savePassed keeps a delegation from ending until others can see the bytes of the files whose
+// attributes they will see, as they would after a strict mount's change.
+func (w *writeBehind) savePassed(d *delegation) {
+	saves := slices.Collect(maps.Values(d.passed))
+	clear(d.passed)
+	d.asking++
+	w.spawn(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, passedLimit)
+		defer cancel()
+		_ = commit(ctx, saves) // written bytes may stay unseen until their close
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		d.asking--
+		d.news.Notify()
+	})
 }
 
 func (w *writeBehind) sendQueued(ctx context.Context, d *delegation) {

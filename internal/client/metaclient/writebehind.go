@@ -293,7 +293,7 @@ func (w *writeBehind) order(ctx context.Context, req *wire.Request) (*delegation
 	if err := w.awaitUntil(ctx, d, func() bool { return d.sent >= follows }); err != nil {
 		return nil, nil, err
 	}
-	named := d.state == active && (altersInode(req) || req.GetTakeRanges() != nil)
+	named := d.state <= draining && d.lost == nil && (altersInode(req) || req.GetTakeRanges() != nil)
 	if named && altersInode(req) {
 		named = d.shadow.BeginChange(req.Refs()[0].Ino)
 	}
@@ -321,6 +321,9 @@ func (d *delegation) noteOutcome(req *wire.Request, reply *wire.Reply, err error
 			attr = reply.Attr
 		}
 		d.shadow.EndChange(req.Refs()[0].Ino, attr)
+		if req.GetSave() != nil && err == nil {
+			delete(d.passed, req.Refs()[0].Ino)
+		}
 		d.stamp = max(d.stamp, attr.GetCtime())
 		d.used = time.Now()
 		d.announce()
@@ -518,8 +521,9 @@ func (b Barrier) Wait(ctx context.Context) error {
 	return failure
 }
 
-// WritesBehind reports whether a change to a file's attributes would be answered at once, as far as can be told.
-func (r *Router) WritesBehind(caller *wire.Caller, file *wire.Ref) bool {
+// LetPass reports whether a change to a file's attributes may go ahead of the save of its bytes. If so,
+// that save is sent and awaited before the delegation ends.
+func (r *Router) LetPass(caller *wire.Caller, file *wire.Ref, save Deferred) bool {
 	w := r.behind
 	if w == nil {
 		return false
@@ -527,7 +531,11 @@ func (r *Router) WritesBehind(caller *wire.Caller, file *wire.Ref) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	d := w.userOf(caller).delegation
-	return d != nil && d.state == active && d.has(file)
+	if d == nil || d.state != active || !d.has(file) {
+		return false
+	}
+	d.passed[file.Ino] = save
+	return true
 }
 
 // Drain ends all delegations. It fails if some change that was answered is not known to be safe, and its

@@ -81,7 +81,7 @@ func readThrough(c *adapter.Client, name string) (openedCurrent bool, err error)
 	defer f.Close()
 	stale, err := f.Stale()
 	if err != nil {
-		return false, err
+		return true, err // only a file with no flag has to ask a server
 	}
 	_, err = io.Copy(io.Discard, io.NewSectionReader(f, 0, math.MaxInt64))
 	return !stale, err

@@ -364,7 +364,7 @@ func (c *call) revert(n *inode, until int64) (err error) {
 		n.mode = c.unprivileged(n)
 	}
 	leases.Changed(writers.ScopeOf(emptied), size, n.contents.Size, c.session, 0)
-	err = cmp.Or(c.dropCapability(n), leases.Store(c.tx))
+	err = cmp.Or(c.dropWithContents(n), leases.Store(c.tx))
 	n.store(c.tx)
 	return err
 }

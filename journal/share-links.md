@@ -18,5 +18,6 @@ links can be listed and withdrawn; another file that takes the name is not share
 **Strangers use up the limits of "links of USER"** at a gateway, not the user's own.
 
 **What we found.** A certificate holds its scopes as JSON, which turns a byte that is not UTF-8 into U+FFFD, and so one path into another. Such a scope is now refused, in a token too.
+And restoring a replaced file brought back its marks, and so links that had since been withdrawn. A file now loses them as it leaves the trash.
 
-**Limits.** A link shows its maker's name and the whole path. A user who is only disabled at the issuer keeps their links; revoke them. A site that is cut off has not heard of a withdrawal, as it has not of a `chmod`.
+**Limits.** A link shows its maker's name and the whole path. Whoever may write the file can put a mark back, by hand or with `rsync -X` from a copy, and a link works again if its file is renamed back. A user who is only disabled at the issuer keeps their links; revoke them. A site that is cut off has not heard of a withdrawal, as it has not of a `chmod`.

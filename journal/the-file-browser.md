@@ -13,7 +13,8 @@ stale copy until its user accepts it. `Accept: text/html` would not do as the si
 So they are in `HttpOnly` cookies with the `__Host-` prefix, split where they are too long for one. Cookies are sent unasked, as passwords and certificates already were, so every request but `GET`, `HEAD` and
 `OPTIONS` must come from the gateway's own origin. `SameSite` alone would trust every other host of a university. The client is a public one, with PKCE, since `cluster.toml` is handed to users and can hold no secret.
 
-**Where each file is safe** is not in a listing, and working it out for a directory of 250,000 would make the page slow for all. The page draws 200 rows, and asks about those.
+**Where each file is safe** is not in a listing, and working it out for a directory of 250,000 would make the page slow for all. The page draws 200 rows, and asks about those. On a grid from `twinfs up`, on a busy machine, chromium
+showed a folder of 6 with its sites in 0.09 to 0.11 s, and one of 50,000 in 0.76 to 0.96 s (three loads each).
 
 **Downloads** of up to 128 MiB go through the page, which can then say why one failed. Larger ones would have to fit in memory, and are left to the browser.
 

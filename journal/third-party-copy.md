@@ -20,4 +20,5 @@ The gateway shows no credential of its own, so a user reaches only what their ow
 **What we got wrong.** A `Destination` on the gateway itself was taken for a plain WebDAV copy. `gfal-copy` then saw no markers, called it a failure, and deleted the copy; with `-r` it still exited with 0.
 The headers now decide. And two self-signed certificates with the subject `127.0.0.1` cannot both be trusted by OpenSSL, so the subject is now the gateway's name.
 
-**Not done:** X.509 delegation and macaroons, which WLCG is leaving for tokens; several streams; revocation lists. It has been run between two gateways and against a small server in the tests, not against dCache or XRootD.
+**Not done:** X.509 delegation and macaroons, which WLCG is leaving for tokens; several streams; revocation lists. The tests run it between two gateways, and against a small server that misbehaves. By hand, pulls and pushes of 0 and 50 MiB with
+`RequireChecksumVerification: true` worked against XRootD 5.5.3, and XRootD pulled from a gateway. dCache and FTS were not tried.

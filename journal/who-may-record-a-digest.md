@@ -20,4 +20,6 @@ digest costs its length and two bytes, comes with every answer, and is recalled 
 **Races.** A digest that was worked out from a read names the generation and `ctime` that were read, and is refused if either has moved. One from a stale read is never sent. A `PUT` saves its digests
 in its own commit. Recording one changes no time.
 
+**Measured** once, on a busy machine, with `curl` and a file of 300 MiB: the first MD5 took 0.54 s and the next two 0.03 s, handshake included; SHA-256 took 0.26 s and then 0.04 s.
+
 **Who sees one?** Those who may read the file, and its owner, since a digest confirms a guess at the contents. A token that may only upload sees them too: that is how a transfer is checked.

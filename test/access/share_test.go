@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/test/gridtest"
@@ -72,6 +73,17 @@ func testHowALinkEnds(t *testing.T, w *world) {
 	cleo, stranger := w.visit(t, gridtest.North, "cleo"), w.visit(t, gridtest.South, "")
 	succeed(t, admin.Mkdir(ctx, "/project", 0o755))
 	succeed(t, admin.Chmod(ctx, "/project", 0o777))
+	succeed(t, admin.KeepVersions(ctx, "/project", time.Hour))
+	cleo.want(201, "PUT /project/old", "first")
+	revived, id := cleo.share("/project/old", "1h")
+	cleo.want(204, "PUT /project/old", "second")
+	cleo.want(204, "POST /project/old?do=withdraw&id="+id, "")
+	var past struct{ Versions []struct{ Label string } }
+	succeed(t, json.Unmarshal([]byte(cleo.want(200, "GET /project/old?do=versions", "").body), &past))
+	cleo.want(204, "POST /project/"+past.Versions[0].Label+"?do=restore", "")
+	cleo.holds("/project/old", "first")
+	stranger.want(410, "GET "+revived, "")
+
 	cleo.want(201, "PUT /project/f", "first")
 	link, _ := cleo.share("/project/f", "1h")
 	withdrawn, id := cleo.share("/project/f", "1h")

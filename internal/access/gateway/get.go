@@ -184,7 +184,9 @@ func missing(err error) bool {
 }
 
 var indexPage = template.Must(template.New("").Funcs(template.FuncMap{
-	"link": func(dir, name string) string { return (&url.URL{Path: path.Join(dir, name)}).EscapedPath() },
+	"link": func(dir, name string) string {
+		return (&url.URL{Path: strings.TrimSuffix(dir, "/") + "/" + name}).EscapedPath()
+	},
 }).Parse(`<!DOCTYPE html>
 <title>{{.Dir}}</title>
 <h1>{{.Dir}}</h1>

@@ -24,7 +24,7 @@ import (
 
 const (
 	linkPrefix = ownPrefix + "link/"
-	markPrefix = "user.twinfs-link."
+	markPrefix = wire.LinkXattrs
 )
 
 var errLinkEnded = refuse(http.StatusGone, "this link has expired or been withdrawn; ask its sender for a new one")

@@ -69,6 +69,7 @@ func contentsAt(e *wire.HistoryEntry, t int64) Then {
 	case e.Filled > t:
 		empty := e.Attr.CloneVT()
 		empty.Size, empty.Stored, empty.Generation, empty.Mtime = 0, 0, 0, min(e.Born, t)
+		empty.Digests = nil
 		return Then{File{e, empty, 0}, Empty}
 	}
 	for _, v := range slices.Backward(e.Versions) {

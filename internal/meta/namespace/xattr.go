@@ -96,6 +96,17 @@ func (c *call) dropWithContents(n *inode) error {
 	return err
 }
 
+// dropLinks ends the links that share a file which comes out of the trash. While it was there,
+// they may have been withdrawn from the file that replaced it.
+func (c *call) dropLinks(n *inode) error {
+	isLink := func(a xattr) bool { return bytes.HasPrefix(a.name, []byte(wire.LinkXattrs)) }
+	x, err := c.loadXattrs(n)
+	if err == nil && slices.ContainsFunc(x, isLink) {
+		return c.storeXattrs(n, slices.DeleteFunc(x, isLink))
+	}
+	return err
+}
+
 // mayUseXattr holds the rules of Linux's namespaces of attributes, apart from ACLs.
 func (c *call) mayUseXattr(n *inode, name string, want rights) error {
 	refusal := wire.NotPermitted

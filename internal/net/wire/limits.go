@@ -26,6 +26,8 @@ const (
 	// ContentsXattrs starts the names of those that describe a file's contents. They are set only
 	// as the file is made, go when it is written to, and are not listed, so no copy inherits them.
 	ContentsXattrs = StateXattrs + "contents."
+	// LinkXattrs starts the names of those without which a link to share a file does not work.
+	LinkXattrs = "user.twinfs-link."
 )
 
 // CoveredBy reports whether copies, counted by site, are enough for a save that must

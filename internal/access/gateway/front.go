@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net"
 
 	"golang.org/x/net/netutil"
@@ -40,9 +38,4 @@ func OpenFront(grid *config.Grid, w config.Gateway) (*Front, error) {
 		return nil, err
 	}
 	return &Front{Dialer: dialer, Listener: netutil.LimitListener(listener, maxConnections), Certificate: certificate.current}, nil
-}
-
-// Announce tells the metadata servers that the gateway is running, until stop.
-func (f *Front) Announce(ctx context.Context, log *slog.Logger) (stop func()) {
-	return startHeartbeats(ctx, f.Dialer, log)
 }

@@ -20,7 +20,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -31,7 +30,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/access/gateway/page"
@@ -40,7 +38,6 @@ import (
 	"github.com/twinfs/twinfs/internal/auth/token/certs"
 	"github.com/twinfs/twinfs/internal/base/config"
 	"github.com/twinfs/twinfs/internal/base/monitor"
-	"github.com/twinfs/twinfs/internal/net/transport"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -73,22 +70,11 @@ type Options struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, o Options) error {
-	name := o.Gateway.Name
-	dialer, err := transport.NewDialer(o.Grid, o.Grid.Credential(name), o.Gateway.Site)
+	front, err := OpenFront(o.Grid, o.Gateway)
 	if err != nil {
 		return err
 	}
-	if id := dialer.Cred.Identity(); id.Role != auth.RoleGateway || id.Name != name {
-		return fmt.Errorf("%s is for %s; make one with `twinfs credential issue gateway/%s`", o.Grid.Credential(name), id.Holder(), name)
-	}
-	certificate, err := openWebCertificate(o.Grid, o.Gateway)
-	if err != nil {
-		return err
-	}
-	listener, err := transport.Listen(config.Node{Name: name, Address: o.Gateway.Address, Listen: o.Gateway.Listen})
-	if err != nil {
-		return err
-	}
+	name, dialer := o.Gateway.Name, front.Dialer
 	settings := certs.Follow(dialer.Grid, o.Log)
 	s := &server{
 		pool: newPool(dialer, o.MaxClients, newArrivals(dialer.Cred, settings)), log: o.Log,
@@ -100,15 +86,15 @@ func Run(ctx context.Context, o Options) error {
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: stallLimit},
 		TLSConfig: &tls.Config{
 			// TLS 1.2 would show a client's certificate to anyone on the path.
-			MinVersion: tls.VersionTLS13, GetCertificate: certificate.current,
+			MinVersion: tls.VersionTLS13, GetCertificate: front.Certificate,
 			// The handshake shows that the client has the key. The servers judge the rest.
 			ClientAuth: tls.RequestClientCert, ClientCAs: dialer.Cred.Roots(),
 		},
 	}
 	defer monitor.Watch(s.pool)()
-	defer startHeartbeats(ctx, dialer, o.Log)()
+	defer front.Announce(ctx, o.Log)()
 	o.Log.Info("serving", "url", o.Gateway.URL())
-	return s.serve(ctx, web, netutil.LimitListener(listener, maxConnections))
+	return s.serve(ctx, web, front.Listener)
 }
 
 type server struct {

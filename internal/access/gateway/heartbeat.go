@@ -12,13 +12,13 @@ import (
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
-// startHeartbeats keeps calling every metadata server, which is how `twinfs status` knows
+// Announce keeps calling every metadata server, which is how `twinfs status` knows
 // that the gateway runs, and which build it is.
-func startHeartbeats(ctx context.Context, dialer *transport.Dialer, log *slog.Logger) (stop func()) {
+func (f *Front) Announce(ctx context.Context, log *slog.Logger) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var beating sync.WaitGroup
-	for _, server := range dialer.Grid.Metas() {
-		beating.Go(func() { beat(ctx, dialer, server, log) })
+	for _, server := range f.Dialer.Grid.Metas() {
+		beating.Go(func() { beat(ctx, f.Dialer, server, log) })
 	}
 	return func() {
 		cancel()

@@ -150,6 +150,7 @@ func TestAnAccessKeyAllowsNoMoreThanItsMaker(t *testing.T) {
 	reader.refused(wire.AccessDenied, reader.createOf("f", 0o644))
 	writer.create("f", 0o644)
 	writer.refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
+	connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Serial: "1", ViaGateway: true}).refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
 
 	change(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: "c"}}})
 	mapping := &wire.AccountChange_Map{Centre: "c", Name: "ada", Local: 1001}

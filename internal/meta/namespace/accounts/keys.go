@@ -83,8 +83,8 @@ func makerRevoked(r kv.Reader, key *wire.AccessKey) bool {
 func keyOwner(r kv.Reader, peer auth.Identity, who Principal, user string) (string, error) {
 	admin := peer.Role == auth.RoleAdmin && who.Root()
 	switch {
-	case peer.Key != "":
-		return "", wire.Errorf(wire.Unauthorized, "an access key cannot be used to manage keys")
+	case peer.Key != "" || peer.ViaGateway: // or a stolen gateway could keep its users for good
+		return "", wire.Errorf(wire.Unauthorized, "access keys cannot be managed through a gateway")
 	case user != "" && !admin:
 		return "", wire.Errorf(wire.Unauthorized, "only an administrator may manage another user's keys")
 	case user != "":

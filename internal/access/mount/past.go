@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/twinfs/twinfs/internal/base/leaseclock"
 	"github.com/twinfs/twinfs/internal/client/files"
 	"github.com/twinfs/twinfs/internal/client/history"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -21,10 +23,11 @@ import (
 //	.twinfs-versions/run7@2027-01-05T09.14.02.500Z/       a deleted directory, with what was deleted from it
 //	.twinfs-versions/@2027-01-05T09.00/                   the whole directory as it was then
 //
-// It is read-only, and remembers no answers: the servers judge every look-up, listing and open.
+// It is read-only. See journal/earlier-versions.md.
 type past struct {
 	fs      *fileSystem
 	nodes   pastTable
+	recent  foundCache
 	files   handleTable[pastFile]
 	streams handleTable[pastStream]
 }
@@ -61,12 +64,18 @@ func (p *past) enter(cancel <-chan struct{}, in *fuse.InHeader, out *fuse.EntryO
 	if !status.Ok() {
 		return status
 	}
-	d, err := history.Read(c, c.askHistory, dir.ref(), history.DirName, history.OnlyPresent)
-	if err == nil && !d.Trash {
-		err = wire.NotFound
-	}
+	f, flagged, err := p.recent.find(c.foundKey(dir.id, dir.ino, history.DirName), func() (found, bool, error) {
+		d, err := history.Read(c, c.askHistory, dir.ref(), history.DirName, history.OnlyPresent)
+		switch {
+		case err != nil:
+			return found{}, false, err
+		case !d.Trash:
+			return found{}, false, wire.NotFound
+		}
+		return found{File: history.File{Attr: dir.attr.Load()}}, d.Stale, nil
+	})
 	if err == nil {
-		p.fillEntry(out, history.DirName, &pastNode{parent: dir.id, File: history.File{Attr: dir.attr.Load()}}, stale || d.Stale)
+		p.fillEntry(out, history.DirName, &pastNode{parent: dir.id, found: f}, stale || flagged)
 	}
 	return p.fs.dirStatus(err)
 }
@@ -86,26 +95,42 @@ func (p *past) fillAttr(out *fuse.Attr, n *pastNode) {
 func (p *past) lookup(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	c, dir := p.begin(cancel, in)
 	defer c.end()
-	n := &pastNode{parent: dir.id, view: dir.view, at: dir.at}
-	var stale bool
-	var err error
+	f, stale, err := p.recent.find(c.foundKey(dir.id, dir.Attr.Ino, name), func() (found, bool, error) { return c.searchPast(dir, name) })
+	if err == nil {
+		p.fillEntry(out, name, &pastNode{parent: dir.id, found: f}, stale || dir.stale.Load())
+	}
+	return p.fs.dirStatus(err)
+}
+
+// child returns what a file in the directory is shown as.
+func (n *pastNode) child(f history.File) found {
+	if n.view == viewLabels {
+		return found{File: f, view: viewDeleted}
+	}
+	return found{f, n.view, n.at}
+}
+
+func (c *call) searchPast(dir *pastNode, name string) (f found, stale bool, err error) {
 	moment, isMoment := strings.CutPrefix(name, "@")
 	t, isTime := history.ParseTime(moment)
 	switch {
 	case dir.view == viewLabels && isMoment && isTime:
-		n.File, n.view, n.at = dir.File, viewMoment, t.UnixNano()
-		stale, err = c.checkMoment(dir, n.at)
+		stale, err = c.checkMoment(dir, t.UnixNano())
+		return found{dir.File, viewMoment, t.UnixNano()}, stale, err
 	case dir.view == viewLabels:
-		var found history.Earlier
-		found, stale, err = history.Find(c, c.askHistory, dir.Attr.Ref(), name)
-		n.File, n.view = found.File, viewDeleted
-	default:
-		n.File, stale, err = c.findPast(dir, name)
+		earlier, stale, err := history.Find(c, c.askHistory, dir.Attr.Ref(), name)
+		return dir.child(earlier.File), stale, err
 	}
-	if err == nil {
-		p.fillEntry(out, name, n, stale || dir.stale.Load())
+	listed, stale, err := c.listPast(dir, name)
+	switch {
+	case err != nil:
+		return f, false, err
+	case len(listed) == 0:
+		return f, false, wire.NotFound
+	case listed[0].Attr == nil: // it is listed, so that a copy of the tree does not leave it out in silence
+		return f, false, wire.AccessDenied
 	}
-	return p.fs.dirStatus(err)
+	return dir.child(listed[0]), stale, nil
 }
 
 // checkMoment fails unless the directory can be shown as it was at a time.
@@ -121,7 +146,7 @@ func (c *call) checkMoment(dir *pastNode, at int64) (stale bool, err error) {
 }
 
 // listPast returns the files of a directory whose view is not viewLabels: all, or the one with a name.
-func (c *call) listPast(dir *pastNode, name string) (found []history.File, stale bool, err error) {
+func (c *call) listPast(dir *pastNode, name string) (listed []history.File, stale bool, err error) {
 	var d *history.Directory
 	if dir.view == viewMoment && name != "" {
 		d, err = history.ReadAt(c, c.askHistory, dir.Attr.Ref(), name, dir.at)
@@ -138,66 +163,54 @@ func (c *call) listPast(dir *pastNode, name string) (found []history.File, stale
 	}
 	then, _ := d.At(dir.at)
 	for _, t := range then {
-		found = append(found, t.File)
+		listed = append(listed, t.File)
 	}
-	return found, d.Stale, nil
-}
-
-func (c *call) findPast(dir *pastNode, name string) (f history.File, stale bool, err error) {
-	found, stale, err := c.listPast(dir, name)
-	switch {
-	case err != nil:
-		return f, false, err
-	case len(found) == 0:
-		return f, false, wire.NotFound
-	case found[0].Attr == nil: // it is listed, so that a copy of the tree does not leave it out in silence
-		return f, false, wire.AccessDenied
-	}
-	return found[0], stale, nil
+	return listed, d.Stale, nil
 }
 
 func (p *past) openDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	c, dir := p.begin(cancel, &in.InHeader)
 	defer c.end()
-	entries, err := c.pastEntries(dir)
-	if err == nil {
-		out.Fh = p.streams.add(&pastStream{entries: entries}) | pastBit
+	asked := leaseclock.Now()
+	names, listed, stale, err := c.listPastNames(dir)
+	if err != nil {
+		return p.fs.dirStatus(err)
 	}
-	return p.fs.dirStatus(err)
-}
-
-func (c *call) pastEntries(dir *pastNode) ([]fuse.DirEntry, error) {
+	if stale {
+		dir.stale.Store(true)
+	}
 	entries := []fuse.DirEntry{{Name: ".", Mode: fuse.S_IFDIR, Ino: dir.id}, {Name: "..", Mode: fuse.S_IFDIR, Ino: dir.parent}}
-	add := func(name string, f history.File) {
-		entry := fuse.DirEntry{Name: name, Mode: f.Attr.GetMode(), Ino: pastBit}
+	for i, f := range listed {
+		entry := fuse.DirEntry{Name: names[i], Mode: f.Attr.GetMode(), Ino: pastBit}
 		if f.Attr != nil {
-			entry.Ino = keyOfPast(dir.id, name, f).id()
+			entry.Ino = keyOfPast(dir.id, names[i], f).id()
+		}
+		if f.Attr != nil && !stale {
+			p.recent.put(c.foundKey(dir.id, dir.Attr.Ino, names[i]), dir.child(f), asked)
 		}
 		entries = append(entries, entry)
 	}
+	out.Fh = p.streams.add(&pastStream{entries: entries}) | pastBit
+	return fuse.OK
+}
+
+// listPastNames returns all the files of a directory with any view, and the names that they are shown by.
+func (c *call) listPastNames(dir *pastNode) (names []string, listed []history.File, stale bool, err error) {
 	if dir.view != viewLabels {
-		found, stale, err := c.listPast(dir, "")
-		for _, f := range found {
-			add(f.Name(), f)
+		listed, stale, err = c.listPast(dir, "")
+		for _, f := range listed {
+			names = append(names, f.Name())
 		}
-		dir.flagIf(stale)
-		return entries, err
+		return names, listed, stale, err
 	}
 	d, err := history.Read(c, c.askHistory, dir.Attr.Ref(), "", 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, false, err
 	}
 	for _, e := range d.Earlier() {
-		add(e.Label(), e.File)
+		names, listed = append(names, e.Label()), append(listed, e.File)
 	}
-	dir.flagIf(d.Stale)
-	return entries, nil
-}
-
-func (n *pastNode) flagIf(stale bool) {
-	if stale {
-		n.stale.Store(true)
-	}
+	return names, listed, d.Stale, nil
 }
 
 func (p *past) readDir(in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
@@ -218,6 +231,9 @@ func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) 
 	c, n := p.begin(cancel, &in.InHeader)
 	defer c.end()
 	handle, err := c.openPast(n, flags)
+	if errors.Is(err, wire.Gone) {
+		p.recent.clear()
+	}
 	if err != nil {
 		return p.fs.status(err)
 	}
@@ -314,7 +330,7 @@ func (c *call) getPastXattr(n *pastNode, name string) ([]byte, error) {
 		return c.fs.siteList(handle.Sites()), nil
 	case name == sitesXattr:
 		return c.getState(n.live(), name)
-	case strings.HasPrefix(name, wire.StateXattrs):
+	case strings.HasPrefix(name, wire.StateXattrs), n.lacksXattrs():
 		return nil, wire.NoAttribute
 	}
 	return c.getXattr(n.live(), name)
@@ -323,6 +339,9 @@ func (c *call) getPastXattr(n *pastNode, name string) ([]byte, error) {
 func (p *past) listXattr(cancel <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	c, n := p.begin(cancel, in)
 	defer c.end()
+	if n.lacksXattrs() {
+		return 0, fuse.OK
+	}
 	return c.listXattr(n.live(), dest)
 }
 

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/twinfs/twinfs/internal/client/history"
 )
 
@@ -28,16 +26,15 @@ const (
 // A pastNode is something of the past that the kernel knows. What it shows never changes.
 type pastNode struct {
 	id, parent uint64
-	history.File
-	view view  // of a directory
-	at   int64 // for viewMoment
+	found
 
 	stale      atomic.Bool // the last look-up of it possibly was
 	staleOpens atomic.Int32
 	lookups    uint64 // guarded by the table's lock
 }
 
-func (n *pastNode) isDir() bool { return n.Attr.Mode&unix.S_IFMT == unix.S_IFDIR }
+// lacksXattrs spares ls and cp a question about every file.
+func (n *pastNode) lacksXattrs() bool { return n.Entry != nil && !n.Entry.Attr.HasXattrs }
 
 // live returns the inode as it is now, for the questions that are put to that.
 func (n *pastNode) live() *node {

@@ -75,6 +75,9 @@ func (i *Info) Sites() []string { return i.sites }
 func (i *Info) Stale() bool { return i.stale }
 
 func (c *Client) siteNames(sites wire.Sites) (names []string) {
+	if c.grid == nil { // there is only a mount's agent
+		return nil
+	}
 	for i, name := range c.grid.Sites {
 		if sites.Has(i) {
 			names = append(names, name)

@@ -30,6 +30,13 @@ func TestEarlierVersions(t *testing.T) {
 	g.Run("versions", "on", "/p", "--keep", "1h")
 	t.Run("through the mount", func(t *testing.T) { versionsThroughTheMount(t, p, g.Mount(gridtest.South)+"/p") })
 	t.Run("through the Go client", func(t *testing.T) { versionsThroughTheClient(t, c) })
+	t.Run("with no credential", func(t *testing.T) {
+		script := `unset TWINFS_CONFIG; mkdir own; echo old > own/f; then=$(date +%FT%T.%N%z); echo new > own/f; mv own/f own/g
+			$0 versions list own/g | grep -c own/g@; $0 versions rollback own --to $then -q | tail -1; cat own/f`
+		if got := shell(t, p, strings.ReplaceAll(script, "$0", gridtest.Binary(t))); got != "1 in all: move back 1, revert 1 old" {
+			t.Errorf("got %q", got)
+		}
+	})
 	t.Run("bad input", func(t *testing.T) {
 		now := time.Now().Format(time.RFC3339Nano)
 		for complaint, args := range map[string][]string{

@@ -68,7 +68,7 @@ func bit(b bool) uint64 {
 
 func (s *Seal) grantSum(g *wire.Grant) [sealLength]byte {
 	return s.sum(forGrant, g.GetHolder(), g.GetIno(), g.GetSession(), uint64(g.GetUid()),
-		bit(g.GetRead()), bit(g.GetWrite()), uint64(g.GetExpires()), g.GetClock(), uint64(g.GetDated()))
+		bit(g.GetRead()), bit(g.GetWrite())|bit(g.GetVersioned())<<1, uint64(g.GetExpires()), g.GetClock(), uint64(g.GetDated()))
 }
 
 func (s *Seal) receiptSum(r *wire.Receipt) [sealLength]byte {

@@ -99,6 +99,15 @@ func (s *server) mayRead(ctx context.Context, peer auth.Identity, req *wire.Read
 	return nil
 }
 
+// mayReadCopy keeps a file's earlier versions from one who may read only what it holds now.
+func mayReadCopy(peer auth.Identity, req *wire.ReadCopy, checksum uint32) (err error) {
+	if req.Grant.GetVersioned() && req.Checksum != checksum {
+		err = wire.Errorf(wire.Unauthorized, "no layout of inode %d has shown that blob", req.Copy.GetIno())
+		auditRefusal(peer, "read a copy", err)
+	}
+	return err
+}
+
 // userOf returns whose share of the link an upload counts against.
 func userOf(peer auth.Identity, h *wire.UploadHeader) uint32 {
 	if h.Grant.GetIno() == 0 && peer.Role != auth.RoleUser {

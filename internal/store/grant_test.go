@@ -81,3 +81,18 @@ func TestARestartedStoreThatIsAheadDoesNotRefuseAnUploadsGrant(t *testing.T) {
 	_, err := r.newClient(r.user, 200*time.Millisecond).Upload(t.Context(), upload)
 	r.expectError("the upload", err, wire.Unreachable)
 }
+
+func TestABlobOfAFileWithVersionsCannotBeReadByGuessingItsName(t *testing.T) {
+	r := newRig(t, 0, 1)
+	receipt := r.save(random(small)).Receipts[0]
+	read := func(checksum uint32) error {
+		grant := r.grant(func(g *wire.Grant) { g.Versioned = true })
+		stream, err := r.raw(int(receipt.Copy.Store)).Read(t.Context(), &wire.ReadCopy{Grant: grant, Copy: nameIn(receipt), Length: 1, Checksum: checksum})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	r.check(read(receipt.Checksum))
+	r.expectError("a read with no checksum", read(0), wire.Unauthorized)
+}

@@ -44,6 +44,9 @@ func (s *server) read(ctx context.Context, peer auth.Identity, req *wire.ReadCop
 		return err
 	}
 	defer r.Close()
+	if err := mayReadCopy(peer, req, r.Checksum); err != nil {
+		return err
+	}
 	if size := uint64(r.Size); req.Offset > size || req.Length > size-req.Offset {
 		return wire.Errorf(wire.Invalid, "%d bytes at %d are outside a blob of %d", req.Length, req.Offset, size)
 	}

@@ -89,6 +89,9 @@ func (c *checker) judgeFile(ino uint64) {
 	// An error here has been reported by the checks before.
 	_ = catalog.EachBlob(c.state, ino, func(b *catalog.Blob) bool {
 		kind, detail := c.judgeBlob(b)
+		if b.Retired() {
+			detail = "in an earlier version, " + detail
+		}
 		if kind != "" && (worst == "" || slices.Index(kinds, kind) < slices.Index(kinds, worst)) {
 			worst, why = kind, detail
 		}

@@ -253,7 +253,7 @@ func (c *Client) readRequest(h holder, r Range) *wire.ReadCopy {
 	return &wire.ReadCopy{
 		Grant:  r.Grant,
 		Copy:   &wire.CopyName{Ino: r.Ino, Blob: r.Blob.Id, Serial: h.copy.GetSerial()},
-		Offset: uint64(r.Offset), Length: uint64(r.Length),
+		Offset: uint64(r.Offset), Length: uint64(r.Length), Checksum: r.Blob.Checksum,
 		Repair: r.Repair, Far: int(h.store.Site) != c.site,
 	}
 }

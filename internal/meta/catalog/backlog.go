@@ -143,7 +143,7 @@ func (f *file) requeue(b *Blob, before, after condition) {
 	if before == after {
 		return
 	}
-	if b.retired() {
+	if b.Retired() {
 		f.kept.short.replace(before.short, after.short)
 	} else {
 		f.short.replace(before.short, after.short)

@@ -69,8 +69,8 @@ type Blob struct {
 	retiredUnder uint64 // the version whose deadlist has it, or zero
 }
 
-// retired reports whether only earlier versions can use the blob.
-func (b *Blob) retired() bool { return b.retiredUnder != 0 }
+// Retired reports whether only earlier versions can use the blob.
+func (b *Blob) Retired() bool { return b.retiredUnder != 0 }
 
 // Need is what a blob lacks, and names the queue that it waits in. It depends on
 // the blob's record alone, so a change of mode rewrites nothing.

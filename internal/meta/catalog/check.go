@@ -137,7 +137,7 @@ func (c *checker) checkRetired(f *file) {
 }
 
 func (c *checker) checkBlob(f *file, b *Blob) {
-	c.expect['B'] += packBits(b != f.first && !b.retired())
+	c.expect['B'] += packBits(b != f.first && !b.Retired())
 	if b.Inline != 0 {
 		c.expect['Y']++
 		f.inlineBytes(b)
@@ -160,7 +160,7 @@ func (c *checker) checkBlob(f *file, b *Blob) {
 			(!store.GivenUp() || store.doubts(held.Serial) || store.ReadOnly && held.Damaged), "blob %v has not learned the state of %s", b.BlobName, store.Name)
 		c.require(b == f.first || f.holders.has(held.Store), "inode %d does not know that it has a copy on %s", f.ino, store.Name)
 	}
-	if surveyed := f.survey.sites; surveyed != 0 && !b.retired() && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {
+	if surveyed := f.survey.sites; surveyed != 0 && !b.Retired() && f.survey == (survey{sites: surveyed, setbacks: c.trouble().setbacks}) {
 		c.require(c.whole(b, surveyed) || b.live == c.pending[b.BlobName], "inode %d is taken to be whole, and blob %v is not", f.ino, b.ID)
 	}
 }

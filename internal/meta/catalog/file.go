@@ -230,7 +230,7 @@ func (f *file) put(b *Blob) {
 	for _, c := range b.Copies {
 		f.holders = f.holders.with(c.Store, true)
 	}
-	if b.retired() {
+	if b.Retired() {
 		f.tx.Put(retiredKey(f.ino, b.ID), b.append(appendUints(newValue(56), b.retiredUnder)))
 	} else {
 		f.tx.Put(blobKey(f.ino, b.ID), b.append(newValue(48)))
@@ -252,7 +252,7 @@ func (f *file) remove(b *Blob) {
 
 // unlist takes a blob's record out of the place where it is.
 func (f *file) unlist(b *Blob) {
-	if b.retired() {
+	if b.Retired() {
 		f.tx.Delete(retiredKey(f.ino, b.ID))
 		f.tx.Delete(deadlistKey(f.ino, b.retiredUnder, b.ID.Session, b.ID.Number))
 		f.kept.retired--

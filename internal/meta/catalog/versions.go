@@ -181,7 +181,7 @@ func Revert(tx kv.Txn, env Env, ino, number uint64, old Contents, c *Contents) e
 	f.beginGeneration(env)
 	// Rises in use cannot be deferred, as falls can.
 	for _, b := range blobs {
-		if b.retired() {
+		if b.Retired() {
 			f.revive(b)
 		}
 		i, _ := f.findUse(b.ID)
@@ -279,7 +279,7 @@ func (f *file) sweep() (done bool) {
 			f.tx.Delete(pageKey(f.ino, page))
 			f.tx.Delete(key)
 			f.kept.retired--
-		} else if b := f.anyBlob(id); b != nil && b.retired() {
+		} else if b := f.anyBlob(id); b != nil && b.Retired() {
 			f.remove(b)
 		} else {
 			f.broken(key)
@@ -309,7 +309,7 @@ func CheckVersion(r kv.Reader, ino, number uint64, c Contents) error {
 	old.eachExtent(0, func(e Extent) bool {
 		stored, end = stored+e.Length, e.end()
 		b := f.anyBlob(e.Blob)
-		if b == nil || e.BlobOffset+e.Length > b.Size || b.retired() && b.retiredUnder < number || number > f.kept.newest {
+		if b == nil || e.BlobOffset+e.Length > b.Size || b.Retired() && b.retiredUnder < number || number > f.kept.newest {
 			f.broken(versionKey(ino, number))
 		}
 		return true

@@ -130,7 +130,7 @@ func (f *file) knownWhole(sites wire.Sites) bool {
 
 // checkSurvey keeps the file's survey true of a blob that is new or has changed.
 func (f *file) checkSurvey(b *Blob) {
-	if f.survey.sites != 0 && !b.retired() && !f.whole(b, f.survey.sites) {
+	if f.survey.sites != 0 && !b.Retired() && !f.whole(b, f.survey.sites) {
 		f.survey = survey{}
 	}
 }

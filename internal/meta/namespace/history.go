@@ -167,7 +167,7 @@ func (c *call) keepEntry(p place, why ending) error {
 		return err
 	}
 	n, from := p.file, namedAt(c.r, p)
-	until := max(c.now, from)
+	until := n.endOfContents(max(c.now, from))
 	switch {
 	case why == removed && n.links == 1: // it goes to the trash, and this is how it is found
 	case project.VersionsSince == 0:

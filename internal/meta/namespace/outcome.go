@@ -235,7 +235,7 @@ func (c *call) show(res result, from uint64) (err error) {
 		}
 	}
 	if res.show&showGrant != 0 {
-		c.reply.Grant = c.grant(res.file.ino, res.rights)
+		c.reply.Grant = c.grantOn(res.file, res.rights)
 	}
 	if res.show&showLayout != 0 {
 		c.reply.Layout, err = c.layout(res.file, res.rights, from)

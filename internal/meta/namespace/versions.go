@@ -50,6 +50,9 @@ func readKept(r *codec.Reader, ctime int64) keptVersions {
 
 // spend takes a token, unless so many are missing already.
 func (k *keptVersions) spend(now, spacing, depth int64) (allowed bool) {
+	if k.fullAt-now > quickReplacements*spacing { // the clock has been set back, or the stay shortened
+		k.fullAt = now
+	}
 	fullAt := max(k.fullAt, now) + spacing
 	if fullAt-now > depth*spacing {
 		return false
@@ -128,7 +131,7 @@ func oldestVersions(r kv.Reader, n *inode, most int) (versions []*version, err e
 func (v *version) asInode() *inode {
 	return &inode{
 		ino: v.ino, mode: v.mode, uid: v.uid, gid: v.gid, links: 1, access: v.access,
-		atime: v.mtime, mtime: v.mtime, ctime: v.until, contents: v.contents,
+		atime: v.mtime, mtime: v.mtime, ctime: v.until, contents: v.contents, kept: keptVersions{newest: v.until},
 	}
 }
 
@@ -177,12 +180,9 @@ func (c *call) wantsVersion(n *inode, kept *keptVersions, project quota.Account,
 // what they were is kept there as a version. The caller stores the file.
 func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint64, change func(catalog.Env) error) error {
 	env, before := c.env.Env, n.contents
-	// A version is known by when it ends, so that rises even if the clock does not.
-	now := c.stamp(n)
-	if before.Generation > 0 && now != 0 {
-		now = max(now, n.stamps.saved+1)
-	}
+	now := max(c.stamp(n), n.stamps.saved)
 	if project != 0 {
+		now = n.endOfContents(now)
 		env.KeepAs = uint64(now)
 	}
 	if err := change(env); err != nil || n.contents.Generation == before.Generation {
@@ -204,6 +204,12 @@ func (c *call) nextGeneration(n *inode, kept keptVersions, project, written uint
 		return n.dropOldest(c.tx, 1)
 	}
 	return nil
+}
+
+// endOfContents returns a time at which the file's present contents can be said to end. Versions are known
+// by those times, and shown to the millisecond, so they rise by that much even if the clock has been set back.
+func (n *inode) endOfContents(now int64) int64 {
+	return max(now, n.stamps.saved, n.kept.newest+int64(time.Millisecond))
 }
 
 // chargeNewest counts bytes that the file no longer has against its newest version, up to that one's
@@ -266,6 +272,16 @@ func expireVersion(tx *quota.Txn, key, value []byte, isDue func(record) (bool, e
 	err = n.drop(tx, v)
 	n.store(tx)
 	return err
+}
+
+// grantOn is grant, for a file that may have versions which the rights do not extend to.
+func (c *call) grantOn(n *inode, allowed rights) *wire.Grant {
+	g := c.grant(n.ino, allowed)
+	if n.kept.newest != 0 {
+		g.Versioned = true
+		c.env.Seal.SealGrant(g)
+	}
+	return g
 }
 
 // readableVersion returns a version that the caller could have read then, and may read now.

@@ -135,7 +135,9 @@ func TestAVersionIsNoMoreReadableThanItWasOrThanItsFileIs(t *testing.T) {
 	m.refused(wire.AccessDenied, &wire.OpenVersion{File: m.ref("f"), Version: version(0)})
 	m.refused(wire.AccessDenied, &wire.VersionChange{File: m.ref("f"), Version: version(0)})
 	m.refused(wire.AccessDenied, &wire.OpenVersion{File: m.ref("f"), Version: version(1)}) // the directory may have been closed then
-	m.ok(&wire.OpenVersion{File: m.ref("f"), Version: version(2)})
+	for _, open := range []any{&wire.OpenVersion{File: m.ref("f"), Version: version(2)}, &wire.Open{File: m.ref("f"), Read: true}} {
+		equal(t, "whether the stores are to ask for checksums", m.ok(open).Grant.Versioned, true)
+	}
 	m.refused(wire.NotPermitted, &wire.VersionChange{File: m.ref("f"), Discard: true})
 	ada.ok(ada.chmodOf("f", 0o644))
 	m.refused(wire.AccessDenied, &wire.VersionChange{File: m.ref("f"), Version: version(2)})
@@ -185,4 +187,20 @@ func TestVersionsGoWithAFileThatIsDeletedForGood(t *testing.T) {
 	g.reclaimAll()
 	g.projectUses("p", 0, 1)
 	equal(t, "the keys that are left", g.count(versionTable)+g.count('F')+g.count('R')+g.count('W')+g.count('Y'), 0)
+}
+
+func TestVersionsStayApartWhenTheClockIsSetBack(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Hour)
+	c.write("p/f", "1")
+	g.env.Now -= int64(time.Minute)
+	c.overwrite("p/f", "2")
+	c.overwrite("p/f", "3")
+	c.ok(c.removeOf("p/f", false))
+	e := c.historyOf("p/f")[0]
+	if ms := int64(time.Millisecond); e.Versions[1].Until-e.Versions[0].Until < ms || e.Until-e.Versions[1].Until < ms {
+		t.Errorf("the history is %v", e)
+	}
 }

@@ -283,6 +283,7 @@ func (m *ReadCopy) CloneVT() *ReadCopy {
 	r.Length = m.Length
 	r.Repair = m.Repair
 	r.Far = m.Far
+	r.Checksum = m.Checksum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -836,6 +837,9 @@ func (this *ReadCopy) EqualVT(that *ReadCopy) bool {
 		return false
 	}
 	if this.Far != that.Far {
+		return false
+	}
+	if this.Checksum != that.Checksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1890,6 +1894,14 @@ func (m *ReadCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Checksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa5
+	}
 	if m.Far {
 		i--
 		if m.Far {
@@ -2717,6 +2729,9 @@ func (m *ReadCopy) SizeVT() (n int) {
 	}
 	if m.Far {
 		n += 2
+	}
+	if m.Checksum != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4724,6 +4739,16 @@ func (m *ReadCopy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Far = bool(v != 0)
+		case 20:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1024,17 +1024,20 @@ func (x *Receipt) GetSeal() []byte {
 // Grant is a metadata server's sealed permission to use an inode's contents.
 // With ino zero it covers its session's uploads, for files that it has yet to make.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // the credential that may present it
-	Session       uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
-	Uid           uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"` // whose share of the link the traffic counts against
-	Read          bool                   `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
-	Write         bool                   `protobuf:"varint,6,opt,name=write,proto3" json:"write,omitempty"`
-	Expires       int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
-	Seal          []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
-	Clock         uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
-	Dated         int64                  `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ino     uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Holder  string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // the credential that may present it
+	Session uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
+	Uid     uint32                 `protobuf:"varint,4,opt,name=uid,proto3" json:"uid,omitempty"` // whose share of the link the traffic counts against
+	Read    bool                   `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`
+	Write   bool                   `protobuf:"varint,6,opt,name=write,proto3" json:"write,omitempty"`
+	Expires int64                  `protobuf:"varint,7,opt,name=expires,proto3" json:"expires,omitempty"` // on its clock
+	Seal    []byte                 `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Clock   uint64                 `protobuf:"fixed64,9,opt,name=clock,proto3" json:"clock,omitempty"` // the steady clock that it ends by
+	// The file has had earlier versions, whose blobs are its own too. So a reader must give a blob's
+	// checksum, which only a layout tells, as well as its name, which could be guessed.
+	Versioned     bool  `protobuf:"varint,20,opt,name=versioned,proto3" json:"versioned,omitempty"`
+	Dated         int64 `protobuf:"varint,10,opt,name=dated,proto3" json:"dated,omitempty"` // when it was made, in seconds since 1970 by its server's time of day
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1133,13 @@ func (x *Grant) GetClock() uint64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *Grant) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
 }
 
 func (x *Grant) GetDated() int64 {
@@ -1490,7 +1500,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12#\n" +
 	"\x04copy\x18\x05 \x01(\v2\x0f.twinfs.v1.CopyR\x04copy\x12\x12\n" +
-	"\x04seal\x18\x06 \x01(\fR\x04seal\"\xe1\x01\n" +
+	"\x04seal\x18\x06 \x01(\fR\x04seal\"\xff\x01\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
@@ -1500,7 +1510,8 @@ const file_types_proto_rawDesc = "" +
 	"\x05write\x18\x06 \x01(\bR\x05write\x12\x18\n" +
 	"\aexpires\x18\a \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04seal\x18\b \x01(\fR\x04seal\x12\x14\n" +
-	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x14\n" +
+	"\x05clock\x18\t \x01(\x06R\x05clock\x12\x1c\n" +
+	"\tversioned\x18\x14 \x01(\bR\tversioned\x12\x14\n" +
 	"\x05dated\x18\n" +
 	" \x01(\x03R\x05dated\"\x86\x02\n" +
 	"\tStoreInfo\x12\x0e\n" +

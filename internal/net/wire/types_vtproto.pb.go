@@ -300,6 +300,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.Write = m.Write
 	r.Expires = m.Expires
 	r.Clock = m.Clock
+	r.Versioned = m.Versioned
 	r.Dated = m.Dated
 	if rhs := m.Seal; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -825,6 +826,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.Dated != that.Dated {
+		return false
+	}
+	if this.Versioned != that.Versioned {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1686,6 +1690,18 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Versioned {
+		i--
+		if m.Versioned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Dated != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Dated))
 		i--
@@ -2297,6 +2313,9 @@ func (m *Grant) SizeVT() (n int) {
 	}
 	if m.Dated != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Dated))
+	}
+	if m.Versioned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4355,6 +4374,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Versioned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Versioned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

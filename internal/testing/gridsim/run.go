@@ -174,7 +174,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 	err = errors.Join(err, r.library.Mkdir(ctx, sideDir, 0o755), r.library.Mkdir(ctx, wanderDir, 0o777),
 		r.library.Chmod(ctx, checkDir, 0o777), // some faults have every client make something there, behindUID too
 		// The project's count begins while its files are changing.
-		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}))
+		r.library.LimitProject(ctx, checkDir, client.Limits{Files: new(int64(math.MaxInt32))}), r.keepVersions(ctx))
 	if err != nil {
 		return err
 	}
@@ -195,6 +195,7 @@ func (r *run) startSideWork(ctx context.Context) error {
 	}
 	r.side.Go(func() { r.wanderOn(ctx, r.behind) })
 	r.side.Go(func() { r.watchLosses(ctx) })
+	r.side.Go(func() { r.rewrite(ctx) })
 	r.side.Go(func() { r.wanderWith(ctx, r.library) })
 	r.side.Go(func() { oneOf(r.administer, func(ctx context.Context) { r.lie(ctx, liar) })(ctx) })
 	return nil

@@ -110,6 +110,7 @@ func useNames(t *kernel.Thread) {
 	}
 	oneOf(
 		list,
+		func() { browsePast(t, name) },
 		func() { t.Mkdir(name, anyMode()) },
 		func() { t.Mkdir(name, 0o777) },
 		func() { t.Mknod(name, oneOf[uint32](unix.S_IFIFO, unix.S_IFREG)|0o644) },
@@ -181,7 +182,7 @@ func useFile(t *kernel.Thread) {
 func (r *run) wanderWith(ctx context.Context, c *client.Client) {
 	for wait.Sleep(ctx, rand.N(2*r.world.WanderGap)) {
 		call, cancel := context.WithTimeout(context.Background(), rand.N(oneOf(20*time.Millisecond, time.Minute, time.Minute)))
-		r.inTime("a Go client", func() { oneOf(useLibrary, useLibrary, useEntries, useProjects)(call, c, anyPath()) })
+		r.inTime("a Go client", func() { oneOf(useLibrary, useLibrary, useEntries, useProjects, useVersions)(call, c, anyPath()) })
 		cancel()
 	}
 }

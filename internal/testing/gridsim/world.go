@@ -22,6 +22,7 @@ type world struct {
 	PageCache     bool
 	ClientMemory  int64
 	MetadataCache int64
+	KeepVersions  time.Duration // of the load's files; zero for none
 
 	Workers     int // on each client
 	StepGap     time.Duration
@@ -57,8 +58,12 @@ func drawWorld(deck []faults.Fault) world {
 		LargestFile:   oneOf(4<<10, 100<<10, 600<<10),
 	}
 	// A busy grid costs several times as much to simulate. But one fault waits for removals, which are rare.
-	if rand.IntN(30) == 0 || slices.ContainsFunc(deck, func(f faults.Fault) bool { return f.Name == "site-fills" }) {
+	fills := slices.ContainsFunc(deck, func(f faults.Fault) bool { return f.Name == "site-fills" })
+	if rand.IntN(30) == 0 || fills {
 		w.Workers, w.StepGap = 2, 100*time.Millisecond
+	}
+	if !fills { // whose removals must free space
+		w.KeepVersions = oneOf(0, 0, 0, 20*time.Second, time.Hour)
 	}
 	return w
 }

@@ -63,6 +63,7 @@ Entries are numbered in the order in which they were begun.
 - [extents-and-compaction](extents-and-compaction.md): extents in pages, and compaction by tiers.
 - [extents-in-a-tree](extents-in-a-tree.md): a truncation of any size reads a few pages, and the rest is released in steps.
 - [counting-and-the-trash](counting-and-the-trash.md): usage is counted in each change's own transaction.
+- [earlier-versions](earlier-versions.md): a version is a copy of the root of a file's extents, and only what ends is recorded.
 - [journal-segments](journal-segments.md): cheap syncs, and telling a torn tail from damage.
 - [reads-in-bundles](reads-in-bundles.md): what limited the rate of look-ups, with four servers on one machine.
 - [overlay-of-versions](overlay-of-versions.md): reading records that are in memory, and not yet in the key-value store.

@@ -1,0 +1,60 @@
+# Earlier versions
+
+An overwrite destroyed the old contents at both sites at once, and the trash kept only what lost its name. Versions had to copy no bytes, cost
+the main job under 5%, keep every transaction bounded by its request (rule 15), and expire without a scan (rule 9). The options that were not taken
+were reasoned, not measured. [docs/versions.md](../docs/versions.md) is the user's view.
+
+## Contents
+
+| option | why not |
+|---|---|
+| move the old blobs to a new inode in the trash | It would have been one mechanism with no more code. But a blob's name, its checksums on the stores, its grants and the stores' indexes all have its inode in them, and a partial overwrite shares blobs between the two. |
+| copy the file's extents | A save's cost would follow the file's size: a database has hundreds of thousands. |
+| log what each save displaces | A save stays cheap, but reading an old version replays every later one, and a truncation must read all that it cuts. |
+| **copy the root of the tree of extents, and then copy on write** | Taken. |
+
+It is ZFS's scheme. Pages and blobs already had numbers that only rise, so "may be shared with a version" is one comparison with the newest. What the file
+stops using goes on that version's deadlist, and is freed in steps once no version that old is left. So there are no reference counts.
+
+A retired blob has a table and a tally of its own. Had it stayed among the file's, an old version that was single-site or lost would have made the file's newest
+generation look so, and held up every append until it was repaired. Repair, the inventory and deletion all find blobs through one function, which looks in both tables.
+
+Restoring puts the version's extents back into the tree, so it is bounded at 16,384 extents and 4,096 blobs, like a save. Making the old root current would be
+constant, but pages would then come back from the deadlists, and birth times could no longer say what is shared.
+
+A grant covers all of an inode's blobs, and their names can be guessed. So whoever could read a file now could have read its versions from a store. For a file that has had versions,
+a store now also asks for the blob's checksum, which only a layout tells.
+
+## Names
+
+A log of every change to a directory would add keys to every create. Instead the inode is stamped with when its name and its contents began, and only endings are
+recorded. A new file in a project costs a few bytes more, and no key. The trash's inodes stay as they were; a former entry is the index by directory that they lacked.
+Former entries and versions use the trash's time, its clock, its share of the quota and its rule on who may see them.
+
+That rule is narrow: the owner and whoever ended it. Modes of the time are not enough, since the directories above may have been closed then, and are not recorded.
+
+## How many
+
+One version for each save is unbounded. A fixed interval loses the second of two quick edits, which is the one that people want back. So there is a token bucket,
+deeper for truncations than for appends, so that a busy log cannot use up what an accidental `>` needs. Appends keep versions too, or a rollback could not shorten a log.
+
+A version counts for the bytes displaced while it was the newest, up to its size. Its whole size would charge a terabyte for a one-byte edit, and the exact figure needs the pages that a cut leaves unread.
+
+## Putting a tree back
+
+It is the client's work, made of ordinary changes, since one transaction could not be bounded. No change alters what the history says of an earlier time, so there
+is no state to keep for an interruption. 1,393 steps took 0.4 s from a centre.
+
+## What went wrong
+
+- A test that rolls random trees back and then forward found that the second rollback left files behind. They had been in the trash at its time, but were older than that,
+  so they looked moved in. A file that comes out of the trash now counts as made then.
+- The simulation, in its first 21 seeds, stepped the primary's clock back. Versions then ended a nanosecond apart, shared a label, and only one was listed. They now end a millisecond apart at least.
+- `diff -r` of a tree under `@TIME` took 140 ms a file from a centre, as the kernel looks up every name of a path for every call. Remembering look-ups for five seconds, for each user, made it 25 ms.
+- The mount's agent had to pass on renames and removals. That showed that it passed on any inode number that the mount's own session had given out, for any user. It now checks signatures.
+
+## What is left
+
+- Compaction rewrites blobs that versions share, and the old ones are kept without counting against a quota.
+- Former entries count against no limit. Someone who makes, deletes and discards files in a loop leaves two keys for each, until they expire.
+- Modes and owners are not rolled back.

@@ -169,7 +169,8 @@ func rollbackCommand(a *app) *cobra.Command {
 		Short: "Put a file or a whole tree back as it was at a given time",
 		Long: "Put a file or a whole tree back as it was at a given time: its contents, deletions and renames.\n" +
 			"What has been made since goes to the trash, and what is overwritten is kept, so another rollback undoes this one.\n" +
-			"If it is interrupted, run it again with the time that it printed. Modes, owners and attributes stay as they are.",
+			"If it is interrupted, run it again with the time that it printed. Modes, owners and attributes stay as they are,\n" +
+			"except that a mode is narrowed where it would give old contents new readers, or make them set-user-id.",
 		Example: "  twinfs versions rollback /projects/lhc/run7 --to 2h --dry-run\n" +
 			"  twinfs versions rollback /projects/lhc/run7 --to 2027-01-05T09:30",
 		Args: argCount(1, 1),

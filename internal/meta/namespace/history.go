@@ -168,6 +168,7 @@ func (c *call) keepEntry(p place, why ending) error {
 	}
 	n, from := p.file, namedAt(c.r, p)
 	until := n.endOfContents(max(c.now, from))
+	n.stamps.born = max(n.stamps.born, 1) // so that it goes on being stamped if it leaves the project
 	switch {
 	case why == removed && n.links == 1: // it goes to the trash, and this is how it is found
 	case project.VersionsSince == 0:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
@@ -52,7 +54,7 @@ func Adoptions(r kv.Reader, visit func(Adoption) bool) {
 
 // Adopt does a bounded share of an adoption. Call it until it is done. It adds an
 // adoption for each directory that it meets.
-func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
+func Adopt(tx kv.Txn, env catalog.Env, a Adoption) (done bool, err error) {
 	value, ok := tx.Get(a.key())
 	if !ok {
 		return true, nil
@@ -82,11 +84,12 @@ func Adopt(tx kv.Txn, _ catalog.Env, a Adoption) (done bool, err error) {
 		} else {
 			tx.Put(a.key(), codec.NewWriter(3+len(after)).Bytes(after))
 		}
-		return adoptEntries(tx, dir, entries)
+		return adoptEntries(tx, dir, entries, env.Now)
 	})
 }
 
-func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte) error {
+func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte, now int64) error {
+	sources := map[uint64]bool{}
 	for _, entry := range entries {
 		ino, _, err := decodeEntry(entry)
 		if err != nil {
@@ -97,11 +100,37 @@ func adoptEntries(tx *quota.Txn, dir *inode, entries [][]byte) error {
 			return err
 		}
 		if n.misplacedIn(dir) {
+			sources[n.project] = true
 			n.join(tx, dir.project)
 			n.store(tx)
 		}
 	}
+	return delayHistory(tx, dir.project, slices.Sorted(maps.Keys(sources)), now)
+}
+
+// delayHistory has a new project's history begin no earlier than now, if it has only now taken over files
+// whose changes were not being kept. Those of a dissolved project do not cost the one around it its history.
+func delayHistory(tx *quota.Txn, project uint64, sources []uint64, now int64) error {
+	for _, source := range sources {
+		account, err := quota.Load(tx.Get, quota.Project(source))
+		if err != nil {
+			return err
+		}
+		if project == 0 || account.VersionsSince != 0 || source != 0 && isDissolved(tx, source) {
+			continue
+		}
+		tx.Adjust(quota.Project(project), func(a *quota.Account) {
+			if a.VersionsSince != 0 {
+				a.VersionsSince = max(a.VersionsSince, now)
+			}
+		})
+	}
 	return nil
+}
+
+func isDissolved(r kv.Reader, project uint64) bool {
+	top, err := loadInode(r, project)
+	return err != nil || !top.isTop()
 }
 
 // setProject makes a directory the top of a project, or makes it ordinary again.

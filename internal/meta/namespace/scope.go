@@ -162,7 +162,7 @@ func (c *call) inScope(req *wire.Request) bool {
 	case *wire.Request_OpenVersion:
 		return c.pastInScope(op.OpenVersion.GetFile().GetIno())
 	case *wire.Request_VersionChange:
-		return c.pastInScope(op.VersionChange.GetFile().GetIno())
+		return !op.VersionChange.GetDiscard() && c.pastInScope(op.VersionChange.GetFile().GetIno()) // as with the trash
 	case *wire.Request_TestLock:
 		return may(op.TestLock.GetFile(), mayRead|mayWrite)
 	case *wire.Request_SetLock:

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/meta/catalog"
@@ -23,6 +24,8 @@ const (
 	quickReplacements    = 100 // for truncations and renames, which edits must not starve
 	// maxVersions is beyond what the bucket allows. Restoring, which always keeps one, can reach it.
 	maxVersions = 4096
+	// Others than the owner stop restoring well short of that, so they cannot push the oldest out.
+	maxVersionsForOthers = maxVersions / 2
 	// An empty generation briefer than this is the first half of an overwrite.
 	briefestEmpty    = int64(time.Second)
 	discardedPerStep = 64
@@ -135,10 +138,30 @@ func (v *version) asInode() *inode {
 	}
 }
 
+// narrow returns n's mode, less what would give these contents readers or privileges that they did not have.
+func (v *version) narrow(n *inode) uint32 {
+	const groupRead, otherRead = 0o040, 0o004
+	mode := n.mode
+	if v.mode&otherRead == 0 {
+		mode &^= otherRead
+		sameGroups := v.gid == n.gid && slices.Equal(v.access.WithMode(0), n.access.WithMode(0))
+		if v.mode&groupRead == 0 || !sameGroups {
+			mode &^= groupRead
+		}
+	}
+	if v.mode&setuid == 0 || v.uid != n.uid {
+		mode &^= setuid
+	}
+	if v.mode&setgid == 0 || v.gid != n.gid {
+		mode &^= setgid
+	}
+	return mode
+}
+
 // saveContents edits a file's contents, and keeps what they were if its project wants that.
 func (c *call) saveContents(n *inode, op *wire.Save) error {
 	kept, project := n.kept, uint64(0)
-	if n.project != 0 && n.links > 0 && n.contents.Generation > 0 {
+	if n.project != 0 && !n.isOrphan() && n.contents.Generation > 0 {
 		account, err := quota.Load(c.r.Get, quota.Project(n.project))
 		if err != nil {
 			return err
@@ -331,9 +354,9 @@ func (c *call) versionChange(op *wire.VersionChange) (result, error) {
 }
 
 // revert puts back a version, or with zero the empty file that was made. Unlike other writes it
-// is open to an owner who has made the file read-only, and it passes any quota, as it stores nothing.
+// is open to an owner who has made the file read-only, and it passes the quotas that count the version already.
 func (c *call) revert(n *inode, until int64) (err error) {
-	v := &version{record: record{project: n.project}, mtime: c.env.Now}
+	v := &version{record: record{uid: n.uid, gid: n.gid, project: n.project}, mode: n.mode, access: n.access, mtime: c.env.Now}
 	if until != 0 {
 		v, err = c.readableVersion(n, until, 0)
 	}
@@ -344,6 +367,8 @@ func (c *call) revert(n *inode, until int64) (err error) {
 		return wire.AccessDenied
 	case n.links == 0:
 		return wire.Errorf(wire.NotFound, "the file has been deleted; take it out of the trash first")
+	case !c.owns(n) && n.kept.count >= maxVersionsForOthers:
+		return wire.Errorf(wire.OverLimit, "the file has so many versions that only its owner may restore one; copy it instead")
 	}
 	// What is replaced is always kept: in the version's own project, if the file's keeps none.
 	account, err := quota.Load(c.r.Get, quota.Project(n.project))
@@ -361,7 +386,7 @@ func (c *call) revert(n *inode, until int64) (err error) {
 	if c.env.LeastGeneration, err = c.leastGeneration(n); err != nil {
 		return err
 	}
-	c.tx.Lenient = true
+	c.tx.Lenient = v.uid == n.uid && v.gid == n.gid && v.project == n.project
 	size, emptied := n.contents.Size, []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}
 	err = c.nextGeneration(n, n.kept, project, v.contents.Stored, func(env catalog.Env) error {
 		if until == 0 {
@@ -373,8 +398,9 @@ func (c *call) revert(n *inode, until int64) (err error) {
 		return err
 	}
 	n.kept.restored, n.mtime, n.ctime = until, c.env.Now, c.env.Now
-	if c.owns(n) { // who alone may choose a time
-		n.mtime = v.mtime
+	if c.owns(n) { // who alone may choose a time or a mode
+		n.mtime, n.mode = v.mtime, v.narrow(n)
+		n.access = n.access.WithMode(n.mode)
 	}
 	if !c.who.Root() {
 		n.mode = c.unprivileged(n)

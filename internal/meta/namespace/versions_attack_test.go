@@ -1,0 +1,118 @@
+package namespace
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (c *client) revertOf(p string, version int) *wire.VersionChange {
+	c.Helper()
+	return &wire.VersionChange{File: c.ref(p), Version: c.historyOf(p)[0].Versions[version].Until}
+}
+
+func TestAFileThatIsChangedInTheTrashKeepsAVersion(t *testing.T) {
+	c := newCampus(t)
+	c.keepVersions("", time.Hour)
+	file, handle := c.ada.write("f", "results"), c.mallory.ref("f")
+	c.ada.ok(c.ada.removeOf("f", false))
+	c.mallory.ok(&wire.Save{File: handle, Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
+	c.ada.ok(c.ada.restoreOf(file, "f"))
+	equal(t, "the versions", c.ada.versionsOf("f"), "results")
+}
+
+func TestOnlyAnOwnerCanEndVersionsEarly(t *testing.T) {
+	c := newCampus(t)
+	ada, m := c.ada, c.mallory
+	c.keepVersions("", time.Hour)
+	ada.write("f", "results")
+	m.overwrite("f", "vandalised")
+	first, again := ada.revertOf("f", 0), m.revertOf("f", 0)
+	empty := &wire.VersionChange{File: m.ref("f")}
+	for range maxVersions + 10 {
+		if _, err := m.do(empty); err == nil {
+			m.ok(m.appendOf(empty.File, nil, "x"))
+		}
+	}
+	m.refused(wire.OverLimit, again)
+	token := ada.withScopes(scopes{"/": auth.Read | auth.Modify})
+	token.refused(wire.AccessDenied, &wire.VersionChange{File: token.ref("f"), Discard: true})
+	equal(t, "what Ada gets back", textOf(ada.ok(first).Layout), "results")
+}
+
+func TestARevertPassesOnlyTheQuotasThatCountTheVersion(t *testing.T) {
+	c := newCampus(t)
+	m := c.mallory
+	c.project("roomy", 10, 0)
+	c.project("tight", 5, 0)
+	c.keepVersions("roomy", time.Hour)
+	for _, name := range []string{"stays", "moves"} {
+		m.write("roomy/"+name, "12345")
+		m.ok(&wire.Save{File: m.ref("roomy/" + name), Edits: []*wire.Edit{{Kind: wire.Edit_TRUNCATE}}})
+	}
+	m.ok(m.revertOf("roomy/stays", 0))
+	m.write("tight/full", "12345")
+	m.ok(m.renameOf("roomy/moves", "tight/moves"))
+	m.refused(wire.OverQuota, m.revertOf("tight/moves", 0))
+}
+
+func TestARevertGivesOldContentsNoNewReadersOrPrivileges(t *testing.T) {
+	c := newCampus(t)
+	c.keepVersions("", time.Hour)
+	for i, modes := range []struct{ then, now, want uint32 }{
+		{0o600, 0o644, 0o600}, {0o640, 0o664, 0o660}, {0o644, 0o755, 0o755}, {0o644, 0o600, 0o600},
+		{0o755, 0o4755, 0o755}, {0o4755, 0o4755, 0o4755},
+	} {
+		name := string(numbered(i))
+		c.ada.write(name, "then")
+		c.root.ok(c.root.chmodOf(name, modes.then))
+		c.root.overwrite(name, "now")
+		c.root.ok(c.root.chmodOf(name, modes.now))
+		if got := c.root.ok(c.root.revertOf(name, 0)).Attr.Mode & permMask; got != modes.want {
+			t.Errorf("contents that had the mode %o, put back in a file with %o, have %o", modes.then, modes.now, got)
+		}
+	}
+}
+
+func TestAFileThatIsOlderThanItsProjectIsFollowedOutOfIt(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	c.create("p", typeDir|0o777)
+	c.write("p/f", "old")
+	g.keepVersions("p", time.Hour)
+	then := g.env.Now
+	g.env.Now += int64(time.Minute)
+	c.ok(c.renameOf("p/f", "f"))
+	c.overwrite("f", "new")
+	if e := c.historyOf("p/f")[0]; e.Saved <= then || e.NowFrom <= then {
+		t.Errorf("it seems not to have changed: %v", e)
+	}
+}
+
+func TestHistoryBeginsWhenTheWholeTreeHasBeenCounted(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	since := func(p string) int64 { return c.ok(&wire.HistoryQuery{Dir: c.ref(p)}).History.Since }
+	c.create("p", typeDir|0o777)
+	c.create("p/inner", typeDir|0o777)
+	c.write("p/inner/f", "old")
+	change := c.projectOf("p")
+	change.TrashNanos, change.Versions = new(int64(time.Hour)), new(true)
+	c.ok(change)
+	g.env.Now += int64(time.Minute)
+	c.overwrite("p/inner/f", "new") // which keeps no version
+	g.adoptAll()
+	began := g.env.Now
+	equal(t, "when history begins", since("p"), began)
+
+	for _, dissolve := range []bool{false, true} {
+		g.env.Now += int64(time.Minute)
+		change = c.projectOf("p/inner")
+		change.Dissolve = dissolve
+		c.ok(change)
+		g.adoptAll()
+		equal(t, "when it begins after an inner project has come or gone", since("p/inner"), began)
+	}
+}

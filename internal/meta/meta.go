@@ -99,7 +99,7 @@ func run(ctx context.Context, grid *config.Grid, name string, fs vfs.FS, log *sl
 	})
 }
 
-// closePatience bounds a tidy close, which only shortens the next start, and takes many syncs.
+// closePatience bounds a tidy stop, which only shortens the next start, and takes many syncs.
 const closePatience = 15 * time.Second
 
 var errSlowClose = errors.New("the disk is too slow to close the database tidily, so the next start will replay its journal")
@@ -128,6 +128,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(stop, func() { time.AfterFunc(closePatience, func() { s.database.Abandon(errSlowClose) }) })()
 	var stopLink func()
 	s.link, stopLink = startLink(holder, s.tasks)
 	defer stopLink()
@@ -147,14 +148,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 
 	s.driver.setReplica(nil)
 	s.tasks.Wait()
-	overdue := time.AfterFunc(closePatience, func() {
-		if stop.Err() != nil { // otherwise the next run needs the files
-			s.database.Abandon(errSlowClose)
-		}
-	})
-	names.close()
 	err = s.database.Close()
-	overdue.Stop()
 	cause := context.Cause(ctx)
 	switch {
 	case cause == context.Canceled:

@@ -73,7 +73,10 @@ func (r *Repairer) Expedite(ctx context.Context, ino uint64) error {
 }
 
 func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
-	const tries = 4
+	// A site counts as up a moment before its stores have registered, and until then a try makes
+	// nothing, with no error. That is waited out.
+	const tries, registering = 4, 5 * time.Second
+	began := time.Now()
 	var before []catalog.QueueEntry
 	for failures, rested := 0, true; ; {
 		sc := r.clusterState.Load() // before the look, so that no later news is missed
@@ -106,10 +109,10 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 			continue
 		}
 		err = r.copyUntilWhole(ctx, sc, ino, mine)
-		if failures == tries {
+		if failures == tries && (err != nil || time.Since(began) > registering) {
 			return cannotRepair(ino, err)
 		}
-		failures, rested = failures+1, false
+		failures, rested = min(failures+1, tries), false
 	}
 }
 

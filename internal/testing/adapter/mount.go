@@ -56,7 +56,7 @@ func (m *mount) Get(name string) (Answer, error) {
 	if stale {
 		m.lastFlagged.Store(time.Now().UnixNano())
 	}
-	return Answer{Data: data, Sites: strings.Split(sites, ","), Stale: stale}, errors.Join(readErr, sitesErr, staleErr)
+	return Answer{Data: data, Sites: splitSites(sites), Stale: stale}, errors.Join(readErr, sitesErr, staleErr)
 }
 
 // flaggedSince stands in for the flag that an errno cannot carry. A cut may heal between
@@ -109,7 +109,7 @@ func (m *mount) Sites(name string) ([]string, bool, error) {
 		value, err = m.calls.Getxattr(name, sitesXattr)
 		return err
 	})
-	return strings.Split(value, ","), stale, err
+	return splitSites(value), stale, err
 }
 
 // inspect asks through a descriptor, since that can say whether its answers are stale.
@@ -161,4 +161,9 @@ func (f mountFile) Size() (int64, error) {
 func (f mountFile) Stale() (bool, error) {
 	value, err := f.Getxattr(staleXattr)
 	return value == "1", err
+}
+
+// splitSites gives none for an empty mark, as of a file whose copies are all in doubt.
+func splitSites(mark string) []string {
+	return strings.FieldsFunc(mark, func(r rune) bool { return r == ',' })
 }

@@ -319,7 +319,7 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 func (k caller) read(name string, meanwhile func()) *Call {
 	file, offset := slotOf(name)
 	defer k.own(file)()
-	return k.do(Call{Op: Read, Path: name}, func(c *Call) error {
+	return k.do(Call{Op: Read, Path: name, InPlace: k.isMount()}, func(c *Call) error {
 		data, err := k.fetch(c, file, meanwhile)
 		if size := int64(len(data)); offset >= 0 {
 			data = data[min(offset, size):min(offset+slotBytes, size)]

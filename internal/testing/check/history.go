@@ -70,7 +70,7 @@ type Call struct {
 	Partial bool `json:"partial,omitempty"`
 	// Absent marks a read that found no file, as opposed to an empty one.
 	Absent bool `json:"absent,omitempty"`
-	// InPlace marks a save that is written over whatever the file has by then.
+	// InPlace marks a save that is written over whatever the file has by then, or a read of a file that may change under it.
 	InPlace bool     `json:"in_place,omitempty"`
 	Sites   []string `json:"sites,omitempty"`
 	Stale   bool     `json:"stale,omitempty"`

@@ -22,6 +22,7 @@ func (j *judge) file(calls []*Call) {
 		}
 	}
 	changes = withObserved(changes, calls)
+	calls = j.withoutReadingOn(calls, saves)
 	found := len(j.Violations)
 	for _, c := range calls {
 		save := saves[c.Value]
@@ -93,6 +94,26 @@ func (j *judge) owed(read *Call) int64 {
 		return j.horizon(read)
 	}
 	return read.Start - j.skew
+}
+
+// withoutReadingOn drops a last tail that a mount's reader got with a second call, from a longer
+// save that replaced the file while it read. A local disk would give it that too.
+func (j *judge) withoutReadingOn(calls []*Call, saves map[uint64]*Call) []*Call {
+	calls = slices.Clone(calls)
+	for i, c := range calls {
+		if c.Op != Read || !c.InPlace || len(c.Records) == 0 {
+			continue
+		}
+		last := len(c.Records) - 1
+		head, tail := saves[c.Value], saves[c.Records[last]]
+		// Only where the head cannot have been written over the tail, which explainsTails judges.
+		if head != nil && tail != nil && j.before(head, tail) && !tail.refused() && !j.before(c, tail) && j.orderedBy(tail) >= c.Start {
+			first := *c
+			first.Records = c.Records[:last]
+			calls[i] = &first
+		}
+	}
+	return calls
 }
 
 // explainsTails checks that each save whose end a read saw had been made, and that the one

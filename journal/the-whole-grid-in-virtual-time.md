@@ -75,7 +75,8 @@ The last two were also met, and were cured, through other tests. These were foun
 | A save that was under way landed on a store just as its drain ended. The store was removed, and the file was left at one site. | A draining store that is empty takes no more copies. |
 | With three of the four servers' disks bad, reads that depended on an uncommitted change went from server to server for over a minute. | They fail once the commits have stood still for 20 s. |
 | A mount that was paused in its first 2 s lost its session, and an open file that had been removed. | It reports at once. |
-| With syncs of 1.7 s, a server took over 30 s to stop. | After 15 s it leaves the rest to its next start. |
+| With syncs of 1.7 s, a server took over 30 s to stop. | After 15 s it leaves the rest to its next start. Timing only the database's close was not enough. |
+| A save that needed a copy at a site which had just returned gave `EIO`, since that site's stores had not registered. | It waits 5 s for them, and not 1 s. |
 
 ## Planted bugs
 Seeds were drawn as usual, with no choice of faults, but for the one row that says so. Each count is one short run.
@@ -95,6 +96,9 @@ Seeds were drawn as usual, with no choice of faults, but for the one row that sa
 | the primary's reads wait for what the far site may have committed | 6 of 20 | an answer that is not flagged is old |
 | [a save waits for the stores' receipts](receipts-go-to-the-primary.md) | 6 of 11 | a file is lost |
 | it waits for both of them | 4 of 21 | a site alone cannot read a file |
+
+After the survey of the disks had changed, four were run again. They were first found after 8 seeds (a dead disk), 111 (a store's start),
+49 (a dead store; another 114 found nothing) and 9 (both receipts).
 
 ## Coverage
 80 seeds reached 85.5% of the 22,759 statements in the servers and the client. They never, or hardly, reach the cache of contents on a
@@ -116,6 +120,8 @@ changed keys, the list of stores in a large grid, stores that are too busy, and 
   and the judge called their `EIO` an error. It now excuses just those cases.
 - The faults that rot a store did not wait for the scrub to find all of it. Once the next fault wiped the other site first, and 21 files had no good copy left.
   They now wait for a whole pass. Unlike the others, that seed did lose files, to two faults that no promise covers together.
+- A mount's reader that had got to the end of a file read on, and got the end of a longer save that had just replaced it. A local disk does the same.
+- An empty mark, of a file whose copies were all in doubt, was taken to name a site.
 - A read that had been opened with no flag, and whose only copies then went out of reach, was blamed on the cut-off site.
 - The model of shared files does not know that an append may pass another mount's across a write between them, nor that it misses an unsaved
   write whose lease a fault has ended. Such appends are not made. The second differs from a local disk, though no byte is lost.
@@ -130,10 +136,14 @@ None lost a confirmed change, but for the one above that destroyed both copies.
 | the second | about 3,000 | 22 | 12 |
 | the third | 2,336 | 40, of which 28 by one bug that a new fault had found | 9 |
 | the fourth | 3,532 | 13 | 9 |
+| the fifth, which was cut short | 958 | 42, of which 40 because a fault did not know of a new kind of client | 41 |
+| the sixth | 2,015 | 4 | 2 |
 
-These were seen earlier, and never explained:
+These are open:
 
 | seen | what is known |
 |---|---|
+| Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
+| A site's last copy was deleted, while the other site had one (one seed). | The copy that made it needless was read through, a hung follower held the deletion's record up for 1.5 s, and in that time the fault pulled that copy's disk. The result is as if the disk had gone just after. Asking again after a slow commit would narrow the gap, and cannot close it. |
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
 | A save is marked single-site outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](a-disk-that-hangs.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |

@@ -27,6 +27,9 @@ type findParser struct {
 	words []string
 	flags *pflag.FlagSet // the command's own, which may come among the tests
 	err   error
+
+	actionName string
+	acted      bool // on the file that is being tested
 }
 
 func (f *finder) parse(words []string, flags *pflag.FlagSet) error {
@@ -35,7 +38,12 @@ func (f *finder) parse(words []string, flags *pflag.FlagSet) error {
 		return nil
 	}
 	p := findParser{finder: f, words: words, flags: flags}
-	f.passes = p.either()
+	expression := p.either()
+	f.passes = func(path string, info *client.Info) bool {
+		p.acted = false
+		passed := expression(path, info)
+		return p.acted || passed && p.actionName == ""
+	}
 	if len(p.words) > 0 {
 		p.failf("%q is out of place", p.words[0])
 	}
@@ -149,11 +157,23 @@ func (p *findParser) primary(name string, operand func() string) (test fileTest,
 	case "maxdepth":
 		p.maxDepth, err = parseCount(operand())
 	case "print", "print0", "ls":
-		p.null, p.long = name == "print0", name == "ls"
+		return p.action(name)
 	default:
 		err = errNoSuchTest
 	}
 	return anyFile, err
+}
+
+// action returns a test that chooses the file. As in find(1), an expression that has one chooses no others.
+func (p *findParser) action(name string) (fileTest, error) {
+	if p.actionName != "" && p.actionName != name {
+		return nil, fmt.Errorf("it cannot be mixed with -%s", p.actionName)
+	}
+	p.actionName, p.null, p.long = name, name == "print0", name == "ls"
+	return func(string, *client.Info) bool {
+		p.acted = true
+		return true
+	}, nil
 }
 
 func parseCount(text string) (int, error) {

@@ -166,6 +166,8 @@ func TestAccountsFollowAnLDAPDirectory(t *testing.T) {
 	}
 	wantRefusal(t, g, "revoked", "--credential=u1", "ls", "/")
 
+	wantRefusal(t, g, "600 user names", sync("--name-attribute=uidNumber")...)
+
 	// A wrong filter drops a fifth of the users. They have their own numbers again when it is mended.
 	const wrong = "--user-filter=(&(objectClass=posixAccount)(!(uid=u3*)))"
 	wantRefusal(t, g, "--allow-removals=111", sync(wrong, "--allow-removals=110")...)

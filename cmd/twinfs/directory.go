@@ -47,7 +47,7 @@ func userSyncCommand(a *app) *cobra.Command {
 	f.BoolVar(&s.MapOnly, "map-only", false, "change only the centre's map, matching the grid's accounts by name")
 	f.BoolVar(&s.Adopt, "adopt", false, "give each entry the account of its name, and so its files, even if that was made by hand or for another entry")
 	f.BoolVarP(&s.dryRun, "dry-run", "n", false, "list the changes, and make none")
-	f.IntVar(&s.allowRemovals, "allow-removals", 0, "remove up to this `many` users, groups, memberships and mappings each, however large a share that is")
+	f.IntVar(&s.allowRemovals, "allow-removals", 0, "remove up to this `many` users, groups, memberships, mappings and user names each, however large a share that is")
 	f.Uint32Var(&s.filter.MinNumber, "min-id", 1000, "leave out the system's accounts, whose numbers are below this")
 	f.StringArrayVar(&s.filter.Exclude, "exclude", nil, "leave out users and groups whose names match this `pattern`; may be repeated")
 	f.StringVar(&s.passwd, "passwd", "", "a `file` of users, as getent passwd prints them; - is standard input")
@@ -208,12 +208,15 @@ func (s *userSync) show(plan *directory.Plan, stdout, stderr io.Writer) error {
 		fmt.Fprintf(out, "%-12s %s to add, %s to change, %s to remove\n", t.noun+"s:",
 			human.Number(int64(t.Added)), human.Number(int64(t.Changed)), human.Number(int64(t.Removed)))
 	}
+	if renamed := plan.Names.Removed; renamed > 0 {
+		fmt.Fprintf(out, "%s to rename, whose credentials and keys will be revoked\n", human.Count(int64(renamed), "user"))
+	}
 	return out.Flush()
 }
 
 func (s *userSync) checkRemovals(plan *directory.Plan) error {
 	var worst namedTally
-	for _, t := range talliesOf(plan) {
+	for _, t := range append(talliesOf(plan), namedTally{"user name", plan.Names}) {
 		if t.Suspicious() && t.Removed > max(s.allowRemovals, worst.Removed) {
 			worst = t
 		}

@@ -28,6 +28,8 @@ type Plan struct {
 	Notes []string
 
 	Users, Groups, Memberships, Mappings Tally
+	// Names counts those of users who stay. A user who loses one loses their credentials and keys with it.
+	Names Tally
 }
 
 // What is taken away goes first, so an interrupted plan leaves no one with more than was meant.
@@ -184,12 +186,26 @@ func (p *planner) planUsers() {
 			p.note("user %s is passed over, as their primary group is", user.entry.Name)
 			continue
 		}
+		if byGID[user.entry.GID] == nil && byID[ownGroupID(user.entry)] == nil && p.manages(primary) {
+			p.note("user %s stays in %s, as their new primary group is passed over", user.entry.Name, primary.finalName())
+		}
 		op, changed := p.follow(p.users, user)
 		p.setGroups(op, user, primary, memberOf[user.listedName])
 		p.put(puttingUsers, &p.Users, op, changed || op.Primary != "" || len(op.Join)+len(op.Leave) > 0)
+		p.countName(user)
 		placed = append(placed, user)
 	}
 	p.users.followers = placed
+}
+
+func (p *planner) countName(user *account) {
+	if user.number == 0 {
+		return
+	}
+	p.Names.Before++
+	if user.name != user.entry.Name {
+		p.Names.Removed++
+	}
 }
 
 // setGroups adds to op what gives a user these of the source's groups. Their other groups stay.

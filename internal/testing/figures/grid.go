@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+	"golang.org/x/sys/unix"
 
 	"github.com/twinfs/twinfs/internal/admin/status"
 	"github.com/twinfs/twinfs/internal/base/config"
@@ -93,12 +95,19 @@ func (g grid) load(workload, on, from string, flags ...string) loadResult {
 
 type loadResult struct{ bench.Result }
 
-// rate returns the files a second of a phase.
-func (r loadResult) rate(phase string) float64 {
-	if i := slices.IndexFunc(r.Phases, func(p bench.Phase) bool { return p.Name == phase }); i >= 0 {
-		return r.Phases[i].PerSecond
+func (r loadResult) phase(name string) bench.Phase {
+	if i := slices.IndexFunc(r.Phases, func(p bench.Phase) bool { return p.Name == name }); i >= 0 {
+		return r.Phases[i]
 	}
-	return 0
+	return bench.Phase{}
+}
+
+// rate returns the files a second of a phase.
+func (r loadResult) rate(phase string) float64 { return r.phase(phase).PerSecond }
+
+func (r loadResult) bytes(phase string) float64 {
+	p := r.phase(phase)
+	return p.MBPerSecond * 1e6 * float64(p.Count) / p.PerSecond
 }
 
 func (g grid) do(action lab.Action, target string) {
@@ -159,4 +168,32 @@ func (g grid) cpu() (seconds float64) {
 		seconds += g.metric(p.Name, cpuSeconds)
 	}
 	return seconds
+}
+
+// written returns the bytes that have been written to the device under the grid, by anyone. What Linux
+// charges to a process would not do: that counts a large page in full whenever a part of it changes.
+func (g grid) written() float64 {
+	const sectorsWritten, sectorBytes = 6, 512
+	var folder unix.Stat_t
+	g.check(unix.Stat(g.dir, &folder))
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(folder.Dev), unix.Minor(folder.Dev)))
+	fields := strings.Fields(string(text))
+	if len(fields) <= sectorsWritten {
+		return 0 // it is on no device
+	}
+	sectors, err := strconv.ParseFloat(fields[sectorsWritten], 64)
+	g.check(err)
+	return sectors * sectorBytes
+}
+
+// crossed returns the bytes that the emulated link has delivered.
+func (g grid) crossed() (bytes float64) {
+	state, err := lab.Control(g.dir).State(g.ctx)
+	if g.check(err); err != nil {
+		return 0
+	}
+	for _, path := range state.Paths {
+		bytes += float64(path.Bytes)
+	}
+	return bytes
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/testing/bench"
+	"github.com/twinfs/twinfs/internal/testing/lab"
 )
 
 // A place is where a caller works, and where what it writes is read back.
@@ -86,20 +87,27 @@ func sweep(t *trial, mounts func(grid) (on, from string), rates []int, seconds i
 	for _, rate := range rates {
 		t.onGrid(func(g grid) {
 			on, from := mounts(g)
-			before := g.cpu()
+			before, written, crossed := g.cpu(), g.written(), g.crossed()
 			result := g.load("save", on, from, append(t.steady(rate, seconds), flags...)...)
 			saves, which := result.Latencies["save"], fmt.Sprint(rate, " a second")
 			t.record(which, "saved a second", result.rate("saved"))
 			t.record(which, "p50, ms", saves.P50)
 			t.record(which, "p99, ms", saves.P99)
 			t.record(which, "processor time for a file, ms", 1000*(g.cpu()-before)/float64(saves.Count))
+			t.record(which, "written to disk, times the files' size", (g.written()-written)/result.bytes("saved"))
+			t.record(which, "sent over the link, likewise", (g.crossed()-crossed)/result.bytes("saved"))
 		})
 	}
 }
 
-func ownDirectories(t *trial) { sweep(t, grid.bothSites, []int{2000, 4000, 10000, 20000}, 4, "--own") }
+func ownDirectories(t *trial) { sweep(t, grid.bothSites, []int{2000, 4000, 7000, 10000, 20000}, 4, "--own") }
 
-func sharedDirectories(t *trial) { sweep(t, grid.bothSites, []int{500, 2000, 10000}, 4) }
+func sharedDirectories(t *trial) { sweep(t, grid.bothSites, []int{500, 2000, 4000, 7000, 10000}, 4) }
+
+// The next two run for as long as the goals say, so that the first moments do not set the p99.
+func ownForLong(t *trial) { sweep(t, grid.bothSites, []int{7000, 10000}, t.scale(30), "--own") }
+
+func sharedForLong(t *trial) { sweep(t, grid.bothSites, []int{10000}, t.scale(60)) }
 
 func oneSite(t *trial) { sweep(t, grid.nearSite, []int{2000, 4000, 6000, 8000, 10000, 14000}, 8) }
 
@@ -223,4 +231,20 @@ func metadata(t *trial) {
 		t.decode(t.exec(append(elsewhere, g.benchCommand(append(words, flag("site", near), flag("server", primary))...)...)...), &result)
 		t.record("the primary alone, on 8 cores", "operations a second", result.PerSecond)
 	})
+}
+
+// siteDiesUnderLoad kills a site's servers. Its mounts go on writing, through the other site's.
+func siteDiesUnderLoad(t *trial) {
+	for _, site := range sites {
+		t.onGrid(func(g grid) {
+			on, from := g.bothSites()
+			through := g.startLoad("save", on, from, append(t.steady(10_000, 10), "--own", "--settle=5s", "--keep")...)
+			t.sleep(1700 * time.Millisecond)
+			g.do(lab.Kill, site.name)
+			t.sleep(9300 * time.Millisecond)
+			after := g.load("save", on, from, append(t.steady(10_000, 3), "--own", "--keep")...)
+			t.record(site.label, "longest close, ms", through().Latencies["close"].Max)
+			t.record(site.label, "p99 from 10 s later, ms", after.Latencies["save"].P99)
+		})
+	}
 }

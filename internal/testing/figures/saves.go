@@ -100,7 +100,9 @@ func sweep(t *trial, mounts func(grid) (on, from string), rates []int, seconds i
 	}
 }
 
-func ownDirectories(t *trial) { sweep(t, grid.bothSites, []int{2000, 4000, 7000, 10000, 20000}, 4, "--own") }
+func ownDirectories(t *trial) {
+	sweep(t, grid.bothSites, []int{2000, 4000, 7000, 10000, 20000}, 4, "--own")
+}
 
 func sharedDirectories(t *trial) { sweep(t, grid.bothSites, []int{500, 2000, 4000, 7000, 10000}, 4) }
 

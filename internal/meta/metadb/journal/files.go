@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -20,6 +21,11 @@ func IsSegment(name string) bool { return strings.HasSuffix(name, ".segment") }
 
 func (j *Journal) path(pattern string, number uint64) string {
 	return j.fs.PathJoin(j.dir, fmt.Sprintf(pattern, number))
+}
+
+// segmentPath returns where a segment is. Only a read-only journal can have one under a spare's name.
+func (j *Journal) segmentPath(number uint64) string {
+	return cmp.Or(j.unnamed[number], j.path(segmentName, number))
 }
 
 // startSegment syncs the present segment and durably begins the next.
@@ -47,9 +53,11 @@ func (j *Journal) startSegment(era, first, commit uint64) error {
 	return nil
 }
 
-// createSegment gives a file its segment's name only once its header is durable.
+// createSegment gives a file its segment's name only once its header is durable. The name need
+// not be, if the file's old one is, since Open finds it by either. Syncing a directory waits
+// for all else that is being written to the file system, and saves would wait with it.
 func (j *Journal) createSegment(h header) (vfs.File, error) {
-	spare := j.takeSpare()
+	spare, durable := j.takeSpare()
 	file, err := j.fs.OpenReadWrite(spare, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -60,7 +68,7 @@ func (j *Journal) createSegment(h header) (vfs.File, error) {
 	if err == nil {
 		err = j.fs.Rename(spare, j.path(segmentName, h.number))
 	}
-	if err == nil {
+	if err == nil && (!durable || j.file == nil) { // Open looks for spares only beside a named segment
 		err = j.dirFile.Sync()
 	}
 	if err != nil {
@@ -69,17 +77,17 @@ func (j *Journal) createSegment(h header) (vfs.File, error) {
 	return file, nil
 }
 
-// takeSpare returns a spare file's path. With none ready it returns an unused
+// takeSpare returns a spare file's path, which is durable. With none ready it returns an unused
 // name: a growing file syncs more slowly, but the writer need not wait.
-func (j *Journal) takeSpare() string {
+func (j *Journal) takeSpare() (path string, durable bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if len(j.spares) == 0 {
-		return j.nameSpare()
+		return j.nameSpare(), false
 	}
 	spare := j.spares[0]
 	j.spares = j.spares[1:]
-	return spare
+	return spare, true
 }
 
 func (j *Journal) nameSpare() string {
@@ -124,6 +132,9 @@ func (j *Journal) Provision() error {
 	if err == nil {
 		err = file.Sync()
 	}
+	if err == nil {
+		err = j.dirFile.Sync()
+	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, j.fs.Remove(path))
 	}
@@ -155,10 +166,16 @@ func (j *Journal) DropOldest(limit int64) error {
 		j.mu.Unlock()
 		return nil
 	}
-	oldest := j.segments[0]
+	oldest, newest := j.segments[0], j.segments[len(j.segments)-1]
 	j.segments = j.segments[1:]
 	j.mu.Unlock()
 
+	// Open begins at the first segment that has its name, so the next one must.
+	if j.durablyNamed <= oldest.number {
+		if err := j.dirFile.Sync(); err != nil {
+			return err
+		}
+	}
 	path := j.path(segmentName, oldest.number)
 	spare, _ := j.nextSpareName(math.MaxInt)
 	wanted := hasRoom && oldest.bytes == j.segmentBytes
@@ -173,8 +190,12 @@ func (j *Journal) DropOldest(limit int64) error {
 	if err == nil {
 		err = j.dirFile.Sync()
 	}
-	if err == nil && wanted {
+	if err != nil {
+		return err
+	}
+	j.durablyNamed = newest.number
+	if wanted {
 		j.addSpare(spare)
 	}
-	return err
+	return nil
 }

@@ -5,7 +5,9 @@
 //     before the next one exists. So only the newest can have a torn tail.
 //   - Nothing is truncated or overwritten while it counts. Opening, Cut and Reset
 //     each start a segment whose header supersedes the records from its first on,
-//     and that takes effect atomically with a rename.
+//     and that takes effect atomically, when the header is synced.
+//   - A segment may still have its spare's name after a power loss. Its header then shows
+//     that it is the next.
 //   - Each batch says how much of its segment was synced before it. A bad batch
 //     that a later one vouches for is damage, and is never taken for a torn tail.
 //   - Segments are written over blocks that already exist, so that a sync has no
@@ -47,6 +49,7 @@ type Journal struct {
 	dir          string
 	dirFile      vfs.File
 	segmentBytes int64
+	unnamed      map[uint64]string // the paths of segments whose renaming a power loss undid; only Open changes it
 
 	// The writer's own.
 	file   vfs.File
@@ -54,6 +57,8 @@ type Journal struct {
 	offset int64
 	synced int64
 	buffer []byte
+
+	durablyNamed uint64 // the segments up to this one are; it is DropOldest's own
 
 	mu        sync.Mutex
 	segments  []*segment // oldest first

@@ -197,3 +197,33 @@ func BenchmarkSync(b *testing.B) {
 		})
 	}
 }
+
+func TestSegmentsWhoseRenamingWasLostAreFound(t *testing.T) {
+	unnamed := 0
+	for seed := range uint64(40) {
+		fs := vfs.NewCrashableMem()
+		j := open(t, fs)
+		write(t, j, 1, 200, true)
+		for range 4 {
+			must(t, j.DropOldest(1<<30))
+		}
+		write(t, j, 2, 100, true) // into three of those files, with no sync of the directory
+		fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 40, RNG: rand.New(rand.NewPCG(seed, 0))})
+
+		reading, err := Open(fs, "/", Options{ReadOnly: true})
+		must(t, err)
+		if verify(t, reading); reading.last != j.last || reading.First() != j.First() {
+			t.Fatalf("seed %d: read-only, got %+v, want %+v", seed, reading.Extent(), j.Extent())
+		}
+		unnamed += len(reading.unnamed)
+		must(t, reading.Close())
+
+		write(t, open(t, fs), 3, 100, true)
+		if again := open(t, fs.CrashClone(vfs.CrashCloneCfg{})); verify(t, again) != 3 || again.last != 400 {
+			t.Fatalf("seed %d: got %+v, want 400 records", seed, again.Extent())
+		}
+	}
+	if unnamed == 0 {
+		t.Error("no renaming was lost")
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,7 +23,7 @@ func Open(fs vfs.FS, dir string, o Options) (*Journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &Journal{fs: fs, dir: dir, dirFile: dirFile, segmentBytes: o.SegmentBytes}
+	j := &Journal{fs: fs, dir: dir, dirFile: dirFile, segmentBytes: o.SegmentBytes, unnamed: map[uint64]string{}}
 	err = j.list()
 	switch {
 	case err != nil:
@@ -40,6 +42,19 @@ func Open(fs vfs.FS, dir string, o Options) (*Journal, error) {
 }
 
 func (j *Journal) resume() error {
+	for _, number := range slices.Sorted(maps.Keys(j.unnamed)) {
+		if err := j.fs.Rename(j.unnamed[number], j.path(segmentName, number)); err != nil {
+			return err
+		}
+	}
+	clear(j.unnamed)
+	// Numbers begin again in a new journal, so an old one's headers must not be met later.
+	for len(j.segments) == 0 && len(j.spares) > 0 {
+		spare, _ := j.takeSpare()
+		if err := j.fs.Remove(spare); err != nil {
+			return err
+		}
+	}
 	// A killed process may have left a rename that a power loss could yet undo.
 	if err := j.dirFile.Sync(); err != nil {
 		return err
@@ -57,30 +72,59 @@ func (j *Journal) list() error {
 		return err
 	}
 	slices.Sort(names)
+	var named []uint64
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, spareName, &number); err == nil {
 			j.spares = append(j.spares, j.path(spareName, number))
 			j.nextSpare = number
 		}
-		if _, err := fmt.Sscanf(name, segmentName, &number); err != nil {
-			continue
+		if _, err := fmt.Sscanf(name, segmentName, &number); err == nil {
+			named = append(named, number)
 		}
-		s, err := j.loadSegment(number)
-		if err != nil {
-			return fmt.Errorf("%w, in %s", err, j.path(segmentName, number))
+	}
+	if len(named) == 0 {
+		return nil
+	}
+	inSpares, err := j.spareHeaders()
+	if err != nil {
+		return err
+	}
+	for number := named[0]; number <= named[len(named)-1] || inSpares[number] != ""; number++ {
+		if spare := inSpares[number]; spare != "" && !slices.Contains(named, number) {
+			j.unnamed[number] = spare
+			j.spares = slices.DeleteFunc(j.spares, func(path string) bool { return path == spare })
 		}
-		if s.number != number || len(j.segments) > 0 && number != j.head.number+1 {
-			return fmt.Errorf("%w: a segment is missing or misnamed at %s", ErrDamaged, j.path(segmentName, number))
+		path := j.segmentPath(number)
+		switch s, err := j.loadSegment(path); {
+		case errors.Is(err, os.ErrNotExist), err == nil && s.number != number:
+			return fmt.Errorf("%w: a segment is missing or misnamed at %s", ErrDamaged, path)
+		case err != nil:
+			return fmt.Errorf("%w, in %s", err, path)
+		default:
+			j.link(s)
+			j.head = s.header
 		}
-		j.link(s)
-		j.head = s.header
 	}
 	return nil
 }
 
-func (j *Journal) loadSegment(number uint64) (*segment, error) {
-	file, err := j.fs.Open(j.path(segmentName, number))
+// spareHeaders returns the spare files that have a segment's header, by its number. That of
+// one which is waiting to be reused is below every segment's.
+func (j *Journal) spareHeaders() (map[uint64]string, error) {
+	paths := map[uint64]string{}
+	for _, path := range j.spares {
+		if s, err := j.loadSegment(path); err == nil {
+			paths[s.number] = path
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, fmt.Errorf("%w, in %s", err, path)
+		}
+	}
+	return paths, nil
+}
+
+func (j *Journal) loadSegment(path string) (*segment, error) {
+	file, err := j.fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +144,7 @@ func (j *Journal) loadSegment(number uint64) (*segment, error) {
 
 // recoverNewest syncs the newest segment, and finds where its records end.
 func (j *Journal) recoverNewest(readOnly bool) error {
-	path := j.path(segmentName, j.head.number)
+	path := j.segmentPath(j.head.number)
 	file, err := j.fs.Open(path)
 	if err != nil {
 		return err

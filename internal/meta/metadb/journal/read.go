@@ -48,7 +48,7 @@ func (j *Journal) Read(from uint64, maxBytes int) ([]*wire.Record, error) {
 }
 
 func (j *Journal) readSegment(s *segment, at hint, from, end uint64, maxBytes int) ([]*wire.Record, error) {
-	path := j.path(segmentName, s.number)
+	path := j.segmentPath(s.number)
 	file, err := j.fs.Open(path)
 	if err != nil {
 		return nil, err

@@ -34,8 +34,9 @@ const (
 
 	// The journal has a queue if, for queueTicks, even the quickest commit took this much
 	// longer than the quickest of the last few seconds. A shorter hiccup is gone before
-	// narrowing could help, and the saves that it turned away would only be slower.
-	queueDelay  = 6 * time.Millisecond
+	// narrowing could help, and the saves that it turned away would only be slower. So would
+	// they after a queue of less than the round trip that the stores add.
+	queueDelay  = 10 * time.Millisecond
 	queueTicks  = 4
 	memoryTicks = 400
 	// calmTicks must pass between one step and a wider one.

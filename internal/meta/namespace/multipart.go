@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"path"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -88,6 +89,10 @@ func (c *call) beginMultipart(op *wire.Create) (result, error) {
 	}
 	// It is its owner's alone until it is joined, which decides who else may use it.
 	n.mode, n.access, n.parent, n.name, n.inUse = typeFile|0o600, nil, dir.ino, op.Name, true
+	if c.env.Peer.Scopes != nil {
+		// The directory may go before the upload ends, as S3's do with their last key. Its path stays.
+		n.parent, n.name = wire.RootIno, []byte(path.Join(pathOf(c.r, dir.ino), string(op.Name))[1:])
+	}
 	c.tx.Put(key(orphanTable, n.ino, nil), unfinishedMark)
 	c.tx.Put(Multipart{c.who.UID, n.ino}.key(), codec.NewWriter(16+len(op.Multipart)).Uint(uint64(c.env.Now)).Bytes(op.Multipart))
 	n.store(c.tx)

@@ -111,12 +111,128 @@ func TestAnAttributeOfTheContentsGoesWithThem(t *testing.T) {
 	equal(t, "the attribute after an overwrite", string(c.xattr("f", name)), "")
 }
 
+func TestAnAttributeOfTheContentsGoesWhenAVersionIsPutBack(t *testing.T) {
+	const name = wire.ContentsXattrs + "x"
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Hour)
+	create := c.putOf("p/f", "text", wire.Create_OVERWRITE)
+	create.Xattrs = []*wire.SetXattr{{Name: []byte(name), Value: []byte("v")}}
+	c.ok(create)
+	equal(t, "the attribute", string(c.xattr("p/f", name)), "v")
+	c.ok(&wire.VersionChange{File: c.ref("p/f")})
+	equal(t, "the attribute of the file that is empty again", string(c.xattr("p/f", name)), "")
+}
+
+func TestTheStepsOfAnUploadAreNoVersionsOfItsFile(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 0)
+	g.keepVersions("p", time.Hour)
+	upload := c.beginUpload("p", "f")
+	for _, part := range []string{"one-", "two-"} {
+		g.env.Now += int64(time.Minute)
+		g.must(c.addPart(upload, part))
+	}
+	c.ok(c.joinOf(upload, "p", "f", 2, &wire.Join_Range{Offset: 4, Length: 3}))
+	equal(t, "the versions", c.versionsOf("p/f"), "")
+	g.projectUses("p", 3, 2)
+}
+
+// connectAs opens a session for a short-lived certificate.
+func (g *grid) connectAs(peer auth.Identity) *client {
+	c := &client{grid: g, peer: peer, last: new(uint64)}
+	reply := c.ok(&wire.OpenSession{})
+	c.session, c.secret = reply.Session, reply.Secret
+	return c
+}
+
+func (g *grid) addUsers(names ...string) {
+	for _, name := range names {
+		g.root.ok(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: name}}})
+	}
+}
+
+func TestAnUploadWithScopesOutlastsItsDirectory(t *testing.T) {
+	g := newGrid(t)
+	g.addUsers("ada")
+	with := func(access auth.Access) *client {
+		scopes, err := auth.NewScopes(map[string]auth.Access{"/b": access})
+		g.must(err)
+		return g.connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Subject: "s", TokenIssued: 1, Scopes: scopes})
+	}
+	g.root.create("b", typeDir|0o777)
+	g.root.create("b/d", typeDir|0o777)
+	// It could send every part, and then not read them back to join them.
+	blind := with(auth.Create | auth.Modify)
+	blind.refused(wire.AccessDenied, &wire.Create{Dir: blind.ref("b/d"), Name: []byte("f"), Multipart: []byte("label")})
+
+	ada := with(auth.Read | auth.Create | auth.Modify)
+	upload := ada.beginUpload("b/d", "f")
+	g.root.ok(&wire.Remove{Dir: g.root.ref("b"), Name: []byte("d"), Directory: true}) // as S3 does when its last key goes
+	g.reclaimAll()
+	g.must(ada.addPart(upload, "text"))
+	g.root.create("b/d", typeDir|0o777)
+	ada.refused(wire.AccessDenied, ada.joinOf(upload, ".", "f", 1))
+	ada.ok(ada.joinOf(upload, "b/d", "f", 1, &wire.Join_Range{Length: 4}))
+}
+
+func TestAJoinIsHeldToTheQuotaOfWhereItEndsUp(t *testing.T) {
+	g := newGrid(t)
+	g.project("p", 3, 10)
+	ada := g.root.as(1, 10)
+	upload := ada.beginUpload(".", "f")
+	g.must(ada.addPart(upload, "too much"))
+	ada.refused(wire.OverQuota, ada.joinOf(upload, "p", "f", 1, &wire.Join_Range{Length: 8}))
+	ada.ok(ada.joinOf(upload, "p", "f", 1, &wire.Join_Range{Length: 3}))
+	g.projectUses("p", 3, 2)
+}
+
+func TestARevokedKeyIsNotRevivedByAnotherWithItsID(t *testing.T) {
+	g := newGrid(t)
+	g.addUsers("ada", "bob")
+	const id = "AAAAAAAAAAAAAAAA"
+	add := &wire.KeyChange{Add: &wire.AccessKey{Id: id, Secret: id + id, Root: "/"}}
+	ada, bob := g.connect(auth.RoleUser, "ada"), g.connect(auth.RoleUser, "bob")
+	ada.ok(add)
+	_, who, err := Key(g.keys, id)
+	g.must(err)
+	thief := g.connectAs(who)
+	thief.create("f", 0o600)
+	ada.ok(&wire.KeyChange{Revoke: id})
+	for _, maker := range []*client{bob, ada} {
+		maker.ok(add)
+		thief.refused(wire.Unauthorized, lookupOf("f"))
+		maker.ok(&wire.KeyChange{Revoke: id})
+		g.env.Now++
+	}
+}
+
+// Otherwise whoever has a link, even a withdrawn one, and may write where it leads, could mark a
+// directory of their own there, move its maker's private files into that, and read them.
+func TestOnlyAGatewayMarksAFileAsShared(t *testing.T) {
+	g := newGrid(t)
+	g.addUsers("ada")
+	ada := g.connect(auth.RoleUser, "ada")
+	gateway := g.connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Serial: "1", ViaGateway: true})
+	ada.create("f", 0o644)
+	mark := &wire.SetXattr{File: ada.ref("f"), Name: []byte(wire.LinkXattrs + "01"), Value: []byte("v")}
+	ada.refused(wire.NotPermitted, mark)
+	marked := ada.createOf("d", typeDir|0o755)
+	marked.Xattrs = []*wire.SetXattr{{Name: mark.Name}}
+	ada.refused(wire.NotPermitted, marked)
+
+	gateway.ok(mark)
+	equal(t, "the marks that a gateway lists", len(gateway.ok(&wire.ListXattr{File: mark.File}).Names), 1)
+	equal(t, "the marks that cp -a would try to copy", len(ada.ok(&wire.ListXattr{File: mark.File}).Names), 0)
+	g.root.ok(&wire.SetXattr{File: g.root.ref("f"), Name: mark.Name, Remove: true})
+}
+
 func TestAnAccessKeyAllowsNoMoreThanItsMaker(t *testing.T) {
 	g := newGrid(t)
 	change := func(op *wire.AccountChange) { g.root.ok(op) }
-	for _, name := range []string{"ada", "bob"} {
-		change(&wire.AccountChange{Op: &wire.AccountChange_AddUser_{AddUser: &wire.AccountChange_AddUser{Name: name}}})
-	}
+	g.addUsers("ada", "bob")
 	add := func(id string) *wire.KeyChange {
 		return &wire.KeyChange{Add: &wire.AccessKey{Id: id, Secret: id + id, Root: "/"}}
 	}
@@ -130,27 +246,21 @@ func TestAnAccessKeyAllowsNoMoreThanItsMaker(t *testing.T) {
 	g.root.as(1, 1).refused(wire.Unauthorized, add(given)) // a mount's user who has no account
 	g.root.ok(&wire.KeyChange{User: "ada", Add: add(given).Add})
 
-	connectAs := func(peer auth.Identity) *client {
-		c := &client{grid: g, peer: peer, last: new(uint64)}
-		reply := c.ok(&wire.OpenSession{})
-		c.session, c.secret = reply.Session, reply.Secret
-		return c
-	}
 	scopes, err := auth.NewScopes(map[string]auth.Access{"/": auth.Read})
 	g.must(err)
-	token := connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Subject: "s", TokenIssued: 1, Scopes: scopes})
+	token := g.connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Subject: "s", TokenIssued: 1, Scopes: scopes})
 	token.ok(add(scoped))
 	token.refused(wire.NotFound, &wire.KeyChange{Revoke: first})
 	withKey := func(id string) *client {
 		_, who, err := Key(g.keys, id)
 		g.must(err)
-		return connectAs(who)
+		return g.connectAs(who)
 	}
 	reader, writer, other := withKey(scoped), withKey(first), withKey(given)
 	reader.refused(wire.AccessDenied, reader.createOf("f", 0o644))
 	writer.create("f", 0o644)
 	writer.refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
-	connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Serial: "1", ViaGateway: true}).refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
+	g.connectAs(auth.Identity{Role: auth.RoleUser, Name: "ada", Serial: "1", ViaGateway: true}).refused(wire.Unauthorized, add("DDDDDDDDDDDDDDDD"))
 
 	change(&wire.AccountChange{Op: &wire.AccountChange_AddCentre{AddCentre: &wire.Centre{Name: "c"}}})
 	mapping := &wire.AccountChange_Map{Centre: "c", Name: "ada", Local: 1001}

@@ -246,8 +246,8 @@ func (c *call) taken(dir *wire.Ref, name []byte) bool {
 func (c *call) createInScope(op *wire.Create) bool {
 	r := c.reachOfName(op.GetDir().GetIno(), op.GetName())
 	switch {
-	case len(op.GetMultipart()) > 0:
-		return r.at&auth.Create != 0
+	case len(op.GetMultipart()) > 0: // it must be read in order to be joined
+		return r.at&auth.Create != 0 && r.at&auth.Read != 0
 	case op.GetReplace() != wire.Create_NEVER && c.taken(op.Dir, op.Name):
 		return r.at&auth.Modify != 0
 	case op.GetMode()&typeMask == typeDir:

@@ -96,13 +96,18 @@ func (c *call) dropWithContents(n *inode) error {
 	return err
 }
 
+func (a xattr) marksLink() bool { return bytes.HasPrefix(a.name, []byte(wire.LinkXattrs)) }
+
+// handlesLinks reports whether the caller may see and set the marks of share links. A link is its maker's
+// right to read whatever has its mark, so a user who could set one could choose what that is.
+func (c *call) handlesLinks() bool { return c.env.Peer.ViaGateway || c.who.Root() }
+
 // dropLinks ends the links that share a file which comes out of the trash. While it was there,
 // they may have been withdrawn from the file that replaced it.
 func (c *call) dropLinks(n *inode) error {
-	isLink := func(a xattr) bool { return bytes.HasPrefix(a.name, []byte(wire.LinkXattrs)) }
 	x, err := c.loadXattrs(n)
-	if err == nil && slices.ContainsFunc(x, isLink) {
-		return c.storeXattrs(n, slices.DeleteFunc(x, isLink))
+	if err == nil && slices.ContainsFunc(x, xattr.marksLink) {
+		return c.storeXattrs(n, slices.DeleteFunc(x, xattr.marksLink))
 	}
 	return err
 }
@@ -125,6 +130,8 @@ func (c *call) mayUseXattr(n *inode, name string, want rights) error {
 		return nil
 	case want == mayRead && strings.HasPrefix(name, wire.ContentsXattrs):
 	case space != "user", strings.HasPrefix(name, wire.StateXattrs), n.kind() != typeFile && !n.isDir():
+		return refusal
+	case strings.HasPrefix(name, wire.LinkXattrs) && !c.handlesLinks():
 		return refusal
 	case want == mayWrite && n.isDir() && n.mode&sticky != 0 && !c.owns(n):
 		return refusal
@@ -183,7 +190,8 @@ func (c *call) listXattr(op *wire.ListXattr) error {
 	}
 	x, err := c.loadXattrs(n)
 	for _, a := range x {
-		if !a.describesContents() && (c.who.Root() || !bytes.HasPrefix(a.name, []byte("trusted."))) {
+		hidden := a.describesContents() || a.marksLink() && !c.handlesLinks() || bytes.HasPrefix(a.name, []byte("trusted.")) && !c.who.Root()
+		if !hidden {
 			c.reply.Names = append(c.reply.Names, a.name)
 		}
 	}

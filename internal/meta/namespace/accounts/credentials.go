@@ -38,7 +38,11 @@ func revoked(holder *wire.Holder, serial string) bool {
 
 func checkRevoked(r kv.Reader, peer auth.Identity) error {
 	if peer.Key != "" {
-		_, _, err := Key(r, peer.Key)
+		// A key's maker chooses its id, so anyone can make another with that of one that was revoked.
+		_, owner, err := Key(r, peer.Key)
+		if err == nil && (owner.Account() != peer.Account() || owner.TokenIssued != peer.TokenIssued) {
+			return wire.Errorf(wire.Unauthorized, "access key %s was revoked", peer.Key)
+		}
 		return err
 	}
 	holder, err := loadHolder(r, peer.Account())

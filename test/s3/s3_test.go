@@ -96,6 +96,7 @@ func TestS3(t *testing.T) {
 			})
 		}
 	})
+	t.Run("when strangers crowd in", func(t *testing.T) { w.boto3(t, "Crowding") })
 	t.Run("when a site is cut off", func(t *testing.T) {
 		gridtest.Long(t)
 		w.boto3(t, "BeforeCut")

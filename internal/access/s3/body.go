@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"math"
 	"strings"
 	"time"
 
@@ -74,10 +75,18 @@ func (b *body) checksum() checksum {
 }
 
 // sent is what a client sends. Whatever goes wrong with reading it is that client's doing.
-type sent struct{ io.Reader }
+type sent struct {
+	decoded io.Reader
+	raw     *rawBody // which decoded reads
+}
+
+// maxFraming is how much more than twice its length one read of the contents may take of a body. Without
+// a bound, versitygw would gather a trailer of any length in memory.
+const maxFraming = 64 << 10
 
 func (s sent) Read(p []byte) (int, error) {
-	n, err := s.Reader.Read(p)
+	s.raw.allowed = 2*len(p) + maxFraming
+	n, err := s.decoded.Read(p)
 	if _, explained := err.(s3err.S3Error); err != nil && err != io.EOF && !explained {
 		err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	}
@@ -92,11 +101,13 @@ const discardLimit = 15 * time.Second
 type rawBody struct {
 	stream io.Reader
 	ended  error
+	// allowed is how many more bytes may be read just now.
+	allowed int
 }
 
 // watchBody has versitygw read an upload through a rawBody.
 func watchBody(c fiber.Ctx) *rawBody {
-	b := &rawBody{stream: c.Request().BodyStream()}
+	b := &rawBody{stream: c.Request().BodyStream(), allowed: maxFraming}
 	if b.stream != nil {
 		utils.ContextKeyBodyReader.Set(c, b)
 	}
@@ -104,8 +115,12 @@ func watchBody(c fiber.Ctx) *rawBody {
 }
 
 func (b *rawBody) Read(p []byte) (n int, _ error) {
+	if b.ended == nil && b.allowed <= 0 {
+		return 0, s3err.GetAPIError(s3err.ErrMalformedTrailer)
+	}
 	if b.ended == nil {
 		n, b.ended = b.stream.Read(p)
+		b.allowed -= n
 	}
 	return n, b.ended
 }
@@ -120,6 +135,7 @@ func (b *rawBody) finish(c fiber.Ctx) {
 	conn := c.RequestCtx().Conn()
 	conn.SetReadDeadline(time.Now().Add(discardLimit))
 	defer conn.SetReadDeadline(time.Time{})
+	b.allowed = math.MaxInt
 	if _, err := io.Copy(io.Discard, b); err != nil {
 		c.Response().SetConnectionClose()
 	}

@@ -119,6 +119,9 @@ func (x *exchange) deleteListed(bucket *client.Dir, o types.ObjectIdentifier) er
 		conditions.IfMatch = vgw.TrimEtag(o.ETag)
 	}
 	_, err := x.delete(bucket, aws.ToString(o.Key), conditions)
+	if err != nil && x.isStale() && !errors.Is(err, client.ErrUnknownOutcome) { // as answer does for a whole request
+		return errCutOff
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -41,6 +42,7 @@ type exchange struct {
 	grid *client.Client
 	root string // the directory that has the buckets
 	user string
+	body *rawBody
 
 	cleanUps []func() // run last first
 
@@ -69,8 +71,9 @@ func (x *exchange) atEnd(cleanUp func()) { x.cleanUps = append(x.cleanUps, clean
 
 // handle comes before all of versitygw's routes.
 func (s *server) handle(c fiber.Ctx, region string) error {
-	defer watchBody(c).finish(c)
-	x, err := s.begin(c, region)
+	body := watchBody(c)
+	defer body.finish(c)
+	x, err := s.begin(c, region, body)
 	if err == nil {
 		err = c.Next()
 	} else {
@@ -101,8 +104,8 @@ func (s *server) handle(c fiber.Ctx, region string) error {
 }
 
 // begin returns no exchange for a request that is not signed.
-func (s *server) begin(c fiber.Ctx, region string) (*exchange, error) {
-	if err := checkRequest(c); err != nil {
+func (s *server) begin(c fiber.Ctx, region string, body *rawBody) (*exchange, error) {
+	if err := cmp.Or(checkRequest(c), checkChange(c)); err != nil {
 		return nil, err
 	}
 	signature := signatureOf(c, region)
@@ -115,13 +118,13 @@ func (s *server) begin(c fiber.Ctx, region string) (*exchange, error) {
 		cancel()
 		return nil, err
 	}
-	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, staleBefore: v.client.StaleAnswers()}
+	x := &exchange{ctx: ctx, http: c.RequestCtx(), grid: v.client, root: v.terms.Root, user: v.account.name, body: body, staleBefore: v.client.StaleAnswers()}
 	x.atEnd(func() {
 		cancel()
 		if errors.Is(x.failure, wire.Unauthorized) {
 			s.pool.distrust(v)
 		}
-		s.pool.leave(v)
+		s.pool.leave(v, signature.kind)
 	})
 	x.http.SetUserValue(exchangeKey{}, x)
 	return x, nil
@@ -131,7 +134,7 @@ func (s *server) begin(c fiber.Ctx, region string) (*exchange, error) {
 var unsupportedHeaders = []string{"x-amz-server-side-encryption", "x-amz-object-lock-", "x-amz-write-offset-bytes", "x-amz-rename-source"}
 
 // plainParameters are those with which a request is still about an object's contents.
-var plainParameters = []string{"partNumber", "uploadId", "versionId", "x-id"}
+var plainParameters = []string{"partNumber", "uploadId", "versionId"}
 
 // checkRequest refuses what must not reach versitygw.
 func checkRequest(c fiber.Ctx) error {
@@ -164,7 +167,10 @@ func checkRequest(c fiber.Ctx) error {
 	upload := c.Method() == fiber.MethodPut && key != "" && c.Get("X-Amz-Copy-Source") == ""
 	for name := range query.All() {
 		switch name := string(name); {
-		case key == "", slices.Contains(plainParameters, name), strings.HasPrefix(strings.ToLower(name), "x-amz-"):
+		case name == "x-id", strings.HasPrefix(strings.ToLower(name), "x-amz-"):
+		case key == "" && c.Method() == fiber.MethodDelete: // likewise, it would delete the bucket
+			return notImplemented("the parameter " + name)
+		case key == "", slices.Contains(plainParameters, name):
 		case name == "tagging":
 			upload = false
 		case name == "torrent" || c.Method() == fiber.MethodPut || c.Method() == fiber.MethodDelete:
@@ -177,6 +183,33 @@ func checkRequest(c fiber.Ctx) error {
 		return s3err.GetAPIError(s3err.ErrMissingContentLength)
 	case length > maxDocument:
 		return s3err.GetMaxMessageLengthExceeded(maxDocument)
+	}
+	return nil
+}
+
+// checkChange refuses a change with a header that versitygw would pass over. It would be
+// made whatever its condition, or put a part of an object, or nothing, in the place of the whole.
+func checkChange(c fiber.Ctx) error {
+	if c.Method() == fiber.MethodGet || c.Method() == fiber.MethodHead {
+		return nil
+	}
+	for name, value := range c.Request().Header.All() {
+		name, understood := strings.ToLower(string(name)), true
+		switch name {
+		case "content-range", "if-unmodified-since":
+			return notImplemented("the header " + name + " on a change")
+		case "if-match", "x-amz-copy-source", "x-amz-copy-source-if-match":
+			understood = strings.Trim(string(value), `"`) != ""
+		case "if-none-match":
+			understood = strings.Trim(string(value), `"`) != "" && c.Method() != fiber.MethodDelete
+		case "x-amz-if-match-size":
+			understood = utils.ParseIfMatchSize(c) != nil
+		case "x-amz-if-match-last-modified-time":
+			understood = utils.ParsePreconditionDateHeader(string(value)) != nil
+		}
+		if !understood {
+			return invalid("the header " + name + " is empty, or makes no sense here")
+		}
 	}
 	return nil
 }
@@ -198,6 +231,9 @@ func (x *exchange) describe(info *client.Info) {
 
 func (x *exchange) reads() bool { return x.http.IsGet() || x.http.IsHead() }
 
+// errCutOff stands in for the refusal of a change, if that may rest on something stale.
+var errCutOff = wire.Errorf(wire.ReadOnly, "this site cannot reach the lease holder; try again, or at the other site")
+
 // answer runs one of the backend's methods for the request that ctx stands for, and makes an S3 error of its failure.
 func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T, _ error) {
 	x, _ := ctx.Value(exchangeKey{}).(*exchange)
@@ -214,7 +250,7 @@ func answer[T any](ctx context.Context, do func(*exchange) (T, error)) (result T
 	case err == nil:
 		return done, nil
 	case stale && !x.reads() && !errors.Is(err, client.ErrUnknownOutcome):
-		err = wire.Errorf(wire.ReadOnly, "this site cannot reach the lease holder; try again, or at the other site")
+		err = errCutOff
 	}
 	x.failure = err
 	refusal, word := translate(err)

@@ -96,7 +96,7 @@ func (backend) UploadPart(ctx context.Context, in *awss3.UploadPartInput) (*awss
 			if u.Checksum.Algorithm != "" && want.Algorithm != u.Checksum.Algorithm {
 				return s3err.GetChecksumTypeMismatchErr(u.Checksum.Algorithm, want.Algorithm)
 			}
-			contents, err := newBody(sent{in.Body}, *in.ContentLength, want)
+			contents, err := newBody(sent{in.Body, x.body}, *in.ContentLength, want)
 			if err != nil {
 				return err
 			}

@@ -42,10 +42,19 @@ const (
 var errCrowded = slowDown("the gateway has too many users just now")
 
 // An account is what the requests of one user share.
+// Each kind of signature has its own limit, so that strangers with a link cannot shut out its maker.
 type account struct {
 	name     string
-	requests int // at work or waiting; guarded by pool.mu
-	atWork   *semaphore.Weighted
+	requests [signatureKinds]int // at work or waiting; guarded by pool.mu
+	atWork   [signatureKinds]*semaphore.Weighted
+}
+
+func newAccount(name string) *account {
+	a := &account{name: name}
+	for kind := range a.atWork {
+		a.atWork[kind] = semaphore.NewWeighted(userRequests)
+	}
+	return a
 }
 
 // A pooledClient is the client that acts for one scope.
@@ -128,39 +137,39 @@ func (p *pool) enter(ctx context.Context, s *signature) (*pooledClient, error) {
 	if err := s.check(v.terms.SigningKey); err != nil {
 		return nil, err
 	}
-	if err := p.claim(v); err != nil {
+	if err := p.claim(v, s.kind); err != nil {
 		return nil, err
 	}
-	if err := v.account.atWork.Acquire(ctx, 1); err != nil {
-		p.unclaim(v)
+	if err := v.account.atWork[s.kind].Acquire(ctx, 1); err != nil {
+		p.unclaim(v, s.kind)
 		return nil, errCrowded
 	}
 	return v, nil
 }
 
-func (p *pool) leave(v *pooledClient) {
-	v.account.atWork.Release(1)
-	p.unclaim(v)
+func (p *pool) leave(v *pooledClient, kind signatureKind) {
+	v.account.atWork[kind].Release(1)
+	p.unclaim(v, kind)
 }
 
-func (p *pool) claim(v *pooledClient) error {
+func (p *pool) claim(v *pooledClient, kind signatureKind) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {
 	case !p.clients[v]:
 		return errCrowded
-	case v.account.requests >= 2*userRequests:
+	case v.account.requests[kind] >= 2*userRequests:
 		return slowDown("you have too many requests under way")
 	}
-	v.account.requests++
+	v.account.requests[kind]++
 	v.requests++
 	return nil
 }
 
-func (p *pool) unclaim(v *pooledClient) {
+func (p *pool) unclaim(v *pooledClient, kind signatureKind) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	v.account.requests--
+	v.account.requests[kind]--
 	v.requests--
 	v.used = time.Now()
 }
@@ -216,7 +225,7 @@ func (p *pool) admit(ctx context.Context, of scope, dialer *transport.Dialer, te
 	id := dialer.Cred.Identity()
 	loser, err := p.add(&pooledClient{
 		scope: of, terms: terms, expires: id.Expires, client: c, used: time.Now(),
-		account: &account{name: id.Account(), atWork: semaphore.NewWeighted(userRequests)},
+		account: newAccount(id.Account()),
 	})
 	if loser != nil {
 		loser.client.Close()

@@ -113,7 +113,7 @@ func (x *exchange) put(t target, contents *body, h headers, tags map[string]stri
 func (backend) PutObject(ctx context.Context, in s3response.PutObjectInput) (s3response.PutObjectOutput, error) {
 	return answer(ctx, func(x *exchange) (out s3response.PutObjectOutput, _ error) {
 		tags, tagsErr := vgw.ParseObjectTags(aws.ToString(in.Tagging))
-		contents, bodyErr := newBody(sent{in.Body}, *in.ContentLength, checksumAsked(in, in.ChecksumAlgorithm, in.Body))
+		contents, bodyErr := newBody(sent{in.Body, x.body}, *in.ContentLength, checksumAsked(in, in.ChecksumAlgorithm, in.Body))
 		t, err := x.target(*in.Bucket, *in.Key)
 		if err := cmp.Or(tagsErr, bodyErr, err); err != nil {
 			return out, err

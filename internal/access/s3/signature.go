@@ -27,9 +27,19 @@ func isSignedFor(request *fasthttp.RequestCtx, region string) bool {
 	return bytes.Contains(request.Request.Header.Peek("Authorization"), end) || bytes.HasSuffix(request.QueryArgs().Peek("X-Amz-Credential"), end)
 }
 
+// A signatureKind says where in a request its signature is.
+type signatureKind int
+
+const (
+	inHeader  signatureKind = iota // so its sender has the secret
+	presigned                      // so anyone may have been given it
+	signatureKinds
+)
+
 // A signature is a request's claim to have been signed with some key.
 type signature struct {
 	scope
+	kind signatureKind
 	// check fails with a SignatureDoesNotMatchError unless this signing key made it.
 	check func(signingKey []byte) error
 }
@@ -41,7 +51,7 @@ func signatureOf(c fiber.Ctx, region string) *signature {
 		if err != nil || len(claim.Date) != len(timeFormat) {
 			return nil
 		}
-		return &signature{scope{strings.Clone(claim.Access), strings.Clone(claim.Date[:8]), region}, withDecodedPath(c, func(key []byte) error {
+		return &signature{scope{strings.Clone(claim.Access), strings.Clone(claim.Date[:8]), region}, presigned, withDecodedPath(c, func(key []byte) error {
 			return utils.CheckPresignedSignature(c, claim, key)
 		})}
 	}
@@ -50,7 +60,7 @@ func signatureOf(c fiber.Ctx, region string) *signature {
 	if claimErr != nil || timeErr != nil || claim.Region != region || utils.ValidateDate(at) != nil {
 		return nil
 	}
-	return &signature{scope{strings.Clone(claim.Access), strings.Clone(claim.Date), region}, withDecodedPath(c, func(key []byte) error {
+	return &signature{scope{strings.Clone(claim.Access), strings.Clone(claim.Date), region}, inHeader, withDecodedPath(c, func(key []byte) error {
 		length := int64(max(c.Request().Header.ContentLength(), 0))
 		_, err := utils.CheckValidSignature(c, claim, key, c.Get("X-Amz-Content-Sha256"), at, length)
 		return err

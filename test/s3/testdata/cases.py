@@ -17,6 +17,8 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import boto3
+from botocore.auth import S3SigV4Auth
+from botocore.awsrequest import AWSRequest
 from botocore.config import Config
 from botocore.exceptions import ClientError
 
@@ -42,6 +44,7 @@ def connect(site, key=None, secret=None, **settings):
 
 north, south = connect("northgate"), connect("southmere")
 TLS = ssl.create_default_context(cafile=certificate("northgate"))
+TLS.load_verify_locations(certificate("southmere"))
 
 
 def fetch(url, method="GET", data=None, headers={}):
@@ -50,6 +53,15 @@ def fetch(url, method="GET", data=None, headers={}):
             return answer.status, answer.read()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read()
+
+
+def signed(method, path, data=None, headers={}, payload="UNSIGNED-PAYLOAD", site="northgate"):
+    """Sends what boto3 would not."""
+    request = AWSRequest(method, URLS[site + "-s3"] + "/" + path, headers)
+    signer = S3SigV4Auth(boto3.session.Session().get_credentials(), "s3", "twinfs")
+    signer.payload = lambda _: payload
+    signer.add_auth(request)
+    return fetch(request.url, method, data, dict(request.headers))
 
 
 def header(answer, name):
@@ -139,6 +151,22 @@ class Objects(Case):
             broken.sendall(f"PUT {link.path}?{link.query} HTTP/1.1\r\nHost: {link.netloc}\r\nContent-Length: 200000\r\n\r\n".encode() + bytes(100000))
         time.sleep(0.2)
         self.assertEqual((self.get("f"), self.names()), (b"old", ["f"]))
+
+    def test_a_change_is_refused_if_part_of_it_would_be_ignored(self):
+        self.assertEqual(signed("DELETE", self.bucket + "?metadataTable")[0], 501)
+        self.put("f", b"old")
+        since = {"If-Unmodified-Since": "Sat, 01 Jan 2000 00:00:00 GMT"}
+        for headers in ({"If-Match": '""'}, {"If-Match": ""}, {"If-None-Match": '""'}, {"X-Amz-Copy-Source": ""}, {"Content-Range": "bytes 0-0/3"}, since):
+            self.assertIn(signed("PUT", self.bucket + "/f", b"x", headers)[0], (400, 501), headers)
+        for headers in ({"If-Match": '""'}, {"If-None-Match": "*"}, {"X-Amz-If-Match-Size": "junk"}, {"X-Amz-If-Match-Last-Modified-Time": "junk"}, since):
+            self.assertIn(signed("DELETE", self.bucket + "/f", None, headers)[0], (400, 501), headers)
+        self.assertEqual(self.get("f"), b"old")
+
+    def test_a_trailer_is_not_kept_whatever_its_length(self):
+        headers = {"X-Amz-Decoded-Content-Length": "0", "X-Amz-Trailer": "x-amz-checksum-crc32", "Content-Encoding": "aws-chunked"}
+        for spaces, status in ((0, 200), (MIB, 400)):
+            body = b"0\r\nx-amz-checksum-crc32:AAAAAA==" + b" " * spaces + b"\r\n\r\n"
+            self.assertEqual(signed("PUT", self.bucket + "/f", body, headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")[0], status)
 
     def test_one_connection_takes_many_uploads_with_trailing_checksums(self):
         for i in range(40):
@@ -251,6 +279,18 @@ class Rights(Case):
         self.assertEqual([fetch(link)[0], fetch(link)[0]], [403, 403])
 
 
+class Crowding(Case):
+    def test_those_who_have_a_link_cannot_shut_out_its_maker(self):
+        link = urllib.parse.urlsplit(north.generate_presigned_url("put_object", self.at("drop")))
+        # The server reads the first of a body before it looks at the request.
+        begun = f"PUT {link.path}?{link.query} HTTP/1.1\r\nHost: {link.netloc}\r\nContent-Length: {MIB}\r\n\r\n".encode() + bytes(16 << 10)
+        for _ in range(300):  # more than may be at work or waiting
+            stalled = TLS.wrap_socket(socket.create_connection((link.hostname, link.port)), server_hostname=link.hostname)
+            self.addCleanup(stalled.close)
+            stalled.sendall(begun)
+        self.put("f", b"hers")
+
+
 class BeforeCut(unittest.TestCase):
     def test_save(self):
         north.create_bucket(Bucket="cut")
@@ -273,6 +313,9 @@ class DuringCut(Case):
         self.assertEqual(header(self.refused("ServiceUnavailable", self.put, "f", b"x", south), "twinfs-error"), "read-only")
         for key in ("new", "new/", "none/f"):
             self.refused("ServiceUnavailable", south.delete_object, **self.at(key))
+        current = f"<Delete><Object><Key>f</Key><ETag>{hashlib.md5(b'after').hexdigest()}</ETag></Object></Delete>".encode()
+        digest = {"Content-MD5": base64.b64encode(hashlib.md5(current).digest()).decode()}
+        self.assertIn(b"ServiceUnavailable", signed("POST", "cut?delete", current, digest, site="southmere")[1])
         strict = connect("southmere")
         strict.meta.events.register("before-sign.s3", lambda request, **_: request.headers.add_header("Twinfs-Stale", "refuse"))
         self.refused("ServiceUnavailable", self.get, "f", strict)

@@ -45,6 +45,27 @@ A version counts for the bytes displaced while it was the newest, up to its size
 It is the client's work, made of ordinary changes, since one transaction could not be bounded. No change alters what the history says of an earlier time, so there
 is no state to keep for an interruption. 1,393 steps took 0.4 s from a centre.
 
+## Cost
+
+`go test ./internal/meta/namespace -bench 'CreateAndSave|Remove'`, with a record for each change:
+
+| | create and save: gets, puts, bytes, allocations | remove: the same |
+|---|---|---|
+| no project | 20, 10, 293, 113 | 14, 8, 200, 52 |
+| in a project | 21, 11, 325, 116 | 17, 9, 236, 58 |
+| with versions on | 21, 11, 341, 116 | 18, 11, 407, 68 |
+
+On whole grids, `twinfs-test bench --workers 128 --dirs 64 --files 20000 --rate 1500 --keep`, with no project and with `twinfs versions on /`. The figure is the processor
+time of all the grid's processes, in µs for each file saved and read back. The machine's load was over 100 on 32 cores, and runs that took turns differed by 30%
+whichever the setting (off 1,091, 1,041, 811, 1,070; on 896, 757, 976, 1,035; flat out). So the two grids ran at the same time, under the same load:
+
+| off | 1,501 | 1,566 | 1,618 | 1,515 | 1,682 | 1,687 |
+|---|--:|--:|--:|--:|--:|--:|
+| on | 1,525 | 1,588 | 1,626 | 1,541 | 1,665 | 1,625 |
+| difference | +1.6% | +1.4% | +0.5% | +1.7% | -1.0% | -3.7% |
+
+The median is +1%. The highest rate on a quiet machine was not compared.
+
 ## What went wrong
 
 - A test that rolls random trees back and then forward found that the second rollback left files behind. They had been in the trash at its time, but were older than that,

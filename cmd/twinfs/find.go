@@ -24,7 +24,7 @@ Symbolic links are not followed. In a number, +N is more than N, and -N less.
 
     -name GLOB, -iname GLOB, -path GLOB   -type f|d|l|p|s|b|c
     -size N[c|k|M|G|T]                    -mtime DAYS, -mmin MINUTES
-    -user NAME, -group NAME               -links N
+    -user NAME, -group NAME               -links N, -inum N
     -single-site                          a file that is not yet at both sites
     !, -not, -a, -o, ( )                  join tests
     -maxdepth N, -mindepth N              -print, -print0, -ls`,

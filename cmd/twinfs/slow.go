@@ -1,8 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -20,22 +23,29 @@ func slowCommand(a *app) *cobra.Command {
 		Long: `Show where the time of saves went, stage by stage: for typical and slow ones since
 the mounts began, and for the slowest of the last minute or two.
 
-Name the mounts by their --metrics addresses. In a lab, the default is all of them.`,
+Name the mounts by their --metrics addresses. In a lab, the default is all of them.
+"twinfs find / -inum N" finds a file's path.`,
 		Example: "  twinfs slow\n  twinfs slow login1:9400 login2:9400 --count 3",
 	}
 	count := cmd.Flags().Uint("count", 10, "how many of the slowest saves to list")
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, addresses []string) (err error) {
+		var names map[string]string
 		if len(addresses) == 0 {
-			if addresses, err = a.labMounts(cmd.Context()); err != nil {
+			if names, err = a.labMounts(cmd.Context()); err != nil {
 				return fmt.Errorf("%w; outside a lab, name the mounts' --metrics addresses", err)
 			}
+			addresses = slices.Collect(maps.Keys(names))
 		}
 		report, err := stages.Fetch(cmd.Context(), addresses)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case *asJSON:
+		}
+		report.Slowest = report.Slowest[:min(uint(len(report.Slowest)), *count)]
+		for i, save := range report.Slowest {
+			report.Slowest[i].Mount = cmp.Or(names[save.Mount], save.Mount)
+		}
+		if *asJSON {
 			return writeJSON(cmd.OutOrStdout(), report)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s on %s\n", human.Count(int(report.Saves()), "save"), human.Count(len(addresses), "mount"))
@@ -44,8 +54,8 @@ Name the mounts by their --metrics addresses. In a lab, the default is all of th
 	return cmd
 }
 
-// labMounts returns the metrics addresses of a lab's running mounts.
-func (a *app) labMounts(ctx context.Context) (addresses []string, err error) {
+// labMounts returns the names of a lab's running mounts, by their metrics addresses.
+func (a *app) labMounts(ctx context.Context) (map[string]string, error) {
 	grid, err := a.grid()
 	if err != nil {
 		return nil, err
@@ -54,10 +64,11 @@ func (a *app) labMounts(ctx context.Context) (addresses []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	names := map[string]string{}
 	for _, p := range state.Processes {
 		if p.MountPoint != "" && p.State == "running" {
-			addresses = append(addresses, p.Metrics)
+			names[p.Metrics] = p.Name
 		}
 	}
-	return addresses, nil
+	return names, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // The attributes that show a file's state. They are not listed, so that copying
-// tools leave them alone.
+// tools leave them alone. For an earlier version they are answered in past.go.
 const (
 	generationXattr = wire.StateXattrs + "generation"
 	sitesXattr      = wire.StateXattrs + "sites"

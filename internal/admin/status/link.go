@@ -55,7 +55,7 @@ func (s *survey) link() Link {
 // Lines describes the link for people, or is empty if it is idle.
 func (l Link) Lines() (lines []string) {
 	for _, d := range l.Directions {
-		state := "room to spare"
+		state := "saves do not wait for a turn"
 		switch {
 		case d.Full && l.Ceiling > 0 && d.BytesPerSecond > 0.9*float64(l.Ceiling):
 			state = "at the operator's ceiling, so saves wait their turn"

@@ -20,6 +20,7 @@ const (
 
 // A Save is one close or fsync, with the open and the writes that led to it.
 type Save struct {
+	Mount string    `json:"mount,omitempty"` // its metrics address, which Fetch adds
 	Ino   uint64    `json:"inode"`
 	Size  uint64    `json:"size"`
 	Ended time.Time `json:"ended"`

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -36,6 +37,9 @@ func Fetch(ctx context.Context, addresses []string) (*Report, error) {
 		}
 		for i, band := range one.Bands {
 			all.Bands[i].add(band, 1)
+		}
+		for i := range one.Slowest {
+			one.Slowest[i].Mount = address
 		}
 		all.Slowest = slowest(slices.Concat(all.Slowest, one.Slowest))
 	}
@@ -81,7 +85,7 @@ func (r *Report) Saves() (n int64) {
 
 // At returns the mean times of the saves that took about as long as the given quantile.
 func (r *Report) At(quantile float64) (mean Times) {
-	quicker := int64(quantile * float64(r.Saves()-1))
+	quicker := int64(math.Ceil(quantile*float64(r.Saves()))) - 1
 	for _, band := range r.Bands {
 		quicker -= band.Saves
 		if quicker < 0 && band.Saves > 0 {
@@ -109,7 +113,15 @@ func (r *Report) WriteTable(out io.Writer, saves int) error {
 	row("p99", r.At(0.99), "")
 	row("p99.9", r.At(0.999), "")
 	for _, s := range r.Slowest[:min(len(r.Slowest), saves)] {
-		row(s.Ended.Format(time.TimeOnly), s.Times, fmt.Sprintf("  inode %d, %d bytes", s.Ino, s.Size))
+		row(s.Ended.Format(time.TimeOnly), s.Times, s.describe())
 	}
 	return w.Flush()
+}
+
+func (s Save) describe() string {
+	text := fmt.Sprintf("  inode %d at %s, %d bytes", s.Ino, s.Mount, s.Size)
+	if s.Size >= 1<<20 { // for a smaller file, the rate says nothing about the link
+		text += fmt.Sprintf(", %.0f Mbit/s", float64(s.Size)*8e-6/s.Times.Total().Seconds())
+	}
+	return text
 }

@@ -16,6 +16,11 @@
 //     at or below its store's Compared, where a receipt is believed only for an orphan
 //     in the index. So a receipt can never bring back a deleted copy.
 //
+// A blob's record lists its copies, but only the table of stores knows which can be counted.
+// A copy is good if it is neither damaged nor leaving a drained store; available if it is known
+// to be on a disk that answers; and trusted if it is both. asKnown applies the table to a blob.
+// An inline blob needs no copies, since it is in the journal of every server that is in sync.
+//
 // docs/repair.md puts these rules on one page.
 //
 // The keys, with numbers in big-endian order:

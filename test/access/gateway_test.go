@@ -81,6 +81,7 @@ func testConditions(t *testing.T, w *world) {
 	first := "If-Match: " + ada.want(201, "PUT /counter", "0", "If-None-Match: *").Header.Get("ETag")
 	ada.want(412, "PUT /counter", "0", "If-None-Match: *")
 	ada.want(412, "PUT /absent", "0", "If-Match: *")
+	ada.want(412, "PUT /counter", "lost", "If-Match: ")
 	var running sync.WaitGroup
 	for i := range writers {
 		v := w.visit(t, []string{gridtest.North, gridtest.South}[i%2], "ada")

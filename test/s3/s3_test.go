@@ -12,7 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/admin/status"
+	"github.com/twinfs/twinfs/internal/net/wire"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
 
@@ -44,6 +46,10 @@ func newWorld(t *testing.T) *world {
 	ada := w.ClientOf("ada", gridtest.North)
 	succeed(t, ada.Mkdir(t.Context(), "/ada/partly", 0o755))
 	succeed(t, ada.Mkdir(t.Context(), "/ada/partly/private", 0o700))
+	succeed(t, ada.Mkdir(t.Context(), "/ada/forged", 0o755))
+	record := []byte(`{"etag": "x", "checksum": {"algorithm": "Type", "value": "x"}, "metadata": {"k": "v", "not a name\r\n": "v"}}`)
+	_, err := ada.Make(t.Context(), "/ada/forged/f", client.NewFile{Mode: 0o644, Xattrs: map[string][]byte{wire.ContentsXattrs + "s3": record}})
+	succeed(t, err)
 	w.urls = w.Status().S3
 	return w
 }

@@ -45,6 +45,8 @@ func (x *exchange) pin(now *client.Info) (precondition, error) {
 	match, noneMatch := strings.Join(x.Header.Values("If-Match"), ","), strings.Join(x.Header.Values("If-None-Match"), ",")
 	since, undated := http.ParseTime(x.Header.Get("If-Unmodified-Since"))
 	switch {
+	case match == "" && len(x.Header.Values("If-Match")) > 0: // an empty list matches nothing
+		return precondition{}, errPrecondition
 	case match == "" && noneMatch == "" && undated != nil:
 		return precondition{}, nil
 	case now == nil && match == "":

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"mime"
 	"path"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -194,6 +197,11 @@ func (x *exchange) objectOf(entry *client.Entry, info *client.Info) (*object, er
 	}
 	if err := x.readXattr(entry, recordXattr, &o.record); err != nil {
 		return nil, err
+	}
+	// A file's maker can have put anything there, and a line that is no header hides from a client all that follow it.
+	maps.DeleteFunc(o.Metadata, func(name, _ string) bool { return !httpguts.ValidHeaderFieldName(name) })
+	if !slices.Contains(o.Checksum.Algorithm.Values(), o.Checksum.Algorithm) {
+		o.Checksum = checksum{}
 	}
 	if o.ETag == "" {
 		o.record = record{ETag: plainETag(info)}

@@ -263,6 +263,10 @@ class Rights(Case):
         self.refused("AccessDenied", bob.list_objects, Bucket="partly", Prefix="private/")
         self.assertEqual([o["Key"] for o in bob.list_objects(Bucket="partly")["Contents"]], ["open"])
 
+    def test_a_forged_record_hides_no_flag(self):
+        got = north.get_object(Bucket="forged", Key="f", ChecksumMode="ENABLED")
+        self.assertEqual((got["Metadata"], header(got, "twinfs-stale")), ({"k": "v"}, "0"))
+
     def test_a_link_ends_with_its_key(self):
         self.put("a b%41+", b"shared")
         key = json.loads(twinfs("s3", "key", "create", "--credential", "ada", "--root", "/ada", "--json"))

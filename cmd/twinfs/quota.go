@@ -172,8 +172,19 @@ func quotaCells(q client.Quota, name string) string {
 	return strings.Join([]string{
 		q.Kind, human.Printable(name), human.Bytes(q.Bytes), orDash(q.SoftBytes, human.Bytes(q.SoftBytes)), orDash(q.MaxBytes, human.Bytes(q.MaxBytes)),
 		human.Number(q.Files), orDash(q.SoftFiles, human.Number(q.SoftFiles)), orDash(q.MaxFiles, human.Number(q.MaxFiles)),
-		orDash(q.DeletedFiles, human.Bytes(q.DeletedBytes)+" in "+human.Count(q.DeletedFiles, "file")), strings.Join(notes, ", "),
+		deletedCell(q), strings.Join(notes, ", "),
 	}, "\t")
+}
+
+// deletedCell includes earlier versions, which count as deleted bytes and not as files.
+func deletedCell(q client.Quota) string {
+	switch {
+	case q.DeletedFiles > 0:
+		return human.Bytes(q.DeletedBytes) + " in " + human.Count(q.DeletedFiles, "file")
+	case q.DeletedBytes > 0:
+		return human.Bytes(q.DeletedBytes) + " in versions"
+	}
+	return "-"
 }
 
 // limitNotes says which soft limits are passed, and which limits are the defaults.

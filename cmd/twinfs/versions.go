@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -42,7 +44,8 @@ func versionsCommand(a *app) *cobra.Command {
 		if _, _, ok := history.SplitLabel(path.Base(args[0])); !ok {
 			return fmt.Errorf("%s is not a version; `twinfs versions list` shows them", args[0])
 		}
-		return c.RestoreEarlier(ctx, gridPath(args[0]))
+		dir, label := path.Split(gridPath(args[0]))
+		return c.RestoreEarlier(ctx, strings.TrimSuffix(path.Clean(dir), "/"+history.DirName)+"/"+label) // as the shell completes it on a mount
 	})
 	discard := &cobra.Command{
 		Use:     "discard PATH",
@@ -111,10 +114,11 @@ func versionsListCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		const columns = "%-19s  %8v  %10s  %s\n"
-		out := cmd.OutOrStdout()
+		const columns = "%-19s  %-12s  %10s  %s\n"
+		out, names := cmd.OutOrStdout(), a.ownerNames(ctx)
+		defer names.close()
 		if !*asJSON {
-			fmt.Fprintf(out, columns, "UNTIL", "BY UID", "SIZE", "VERSION")
+			fmt.Fprintf(out, columns, "UNTIL", "BY", "SIZE", "VERSION")
 		}
 		for _, v := range versions {
 			shown, size := a.shown(path.Join(dir, v.Label)), human.Bytes(v.Size)
@@ -124,7 +128,8 @@ func versionsListCommand(a *app) *cobra.Command {
 			if *asJSON {
 				err = writeJSON(out, versionRow{shown, v.Mode.String(), v.Size, v.ModTime, v.Until, v.By, v.Deleted, v.Stale})
 			} else {
-				_, err = fmt.Fprintf(out, columns, v.Until.Format(time.DateTime), v.By, size, human.Printable(shown))
+				by := cmp.Or(names.name("user", uint32(v.By)), strconv.Itoa(v.By))
+				_, err = fmt.Fprintf(out, columns, v.Until.Format(time.DateTime), by, size, human.Printable(shown))
 			}
 			if err != nil {
 				return err

@@ -37,6 +37,12 @@ func TestEarlierVersions(t *testing.T) {
 			t.Errorf("got %q", got)
 		}
 	})
+	t.Run("a version is named as the mount shows it", func(t *testing.T) {
+		g.Run("versions", "restore", shell(t, p, "echo old > typed; echo new > typed; echo $PWD/.twinfs-versions/typed@*"))
+		if got, list := shell(t, p, "cat typed"), g.Run("versions", "list", "/p/typed"); got != "old" || !strings.Contains(list, " root ") {
+			t.Errorf("it has %q, and the list is %s", got, list)
+		}
+	})
 	t.Run("bad input", func(t *testing.T) {
 		now := time.Now().Format(time.RFC3339Nano)
 		for complaint, args := range map[string][]string{
@@ -230,4 +236,31 @@ func rollBackAtRandom(t *testing.T, c *client.Client, project, name string) {
 	}
 	rollBack(later, false, -1)
 	want("after undoing it", second, top)
+}
+
+// With one site left, a version has a single copy, and repair makes no other until something asks for it.
+func TestATreeIsRolledBackWhileASiteIsDown(t *testing.T) {
+	t.Parallel()
+	gridtest.Long(t)
+	g := gridtest.Start(t, "--mounts=0", "--stores=2", "--rtt=1ms")
+	ctx, c, large := t.Context(), g.Client(gridtest.South), bytes.Repeat([]byte("large "), 100<<10)
+	g.Run("mkdir", "/p")
+	g.Run("versions", "on", "/p", "--keep", "1h")
+	succeed(t, c.WriteFile(ctx, "/p/f", large, 0o644))
+	then := time.Now()
+	f, err := c.OpenFile(ctx, "/p/f", os.O_WRONLY|os.O_TRUNC, 0)
+	succeed(t, err)
+	succeed(t, errors.Join(f.Truncate(0), f.Close()))
+	g.Kill(gridtest.North)
+	gridtest.Eventually(t, "a single-site save", func() error { return c.WriteFile(ctx, "/other", nil, 0o644) })
+
+	if out := g.Run("versions", "rollback", "/p", "--to", then.Format(time.RFC3339Nano)); !strings.Contains(out, "revert 1") {
+		t.Fatal(out)
+	}
+	if got, err := c.ReadFile(ctx, "/p/f"); !bytes.Equal(got, large) {
+		t.Errorf("read %.20q: %v", got, err)
+	}
+	g.Start(gridtest.North)
+	g.WaitHealthy()
+	g.Run("fsck")
 }

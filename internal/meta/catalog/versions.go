@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -167,9 +168,12 @@ func VersionLayout(r kv.Reader, env Env, ino, number, from uint64) (*wire.Layout
 // bytes are copied. Like a save, it keeps the generation that it replaces if env says so.
 func Revert(tx kv.Txn, env Env, ino, number uint64, old Contents, c *Contents) error {
 	f := writing(tx).openContents(ino, *c)
-	extents, blobs, err := f.readVersion(number, env.Sites)
+	extents, blobs, err := f.readVersion(number)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(blobs, func(b *Blob) bool { return !f.whole(b, env.Sites) }) && f.err == nil {
+		return wire.Errorf(wire.NeedsRepair, "that version is short of a copy")
 	}
 	if env.KeepAs != 0 {
 		f.keep(env.KeepAs, f.asVersion())
@@ -204,8 +208,23 @@ func Revert(tx kv.Txn, env Env, ino, number uint64, old Contents, c *Contents) e
 	return nil
 }
 
-// readVersion returns a version's extents and blobs, if a save to the given sites could have them.
-func (f *file) readVersion(number uint64, sites wire.Sites) (extents []Extent, blobs []*Blob, err error) {
+// VersionShortfalls is Shortfalls for an earlier version, which Revert would refuse to put back.
+func VersionShortfalls(r kv.Reader, ino, number uint64, sites wire.Sites, limit int) (backlog []QueueEntry, err error) {
+	f, _ := reading(r).open(ino)
+	_, blobs, err := f.readVersion(number)
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range blobs {
+		if len(backlog) < limit && !f.whole(b, sites) {
+			backlog = append(backlog, f.entry(b))
+		}
+	}
+	return backlog, f.close()
+}
+
+// readVersion returns a version's extents and blobs, if they are few enough for one transaction.
+func (f *file) readVersion(number uint64) (extents []Extent, blobs []*Blob, err error) {
 	old, err := f.earlier(number)
 	if err != nil {
 		return nil, nil, err
@@ -220,12 +239,8 @@ func (f *file) readVersion(number uint64, sites wire.Sites) (extents []Extent, b
 	if len(extents) > maxRevertExtents || len(blobs) > maxRevertBlobs {
 		return nil, nil, wire.Errorf(wire.TooLarge, "that version is in too many pieces to be put back at once; copy it instead")
 	}
-	for _, b := range blobs {
-		if b == nil {
-			f.broken(versionKey(f.ino, number))
-		} else if !f.whole(b, sites) && f.err == nil {
-			return nil, nil, wire.Errorf(wire.Unreachable, "that version is short of a copy; try again when it has been repaired")
-		}
+	if slices.Contains(blobs, nil) {
+		f.broken(versionKey(f.ino, number))
 	}
 	return extents, blobs, f.err
 }

@@ -95,7 +95,7 @@ func (m *versionedModel) revert() {
 		return
 	}
 	err := m.keys.Update(func(tx kv.Txn) error { return Revert(tx, m.env, v.ino, number, v.contents, m.contents(v.ino)) })
-	if errors.Is(err, wire.Unreachable) {
+	if errors.Is(err, wire.NeedsRepair) {
 		return
 	}
 	m.must(err)

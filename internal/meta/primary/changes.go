@@ -162,12 +162,16 @@ func takesSpace(req *wire.Request) bool {
 		len(req.GetSetXattr().GetValue()) > 0
 }
 
-// repairFirst copies the generation that a save builds on, then tries the save
+// repairFirst copies the generation that a save builds on or a revert puts back, then tries the save
 // again: a change is not safe until what it leaves unchanged is safe too.
 func (p *Primary) repairFirst(c Call, ino uint64, repairs int) {
 	ctx, cancel := p.during(c.From.Ctx)
 	defer cancel()
-	if p.repairer.Expedite(ctx, ino) != nil {
+	revert := c.GetVersionChange()
+	if revert != nil {
+		ino = revert.GetFile().GetIno()
+	}
+	if p.repairer.ExpediteVersion(ctx, ino, uint64(revert.GetVersion())) != nil {
 		// Another attempt at the same change may have worked meanwhile. The rules
 		// know, so they have the last word.
 		repairs = 0

@@ -17,7 +17,12 @@ import (
 // file, one of them does the work and the rest sleep.
 type expeditedFiles struct {
 	mu    sync.Mutex
-	files map[uint64]*expeditedFile
+	files map[target]*expeditedFile
+}
+
+// A target is a file's newest generation, or one of its earlier versions.
+type target struct {
+	ino, version uint64
 }
 
 type expeditedFile struct {
@@ -27,24 +32,24 @@ type expeditedFile struct {
 }
 
 // join returns the work on a file, and whether the caller is the one to do it.
-func (all *expeditedFiles) join(ino uint64) (u *expeditedFile, first bool) {
+func (all *expeditedFiles) join(t target) (u *expeditedFile, first bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if u := all.files[ino]; u != nil {
+	if u := all.files[t]; u != nil {
 		return u, false
 	}
 	if all.files == nil {
-		all.files = make(map[uint64]*expeditedFile)
+		all.files = make(map[target]*expeditedFile)
 	}
-	all.files[ino] = &expeditedFile{done: make(chan struct{})}
-	return all.files[ino], true
+	all.files[t] = &expeditedFile{done: make(chan struct{})}
+	return all.files[t], true
 }
 
-func (all *expeditedFiles) finish(ino uint64, err error, abandoned bool) {
+func (all *expeditedFiles) finish(t target, err error, abandoned bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	u := all.files[ino]
-	delete(all.files, ino)
+	u := all.files[t]
+	delete(all.files, t)
 	u.err, u.abandoned = err, abandoned
 	close(u.done)
 }
@@ -53,12 +58,18 @@ func (all *expeditedFiles) finish(ino uint64, err error, abandoned bool) {
 // waiting for it. It returns as soon as the file is whole, be it by a new copy or by a
 // store's return, and that can take as long as copying the whole file.
 func (r *Repairer) Expedite(ctx context.Context, ino uint64) error {
+	return r.ExpediteVersion(ctx, ino, 0)
+}
+
+// ExpediteVersion is Expedite for an earlier version that is to be put back, or with zero for the newest generation.
+func (r *Repairer) ExpediteVersion(ctx context.Context, ino, version uint64) error {
+	t := target{ino, version}
 	// Work that was under way may have looked at the file before the caller's change.
 	for fresh := false; ; fresh = true {
-		u, first := r.expeditedFiles.join(ino)
+		u, first := r.expeditedFiles.join(t)
 		if first {
-			err := r.contain(func() error { return r.makeWhole(ctx, ino) })
-			r.expeditedFiles.finish(ino, err, ctx.Err() != nil)
+			err := r.contain(func() error { return r.makeWhole(ctx, t) })
+			r.expeditedFiles.finish(t, err, ctx.Err() != nil)
 			return err
 		}
 		select {
@@ -72,7 +83,7 @@ func (r *Repairer) Expedite(ctx context.Context, ino uint64) error {
 	}
 }
 
-func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
+func (r *Repairer) makeWhole(ctx context.Context, t target) error {
 	// A site counts as up a moment before its stores have registered, and until then a try makes
 	// nothing, with no error. That is waited out.
 	const tries, registering = 4, 5 * time.Second
@@ -80,7 +91,7 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 	var before []catalog.QueueEntry
 	for failures, rested := 0, true; ; {
 		sc := r.clusterState.Load() // before the look, so that no later news is missed
-		short, err := r.survey(ctx, ino)
+		short, err := r.survey(ctx, t)
 		if err != nil || len(short) == 0 {
 			return err
 		}
@@ -108,26 +119,29 @@ func (r *Repairer) makeWhole(ctx context.Context, ino uint64) error {
 			}
 			continue
 		}
-		err = r.copyUntilWhole(ctx, sc, ino, mine)
+		err = r.copyUntilWhole(ctx, sc, t, mine)
 		if failures == tries && (err != nil || time.Since(began) > registering) {
-			return cannotRepair(ino, err)
+			return cannotRepair(t.ino, err)
 		}
 		failures, rested = min(failures+1, tries), false
 	}
 }
 
-func (r *Repairer) shortfalls(ctx context.Context, ino uint64, sites wire.Sites) ([]catalog.QueueEntry, error) {
+func (r *Repairer) shortfalls(ctx context.Context, t target, sites wire.Sites) ([]catalog.QueueEntry, error) {
 	return view(ctx, r, func(rd kv.Reader) ([]catalog.QueueEntry, error) {
-		return catalog.Shortfalls(rd, ino, sites, batchBlobs)
+		if t.version != 0 {
+			return catalog.VersionShortfalls(rd, t.ino, t.version, sites, batchBlobs)
+		}
+		return catalog.Shortfalls(rd, t.ino, sites, batchBlobs)
 	})
 }
 
 // survey returns some of a file's shortfalls. If a large file has none, it records
 // that, since a save cannot look at so many blobs.
-func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.QueueEntry, error) {
-	sites := r.primary.Sites()
-	short, err := r.shortfalls(ctx, ino, sites)
-	if err != nil || len(short) > 0 {
+func (r *Repairer) survey(ctx context.Context, t target) ([]catalog.QueueEntry, error) {
+	ino, sites := t.ino, r.primary.Sites()
+	short, err := r.shortfalls(ctx, t, sites)
+	if err != nil || len(short) > 0 || t.version != 0 {
 		return short, err
 	}
 	needed, err := view(ctx, r, func(rd kv.Reader) (bool, error) { return catalog.NeedsSurvey(rd, ino, sites) })
@@ -138,7 +152,7 @@ func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.QueueEntry
 	if err != nil {
 		return nil, err
 	}
-	short, err = r.shortfalls(ctx, ino, sites)
+	short, err = r.shortfalls(ctx, t, sites)
 	if err != nil || len(short) > 0 {
 		return short, err
 	}
@@ -147,7 +161,7 @@ func (r *Repairer) survey(ctx context.Context, ino uint64) ([]catalog.QueueEntry
 
 // copyUntilWhole makes the copies that blobs lack, but stops if the file becomes
 // whole without them, or the mode comes to ask for others.
-func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, ino uint64, backlog []catalog.QueueEntry) error {
+func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, t target, backlog []catalog.QueueEntry) error {
 	const workers = 8
 	sites := r.primary.Sites()
 	copying, stop := context.WithCancel(ctx)
@@ -173,7 +187,7 @@ func (r *Repairer) copyUntilWhole(ctx context.Context, sc *clusterState, ino uin
 		case <-sc.outdated:
 		}
 		sc = r.clusterState.Load()
-		if short, err := r.shortfalls(ctx, ino, sites); err == nil && len(short) == 0 || r.primary.Sites() != sites {
+		if short, err := r.shortfalls(ctx, t, sites); err == nil && len(short) == 0 || r.primary.Sites() != sites {
 			stop()
 			<-done
 			return nil

@@ -26,7 +26,7 @@ shadow lacks, a server answers. The servers' side is [delegation.go](../internal
 | What keeps the order? | The server, by number. The stream's order is not enough: a change that waits for a recall is passed by later ones, and one that fails must stop the rest. Those that come too early fail, and are sent again. |
 | A large directory? | The shadow knows ranges of names, and fetches a page where it needs one. Listing a directory whole when it is delegated was the first design. It needed a limit on size, and 64 publishers would have reached that within a minute, and fallen back to 45 files a second. |
 | Whose clock? | The change carries the time of its answer, within 10 s of the primary's clock. Otherwise a `stat` after the commit would differ from one before it, and `git` and `tar` would take the file for changed. |
-| How is quota reserved? | It is not set aside. The primary delegates only while there is room for a whole window of 1,024 files, and tells the holder to stop when there no longer is, so a lone mount meets its limit exactly. If others use that room first, the holder may pass the limit by that window. Lowering a limit recalls all delegations. A change of owner that moves bytes between quotas is strict. |
+| How is quota reserved? | It is not set aside. The primary delegates only while there is room for a whole window of 1,024 files, and tells the holder to stop when there no longer is, so a lone mount meets its limit exactly. If others use that room first, the holder may pass the limit by that window, and so may each other holder: see below. Lowering a limit recalls all delegations. A change of owner that moves bytes between quotas is strict. |
 | `futimens` before `close`? | A save sets the mtime, so a strict mount saves first. Queueing the save in the sequence would make every later change, and any recall, wait for an upload. So the change passes a *new* file's bytes, and their save keeps the mtime. A crash between the two leaves an empty file, which no tool mistakes for a finished one. At first another client could see that too, which a strict mount never shows; so a delegation now saves such bytes before it ends. |
 | No primary for a while? | Nothing is given up. Nobody can end the delegation without a primary, so the changes are sent again until one answers. Meanwhile the user's other changes fail with `EROFS`, and their `fsync` with `EIO`. |
 | `rm -rf`? | Each directory would cost a round trip or two to delegate. So a user who is removing has the directories ahead asked for, on credit that each removal earns. |

@@ -141,7 +141,7 @@ func (c *call) blankInode(dir *inode, kind uint32, op *wire.Create) (*inode, err
 	case typeDir:
 		n.mode = n.mode&^(setuid|setgid) | dir.mode&setgid
 		n.defaults = dir.defaults
-		if c.behind {
+		if c.behind && dir.delegation == c.delegation {
 			n.delegation = c.delegation
 		}
 	case typeSymlink:

@@ -32,6 +32,12 @@ const (
 	// A change that was written behind keeps the time of its answer, so that no later stat shows
 	// another. These bound that time, and so how far a client could forge a ctime.
 	answeredBefore, answeredAfter = 10 * time.Second, time.Second
+	// maxWarnings is how many changes a holder may make on overdraft once it has been told to stop. It is
+	// two windows, as a failover can lose the replies to one.
+	maxWarnings = 2 * wire.MaxBehind
+	// maxOverdraft bounds what a client can gain by opening many delegations. It is about a
+	// second of the whole grid's changes, and holders stop answering when commits are a quarter of that late.
+	maxOverdraft = 64 * wire.MaxBehind
 )
 
 // limitsSubject covers the limits of all quotas. A holder must stop before one is lowered.
@@ -43,6 +49,9 @@ func delegationKey(session, id uint64) []byte {
 
 // madeKey has the count of a delegation's changes. It is apart, so that no read waits for those.
 func madeKey(session, id uint64) []byte { return append(delegationKey(session, id), 0) }
+
+// warningsKey has the count of those that were made with too little room in some quota.
+func warningsKey(session, id uint64) []byte { return append(delegationKey(session, id), 1) }
 
 func (c *call) lasts(delegation uint64) bool {
 	_, found := c.r.Get(delegationKey(sessionOf(c.r, delegation), delegation))
@@ -109,7 +118,7 @@ func (c *call) changeInOrder(req *wire.Request) (result, error) {
 	case under.Behind && made > under.Follows:
 		return result{}, nil // an earlier copy has been made
 	case under.Behind:
-		c.behind, c.tx.Overdraft = true, wire.MaxBehind
+		c.behind, c.tx.Overdraft = true, c.overdraft(req.Refs()[0])
 		c.now = min(max(under.AnsweredAt, c.env.Now-int64(answeredBefore)), c.env.Now+int64(answeredAfter))
 		storeNumber(c.tx, madeKey(c.session, c.delegation), made+1)
 	}
@@ -117,7 +126,30 @@ func (c *call) changeInOrder(req *wire.Request) (result, error) {
 	if err == nil && res.file != nil && req.GetSave() == nil {
 		c.reply.Vacate = !c.hasRoom(res.file.charge())
 	}
+	if err == nil && c.behind && c.reply.Vacate {
+		err = c.countWarning()
+	}
 	return res, err
+}
+
+// overdraft returns by how many files a change that was written behind may pass a limit. Every holder
+// under that limit may have answered a window of them before it hears that the room has run out.
+func (c *call) overdraft(ref *wire.Ref) int64 {
+	dir, err := loadInode(c.r, ref.GetIno())
+	if err == nil && !dir.isDir() {
+		dir, err = loadInode(c.r, dir.parent)
+	}
+	warnings, damaged := loadNumber(c.r, warningsKey(c.session, c.delegation))
+	if err != nil || damaged != nil || dir.delegation != c.delegation || warnings >= maxWarnings {
+		return 0
+	}
+	return maxOverdraft
+}
+
+func (c *call) countWarning() error {
+	warnings, err := loadNumber(c.r, warningsKey(c.session, c.delegation))
+	storeNumber(c.tx, warningsKey(c.session, c.delegation), warnings+1)
+	return err
 }
 
 // hasRoom reports whether the quotas leave room for all the files that a holder may make before it
@@ -145,6 +177,9 @@ func (c *call) delegate(op *wire.Delegate) error {
 	}
 	c.reply.Delegation, c.delegation = given, op.Id
 	if c.rests == nil || c.env.Callbacks == nil || c.who.Anonymous || begins && count >= maxDelegations {
+		return nil
+	}
+	if !c.hasRoom(quota.Charge{UID: c.who.UID, GID: c.who.GID}) { // the directories may have been given for another group
 		return nil
 	}
 	room, some := uint64(entriesWithDelegation), false
@@ -184,7 +219,7 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64) (*wire
 	}
 	reserved := slices.ContainsFunc(a.reserved, func(r reservation) bool { return !r.over(c.env.Now) })
 	if reserved || dir.heldBy != 0 || c.isDelegated(dir) ||
-		!c.hasRoom(c.chargeIn(dir)) || !c.env.Callbacks.MayDelegate(dir.ino) {
+		!c.hasRoom(c.chargeIn(dir)) || c.mayBeUncounted(dir, op) || !c.env.Callbacks.MayDelegate(dir.ino) {
 		return d, nil
 	}
 	dir.delegation = op.Id
@@ -203,6 +238,18 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64) (*wire
 		d.Entries, err = c.storedEntries(dir, nil, int(a.entries))
 	}
 	return d, err
+}
+
+// mayBeUncounted reports whether the room in a directory's project may not be known yet. Finding
+// out takes a climb, so one request gets that for one directory.
+func (c *call) mayBeUncounted(dir *inode, op *wire.Delegate) bool {
+	var adopting bool
+	Adoptions(c.r, func(Adoption) bool { adopting = true; return false })
+	if !adopting || len(op.Dirs) > 1 {
+		return adopting
+	}
+	top, err := c.topAbove(dir.ino)
+	return err != nil || c.isBeingCounted(top)
 }
 
 // listStored is ReadDir for the holder of the directory's delegation.
@@ -263,6 +310,7 @@ func (c *call) endDelegation(op *wire.EndDelegation) error {
 	}
 	c.tx.Delete(delegationKey(session, op.Id))
 	c.tx.Delete(madeKey(session, op.Id))
+	c.tx.Delete(warningsKey(session, op.Id))
 	storeNumber(c.tx, key(delegationTable, session, nil), max(count, 1)-1)
 	return nil
 }

@@ -212,6 +212,14 @@ func (c *call) followLastName(n *inode) error {
 	return err
 }
 
+func (c *call) isBeingCounted(project uint64) (adopting bool) {
+	c.r.Scan(key(adoptionTable, project, nil), key(adoptionTable, project+1, nil), func(_, _ []byte) bool {
+		adopting = true
+		return false
+	})
+	return adopting
+}
+
 func (c *call) listProjects(below *inode, from uint64) error {
 	page, places := c.reply.Quotas, c.newPathCache(below.ino)
 	return quota.Each(c.r, wire.Quota_PROJECT, from, func(s quota.Subject, a quota.Account) bool {
@@ -222,10 +230,7 @@ func (c *call) listProjects(below *inode, from uint64) error {
 		if top := places.find(s.ID); top.inside && top.dir != nil && top.dir.isTop() && top.dir.links > 0 && top.reachable {
 			q, _ := a.Describe(c.r.Get, s) // it reads nothing for a project
 			q.Path = []byte(top.path)
-			c.r.Scan(key(adoptionTable, s.ID, nil), key(adoptionTable, s.ID+1, nil), func(_, _ []byte) bool {
-				q.Counting = true
-				return false
-			})
+			q.Counting = c.isBeingCounted(s.ID)
 			page.Quotas = append(page.Quotas, q)
 		}
 		return true

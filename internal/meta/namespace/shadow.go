@@ -18,6 +18,7 @@ import (
 type Shadow struct {
 	ownSignature uint64
 	keys         btree.Map[string, []byte] // of inodes, entries, activity and extended attributes
+	bytes        int                       // in those keys and their values
 	listed       btree.Map[string, string] // the ranges of entries' keys that it knows: the first, and the first beyond
 	inodes       map[uint64]*shadowInode   // all that it has seen in its directories
 	owners       map[owner]bool            // whose quotas have lately had room
@@ -50,8 +51,24 @@ func NewShadow(ownSignature uint64) *Shadow {
 	return &Shadow{ownSignature: ownSignature, inodes: map[uint64]*shadowInode{}, owners: map[owner]bool{}}
 }
 
-// Size returns how many inodes it knows of.
-func (s *Shadow) Size() int { return len(s.inodes) }
+// Size estimates its memory, in bytes.
+func (s *Shadow) Size() int { return len(s.inodes)*inodeOverhead + s.bytes }
+
+// inodeOverhead is what an inode costs in maps and trees.
+const inodeOverhead = 256
+
+// set writes a key, or with no value deletes it.
+func (s *Shadow) set(key string, value []byte) {
+	if old, found := s.keys.Get(key); found {
+		s.bytes -= len(key) + len(old)
+	}
+	if value == nil {
+		s.keys.Delete(key)
+		return
+	}
+	s.keys.Set(key, value)
+	s.bytes += len(key) + len(value)
+}
 
 // Has reports whether a request that names an inode could meet the delegation.
 func (s *Shadow) Has(ino uint64) bool {
@@ -98,9 +115,9 @@ func (s *Shadow) signature(ino uint64) uint64 {
 // Add takes in a directory that has been delegated, with all its entries.
 func (s *Shadow) Add(ref *wire.Ref, dir *wire.DelegatedDir) {
 	s.inodes[ref.Ino] = &shadowInode{coverage: covered, isDir: true, signature: ref.Signature}
-	s.keys.Set(string(inodeKey(ref.Ino)), dir.Inode)
+	s.set(string(inodeKey(ref.Ino)), dir.Inode)
 	if dir.Activity != nil {
-		s.keys.Set(string(key(activityTable, ref.Ino, nil)), dir.Activity)
+		s.set(string(key(activityTable, ref.Ino, nil)), dir.Activity)
 	}
 	if !dir.More {
 		s.AddEntries(ref.Ino, nil, dir.Entries, false)
@@ -115,14 +132,14 @@ func (s *Shadow) AddEntries(dir uint64, from []byte, entries []*wire.StoredEntry
 		if s.listedUpTo(key) > key {
 			continue
 		}
-		s.keys.Set(key, codec.NewWriter(12).Ino(ino).Uint32(e.Kind>>12))
+		s.set(key, codec.NewWriter(12).Ino(ino).Uint32(e.Kind>>12))
 		if s.inodes[ino] != nil {
 			continue
 		}
 		s.inodes[ino] = &shadowInode{isDir: e.Kind == typeDir, signature: e.File.GetSignature(), foundIn: dir}
 		if e.Inode != nil {
 			s.inodes[ino].coverage = covered
-			s.keys.Set(string(inodeKey(ino)), e.Inode)
+			s.set(string(inodeKey(ino)), e.Inode)
 		}
 	}
 	end := entryKey(dir+1, nil)
@@ -219,7 +236,7 @@ func (s *Shadow) EndChange(ino uint64, a *wire.Attr) {
 	if n.kind() == typeFile {
 		n.contents.Size, n.contents.Stored, n.contents.Generation = a.Size, a.Stored, a.Generation
 	}
-	s.keys.Set(string(inodeKey(ino)), n.encode())
+	s.set(string(inodeKey(ino)), n.encode())
 }
 
 // A Verdict says who can answer a request.
@@ -367,12 +384,8 @@ func (t *Trial) Commit(number uint64) {
 	s := t.shadow
 	for _, write := range t.writes {
 		key, value := write[0], write[1]
-		if value == nil {
-			s.keys.Delete(string(key))
-			continue
-		}
-		s.keys.Set(string(key), value)
-		if key[0] != inodeTable {
+		s.set(string(key), value)
+		if value == nil || key[0] != inodeTable {
 			continue
 		}
 		n := s.load(idOf(key))
@@ -385,7 +398,7 @@ func (t *Trial) Commit(number uint64) {
 		s.inodes[n.ino].lastChange = number
 		if n.links == 0 { // whoever has it open may now change it unhindered
 			s.inodes[n.ino].coverage = named
-			s.keys.Delete(string(key))
+			s.set(string(key), nil)
 		}
 	}
 }

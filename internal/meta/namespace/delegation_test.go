@@ -1,0 +1,130 @@
+package namespace
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+func (w *willingTable) MayDelegate(uint64) bool { return true }
+
+// A testHolder writes behind in one directory.
+type testHolder struct {
+	*client
+	dir      *wire.Ref
+	id, made uint64
+}
+
+// delegate returns nil if it is refused.
+func (c *client) delegate(p string) *testHolder {
+	h := &testHolder{client: c, dir: c.ref(p), id: c.session<<32 | c.next()}
+	if reply := h.ask(&wire.Delegate{Id: h.id, First: true, Dirs: []*wire.Ref{h.dir}}); reply.Dependencies == nil {
+		return nil
+	}
+	return h
+}
+
+func (h *testHolder) ask(op *wire.Delegate) *wire.Reply {
+	req := h.request(new(wire.Access))
+	req.Op = &wire.Request_Delegate{Delegate: op}
+	reply, err := h.send(req)
+	if err != nil {
+		h.Fatal(err)
+	}
+	return reply
+}
+
+func (h *testHolder) createIn(dir *wire.Ref) (*wire.Reply, error) {
+	req := h.request(&wire.Create{Dir: dir, Name: fmt.Append(nil, h.id, "-", h.made), Mode: typeFIFO | 0o644, Exclusive: true})
+	req.Delegated = &wire.Delegated{Id: h.id, Follows: h.made, Behind: true}
+	reply, err := h.send(req)
+	if err == nil {
+		h.made++
+	}
+	return reply, err
+}
+
+func limitProject(c *client, p string, files int64) {
+	limit := c.projectOf(p)
+	limit.MaxFiles = &files
+	c.ok(limit)
+}
+
+// Each holder has answered a whole window before it hears that the room has run out.
+func TestNoQuotaRefusesWhatSeveralHoldersHaveAnswered(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada := g.connect(auth.RoleAdmin, "ada")
+	ada.create("/p", typeDir|0o755)
+	limitProject(ada, "/p", wire.MaxBehind+10)
+	g.adoptAll()
+	var holders []*testHolder
+	for _, dir := range []string{"/p/a", "/p/b", "/p/c"} {
+		ada.create(dir, typeDir|0o755)
+		holders = append(holders, ada.delegate(dir))
+	}
+	for _, h := range holders {
+		for range wire.MaxBehind {
+			if _, err := h.createIn(h.dir); err != nil {
+				t.Fatalf("after %d changes: %v", h.made, err)
+			}
+		}
+	}
+
+	// One that will not stop is stopped.
+	var err error
+	for h := holders[0]; err == nil && h.made <= 2*wire.MaxBehind+10; {
+		_, err = h.createIn(h.dir)
+	}
+	failsWith(t, err, wire.OverQuota)
+}
+
+func TestAHolderHasNoOverdraftElsewhere(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada := g.connect(auth.RoleAdmin, "ada")
+	ada.create("/own", typeDir|0o755)
+	full := ada.create("/full", typeDir|0o755).Attr.Ref()
+	limitProject(ada, "/full", 1)
+	_, err := ada.delegate("/own").createIn(full)
+	failsWith(t, err, wire.OverQuota)
+}
+
+// The project may turn out to be far beyond its limit, with the holder's changes on their way.
+func TestNothingIsDelegatedInAProjectThatIsBeingCounted(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada := g.connect(auth.RoleAdmin, "ada")
+	for _, dir := range []string{"/p", "/p/in", "/out"} {
+		ada.create(dir, typeDir|0o755)
+	}
+	limitProject(ada, "/p", 1<<20)
+	equal(t, "refused inside", ada.delegate("/p/in") == nil, true)
+	equal(t, "refused outside", ada.delegate("/out") == nil, false)
+	g.adoptAll()
+	equal(t, "refused afterwards", ada.delegate("/p/in") == nil, false)
+}
+
+// After newgrp, a user's files count against a quota that nobody has looked at.
+func TestAHolderCannotActInAGroupThatHasNoRoom(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada := g.connect(auth.RoleAdmin, "ada")
+	ada.create("/d", typeDir|0o777)
+	ada.ok(&wire.QuotaChange{Kind: wire.Quota_GROUP, Id: 77, MaxFiles: new(int64(1))})
+	ada.caller = &wire.Caller{Uid: 5, Gid: 5}
+	h := ada.delegate("/d")
+	ada.caller = &wire.Caller{Uid: 5, Gid: 77}
+	equal(t, "refused", h.ask(&wire.Delegate{Id: h.id}).Dependencies == nil, true)
+}
+
+func TestAShadowCountsItsAttributes(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada := g.connect(auth.RoleAdmin, "ada")
+	h := &testHolder{client: ada, dir: ada.ref("/")}
+	file := ada.create("/f", typeFile|0o644).Attr.Ref()
+	given := h.ask(&wire.Delegate{Id: ada.session<<32 | ada.next(), First: true, Dirs: []*wire.Ref{h.dir}}).Delegation
+	s := NewShadow(given.OwnSignature)
+	s.Add(h.dir, given.Dirs[0])
+	set := &wire.SetXattr{File: file, Name: []byte("user.large"), Value: make([]byte, MaxXattrValue)}
+	s.Try(given.Principal, 1, ada.request(set)).Commit(1)
+	equal(t, "counted", s.Size() > MaxXattrValue, true)
+}

@@ -18,7 +18,11 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
 	f := fs.files.get(in.Fh)
-	earlier := c.barrier(f.writable)
+	kind := metaclient.CloseReadOnly
+	if f.writable {
+		kind = metaclient.CloseWritable
+	}
+	earlier := c.barrier(kind, &f.losses)
 	var err error
 	if f.writable {
 		began := time.Now()
@@ -42,7 +46,7 @@ func (fs *fileSystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	defer c.end()
 	f := fs.files.get(in.Fh)
 	defer fs.timeSave(f, time.Now())
-	earlier := c.barrier(true)
+	earlier := c.barrier(metaclient.Sync, &f.losses)
 	err := f.node.pages.Load().Save(c)
 	if err = cmp.Or(f.Sync(c), err); err == nil {
 		c.dropOldPages(f)
@@ -87,8 +91,8 @@ func (c *call) savePagesBeforeChange(n *node) error {
 }
 
 // barrier is the changes that the call is to make safe, if the mount writes behind.
-func (c *call) barrier(saving bool) metaclient.Barrier {
-	return c.fs.router.Barrier(c.callerWithoutGroups, saving)
+func (c *call) barrier(kind metaclient.BarrierKind, mark *metaclient.LossMark) metaclient.Barrier {
+	return c.fs.router.Barrier(c.callerWithoutGroups, kind, mark)
 }
 
 // saveBeforeRename saves the file that has a name, or the open files below the directory

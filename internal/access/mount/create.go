@@ -26,6 +26,7 @@ type newFile struct {
 	name   string
 	call   systemCall
 	caller *wire.Caller
+	losses uint64 // of the mount's, before it was made
 
 	began, answered time.Time
 }
@@ -38,7 +39,7 @@ func (fs *fileSystem) makeRegular(cancel <-chan struct{}, in *fuse.MknodIn, name
 	if status := c.revalidateToCreate(dir, name); !status.Ok() {
 		return status
 	}
-	made := &newFile{thread: in.Pid, name: name, began: time.Now(), call: c.systemCall()}
+	made := &newFile{thread: in.Pid, name: name, began: time.Now(), call: c.systemCall(), losses: fs.router.Losses()}
 	flags, opens := made.call.openFlags()
 	secondTry := fs.retries.end(in.Pid)
 	if secondTry || !opens || in.Mode&unix.S_ISGID != 0 || groupsMatter(dir.attr.Load(), in.Uid) {
@@ -96,6 +97,7 @@ func (c *call) openMade(n *node, made *newFile, in *fuse.OpenIn, out *fuse.OpenO
 	n.attr.Store(handle.Attr())
 	f := c.fillOpen(out, n, handle, in.Flags)
 	f.maker.Store(made.thread)
+	f.losses.Store(made.losses)
 	f.clock.Add(stages.Kernel, inKernel)
 	f.clock.Add(stages.Open, time.Since(made.began)-inKernel)
 	return fuse.OK

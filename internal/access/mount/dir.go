@@ -7,6 +7,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -21,6 +22,7 @@ type dirStream struct {
 	mu     sync.Mutex
 	cursor cursor
 	stale  atomic.Bool
+	losses metaclient.LossMark
 }
 
 // note flags the directory, if an answer was, until this open of it has closed.
@@ -47,6 +49,7 @@ func (fs *fileSystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	reply, err := c.ask(n, &wire.Request{Op: &wire.Request_Open{Open: &wire.Open{File: n.ref(), Read: true}}})
 	if err == nil {
 		stream := &dirStream{node: n, grant: reply.Grant}
+		stream.losses.Store(fs.router.Losses())
 		stream.note(stale || reply.Stale)
 		out.Fh = fs.streams.add(stream)
 	}
@@ -63,7 +66,7 @@ func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 func (fs *fileSystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	c := fs.begin(cancel, &in.InHeader, untilKilled)
 	defer c.end()
-	return fs.status(c.barrier(true).Wait(c))
+	return fs.status(c.barrier(metaclient.Sync, &fs.streams.get(in.Fh).losses).Wait(c))
 }
 
 func (fs *fileSystem) ReadDir(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinfs/twinfs/internal/base/stages"
 	"github.com/twinfs/twinfs/internal/client/files"
+	"github.com/twinfs/twinfs/internal/client/metaclient"
 )
 
 // openFile is one open of a regular file, which dup and fork may share out.
@@ -21,6 +22,7 @@ type openFile struct {
 	mappable bool          // for writing, which needs the right to read too
 	keeps    bool          // it reads through the pages that the kernel has kept
 	maker    atomic.Uint32 // the thread whose open made the file, if one did
+	losses   metaclient.LossMark
 
 	atEnd     atomic.Bool   // the last read found nothing
 	locked    atomic.Bool   // a lock has been asked for through it
@@ -80,6 +82,7 @@ func (c *call) fillOpen(out *fuse.OpenOut, n *node, handle *files.Handle, kernel
 		Handle: handle, node: n, writable: access != unix.O_RDONLY, mappable: access == unix.O_RDWR,
 		released: make(chan struct{}),
 	}
+	f.losses.Store(fs.router.Losses())
 	moves := handle.Moves()
 	f.keeps = !f.writable && kernelFlags&(unix.O_DIRECT|unix.O_TRUNC) == 0 && c.keepPages(f)
 	n.opensAsOf(moves, f.keeps)

@@ -326,7 +326,8 @@ func (w *writeBehind) giveUp(u *user, d *delegation) {
 		w.lost = append(w.lost[max(len(w.lost)+1-wire.MaxLostChanges, 0):], lost)
 	}
 	w.stats.Lost += uint64(len(d.queue))
-	u.unreported, d.queue, d.sent = d.lost, nil, d.committed
+	u.loss = loss{err: d.lost, number: w.losses.Add(1), forClose: true, forChange: true, forSync: true}
+	d.queue, d.sent = nil, d.committed
 }
 
 // vacate ends a delegation that has nothing more to send. If the primary does not hear, whoever next

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,12 +27,12 @@ import (
 //   - It does not name the delegation. If it meets that all the same the server refuses it, and the
 //     delegation is ended. So a mistake in choosing this way costs only time.
 //
-// No change of a user's is made before all that they were answered earlier. So what is lost, if
-// anything, is their last changes. See journal/write-behind.md.
+// No change of a user's is made before all that they were answered earlier, or before they have been told
+// of a loss. So what is lost, if anything, is their last changes. See journal/write-behind.md.
 
 const (
-	// maxShadowed bounds the inodes in all shadows, at about 400 bytes each.
-	maxShadowed = 1 << 18
+	// maxShadowed bounds the bytes in all shadows. It has room for some 250,000 plain files.
+	maxShadowed = 100 << 20
 )
 
 // writeBehind is the delegations of a client's users. A nil one writes nothing behind. Its lock comes
@@ -44,6 +45,7 @@ type writeBehind struct {
 	cache   *cache.Cache
 	spawn   func(func(context.Context)) bool
 	log     *slog.Logger
+	losses  atomic.Uint64 // how often changes have been given up
 
 	mu     sync.Mutex
 	users  map[uint32]*user
@@ -57,7 +59,7 @@ type WriteBehindStats struct{ Answered, Lost, Delegations uint64 }
 
 type user struct {
 	delegation *delegation // nil if they have none
-	unreported error       // the loss that their next barrier is to return
+	loss       loss
 	askPolicy
 }
 
@@ -225,6 +227,9 @@ func (w *writeBehind) tryChange(ctx context.Context, u *user, session *Session, 
 	namesDirs := req.GetSetAttr() == nil && req.GetSetXattr() == nil
 	var leaseless time.Time
 	for asks := 0; ; {
+		if err := u.loss.refuseChange(req); err != nil {
+			return nil, nil, err
+		}
 		d, need := u.delegation, req.Refs()[0]
 		var r *right
 		if d != nil {
@@ -280,6 +285,9 @@ func (w *writeBehind) tryChange(ctx context.Context, u *user, session *Session, 
 func (w *writeBehind) order(ctx context.Context, req *wire.Request) (*delegation, *wire.Delegated, error) {
 	u := w.userOf(req.Caller)
 	if err := w.awaitOthers(ctx, u, req); err != nil {
+		return nil, nil, err
+	}
+	if err := u.loss.refuseChange(req); err != nil {
 		return nil, nil, err
 	}
 	d := u.delegation
@@ -471,56 +479,6 @@ func (w *writeBehind) makeWay(ctx context.Context, req *wire.Request, recall *wi
 	return true, nil
 }
 
-// A Barrier is the changes that had been answered at some moment.
-type Barrier struct {
-	w      *writeBehind
-	user   *user
-	saving bool
-	upTo   map[*delegation]uint64
-}
-
-// Barrier is for a close or an fsync, as it begins. It takes in the caller's own changes, and with
-// saving those of all the client's users. One who only reads is not made to wait for others.
-func (r *Router) Barrier(caller func() *wire.Caller, saving bool) Barrier {
-	w := r.behind
-	if w == nil {
-		return Barrier{}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	b := Barrier{w: w, user: w.userOf(caller()), saving: saving, upTo: map[*delegation]uint64{}}
-	for u := range w.atWork {
-		if d := u.delegation; len(d.queue) > 0 && (saving || u == b.user) {
-			b.upTo[d] = d.answered()
-		}
-	}
-	return b
-}
-
-// Wait returns once the changes are safe. It fails if one of its user's is not, or has been lost since
-// their last barrier. While there is no primary, they are told only once of a barrier that saves nothing,
-// since reading is to go on.
-func (b Barrier) Wait(ctx context.Context) error {
-	if b.w == nil {
-		return nil
-	}
-	b.w.mu.Lock()
-	defer b.w.mu.Unlock()
-	var failure error
-	for d, number := range b.upTo {
-		err := b.w.awaitCommit(ctx, d, number)
-		switch own := b.w.userOf(d.caller) == b.user; {
-		case ctx.Err() != nil && err != nil:
-			return err
-		case err == nil, !own, err != d.lost && d.toldOfStall && !b.saving:
-		default:
-			failure, d.toldOfStall = wire.Errorf(wire.Unknown, "%v", err), true
-		}
-	}
-	failure, b.user.unreported = cmp.Or(b.user.unreported, failure), nil
-	return failure
-}
-
 // LetPass reports whether a change to a file's attributes may go ahead of the save of its bytes. If so,
 // that save is sent and awaited before the delegation ends.
 func (r *Router) LetPass(caller *wire.Caller, file *wire.Ref, save Deferred) bool {
@@ -558,7 +516,9 @@ func (r *Router) Drain(ctx context.Context) (err error) {
 		}
 	}
 	for _, u := range w.users {
-		err = cmp.Or(err, u.unreported)
+		if u.loss.forClose {
+			err = cmp.Or(err, u.loss.err)
+		}
 	}
 	return err
 }

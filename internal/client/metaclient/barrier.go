@@ -1,0 +1,125 @@
+package metaclient
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/twinfs/twinfs/internal/net/wire"
+)
+
+// This file makes a user's changes safe, and tells them of those that are lost.
+
+// A loss is the last time that some of a user's changes were given up.
+type loss struct {
+	err    error
+	number uint64 // among the client's
+	// A user has many programs, and most ignore what a close says, as does every exec. So each of
+	// these is to fail once, until an fsync has.
+	forClose, forChange, forSync bool
+}
+
+// refuseChange fails the first change after a loss, unless an fsync has told of that.
+// Written bytes may pass, since their own close is to fail.
+func (l *loss) refuseChange(req *wire.Request) error {
+	truncates := slices.ContainsFunc(req.GetSave().GetEdits(), func(e *wire.Edit) bool { return e.Kind == wire.Edit_TRUNCATE })
+	switch req.Op.(type) {
+	case *wire.Request_Save, *wire.Request_TakeRanges, *wire.Request_EndRangeLeases, *wire.Request_Reserve:
+		if !truncates {
+			return nil
+		}
+	}
+	if !l.forChange {
+		return nil
+	}
+	l.forChange = false
+	return l.err
+}
+
+// A LossMark is how many of the client's losses an open file need not report. As on a local disk, each
+// file that is open at a loss reports it, whoever else has been told. It does so up to its next fsync.
+type LossMark struct{ atomic.Uint64 }
+
+// Losses returns the mark for a file that is about to be made or opened.
+func (r *Router) Losses() uint64 {
+	if r.behind == nil {
+		return 0
+	}
+	return r.behind.losses.Load()
+}
+
+// A BarrierKind is the call that a Barrier is for.
+type BarrierKind int
+
+// The kinds. All but the first save.
+const (
+	CloseReadOnly BarrierKind = iota
+	CloseWritable
+	Sync
+)
+
+// A Barrier is the changes that had been answered at some moment.
+type Barrier struct {
+	w    *writeBehind
+	user *user
+	kind BarrierKind
+	mark *LossMark
+	upTo map[*delegation]uint64
+}
+
+// Barrier is for a close or an fsync, as it begins. It takes in the caller's own changes, and if it
+// saves, those of all the client's users. One who only reads is not made to wait for others.
+func (r *Router) Barrier(caller func() *wire.Caller, kind BarrierKind, mark *LossMark) Barrier {
+	w := r.behind
+	if w == nil {
+		return Barrier{}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	b := Barrier{w: w, user: w.userOf(caller()), kind: kind, mark: mark, upTo: map[*delegation]uint64{}}
+	for u := range w.atWork {
+		if d := u.delegation; len(d.queue) > 0 && (kind != CloseReadOnly || u == b.user) {
+			b.upTo[d] = d.answered()
+		}
+	}
+	return b
+}
+
+// Wait returns once the changes are safe. It fails if one of its user's is not, or has been lost since
+// their last barrier or the file's mark. While there is no primary, they are told only once of a barrier that saves nothing,
+// since reading is to go on.
+func (b Barrier) Wait(ctx context.Context) error {
+	if b.w == nil {
+		return nil
+	}
+	b.w.mu.Lock()
+	defer b.w.mu.Unlock()
+	var failure error
+	for d, number := range b.upTo {
+		err := b.w.awaitCommit(ctx, d, number)
+		switch own := b.w.userOf(d.caller) == b.user; {
+		case ctx.Err() != nil && err != nil:
+			return err
+		case err == nil, !own, err != d.lost && d.toldOfStall && b.kind == CloseReadOnly:
+		default:
+			failure, d.toldOfStall = wire.Errorf(wire.Unknown, "%v", err), true
+		}
+	}
+	return cmp.Or(b.reportLoss(), failure)
+}
+
+func (b Barrier) reportLoss() error {
+	l := &b.user.loss
+	wasOpen := b.mark.Load() < l.number
+	switch {
+	case b.kind == Sync && (l.forSync || wasOpen):
+		l.forClose, l.forChange, l.forSync = false, false, false
+		b.mark.Store(l.number)
+	case l.forClose, b.kind == CloseWritable && wasOpen:
+		l.forClose = false
+	default:
+		return nil
+	}
+	return l.err
+}

@@ -302,9 +302,14 @@ func (c *call) endDelegation(op *wire.EndDelegation) error {
 	if err != nil {
 		return err
 	}
+	// Both numbers are a client's word, and must not reach another's hold.
+	if dir, err := loadInode(c.r, op.Dir); err == nil && dir.delegation == op.Id {
+		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Dir))
+	}
+	_, isInode := c.r.Get(inodeKey(op.Id))
 	switch {
-	case !op.Vacate || session != c.session:
-		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Id), wire.HoldSubject(op.Dir))
+	case !op.Vacate || session != c.session || isInode:
+		c.alsoTouched = append(c.alsoTouched, wire.HoldSubject(op.Id))
 	case c.env.Callbacks != nil:
 		c.env.Callbacks.Vacate(op.Id)
 	}

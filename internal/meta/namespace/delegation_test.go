@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/twinfs/twinfs/internal/auth"
@@ -127,4 +128,27 @@ func TestAShadowCountsItsAttributes(t *testing.T) {
 	set := &wire.SetXattr{File: file, Name: []byte("user.large"), Value: make([]byte, MaxXattrValue)}
 	s.Try(given.Principal, 1, ada.request(set)).Commit(1)
 	equal(t, "counted", s.Size() > MaxXattrValue, true)
+}
+
+// A delegation's number is its holder's choice, and has the same kind of subject as a directory's hold.
+func TestEndingADelegationLeavesOthersHoldsAlone(t *testing.T) {
+	g, table := newHoldingGrid(t)
+	ada, bob := g.connect(auth.RoleAdmin, "ada"), g.connect(auth.RoleAdmin, "bob")
+	held := ada.create("/held", typeDir|0o777).Attr.Ino
+	h := &testHolder{client: ada, dir: ada.create("/own", typeDir|0o755).Attr.Ref()}
+	equal(t, "held", bob.createAndHold("/held/file"), true)
+	end := func(id uint64, op *wire.EndDelegation) {
+		h.ask(&wire.Delegate{Id: id, First: true, Dirs: []*wire.Ref{h.dir}})
+		req := ada.request(new(wire.Access))
+		op.Id, req.Op = id, &wire.Request_EndDelegation{EndDelegation: op}
+		if _, err := ada.send(req); err != nil {
+			t.Fatal(err)
+		}
+	}
+	end(held, &wire.EndDelegation{Vacate: true})
+	equal(t, "forgotten with no recall", table.vacated, false)
+	for dir, want := range map[uint64]bool{held: false, h.dir.Ino: true} {
+		end(ada.session<<32|ada.next(), &wire.EndDelegation{Dir: dir})
+		equal(t, "recalled", slices.Contains(table.touched, wire.HoldSubject(dir)), want)
+	}
 }

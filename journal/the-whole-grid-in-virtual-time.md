@@ -128,7 +128,7 @@ changed keys, the list of stores in a large grid, stores that are too busy, and 
 
 ## The last run, and what is open
 The goal is 20,000 seeds and 1,000 hours with no failure, after the last fix. It has not been met. These runs were each of new seeds, on the code of the moment.
-None lost a confirmed change, but for the one above that destroyed both copies.
+Two seeds lost files, and in both the faults had taken away every copy. Seeds that were still running when a run ended are not counted.
 
 | run | seeds | failed | of which the judge or the simulation was wrong |
 |---|--:|--:|--:|
@@ -138,12 +138,14 @@ None lost a confirmed change, but for the one above that destroyed both copies.
 | the fourth | 3,532 | 13 | 9 |
 | the fifth, which was cut short | 958 | 42, of which 40 because a fault did not know of a new kind of client | 41 |
 | the sixth | 2,015 | 4 | 2 |
+| the seventh | 1,426 | 1 | 1 |
 
 These are open:
 
 | seen | what is known |
 |---|---|
 | Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
+| Six files were lost in `chaos` (one seed). | The fault is wrong. Two stores of a sole site ran on spare disks in turn, saves put one copy on each before the first was missed, and both disks were then taken away. Allowing only one spare disk would hide a kind of bug that several have found, so it has been left. |
 | A site's last copy was deleted, while the other site had one (one seed). | The copy that made it needless was read through, a hung follower held the deletion's record up for 1.5 s, and in that time the fault pulled that copy's disk. The result is as if the disk had gone just after. Asking again after a slow commit would narrow the gap, and cannot close it. |
 | A save waits over 60 s for a file's repair, in `chaos`. | Not met again, and its seed was not kept. In 160 seeds aimed at it, with narrow links and stores that were down, hung or cut off, no wait for a repair reached 30 s. A save whose base cannot be copied fails in under 25 s. |
 | A save is marked single-site outside a fault that allows it; a stepped clock is blamed for a failover. | Not seen again, so its cause is not known: 171 seeds aimed at stepped clocks and at faults' tails passed. One way to the mark [was found and closed](a-disk-that-hangs.md#later-several-disks-that-hang). Earlier ones were a fault's tail, after its episode had ended. |

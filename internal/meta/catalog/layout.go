@@ -89,13 +89,17 @@ func (f *file) sites(env Env) wire.Sites {
 		}
 		return sites
 	}
+	held := sites
 	f.eachBlob(func(b *Blob) bool {
 		if b.Inline == 0 {
-			sites &= f.asKnown(b).sites()
+			held &= f.asKnown(b).sites()
 		}
-		return sites != 0
+		return held != 0
 	})
-	return sites
+	if f.knownWhole(env.Sites) { // some of those blobs may only be waiting for their release
+		held |= sites & env.Sites
+	}
+	return held
 }
 
 // recordedAt returns the sites that have the record of the file's last save, and so

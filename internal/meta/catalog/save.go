@@ -280,7 +280,9 @@ func (s *saving) commit(uploads []*wire.Upload) {
 	first := s.version == 0
 	s.beginGeneration(s.env)
 	s.releaseOrDefer(slices.DeleteFunc(s.uses, func(u use) bool { return s.isFresh(u.id) }))
+	old := s.root.summary().stored // less the fresh bytes, below
 	for i, b := range s.fresh {
+		old -= b.live
 		if b.live > 0 {
 			if !first { // most files have no other generation, and are spared the bytes
 				b.born = s.version
@@ -290,6 +292,9 @@ func (s *saving) commit(uploads []*wire.Upload) {
 				s.askForReview()
 			}
 		}
+	}
+	if old == 0 && !first {
+		s.noteReplaced(s.env.Sites, slices.DeleteFunc(slices.Clone(s.fresh), func(b *Blob) bool { return b.live == 0 }))
 	}
 	if s.churn >= reviewAfter {
 		s.askForReview()

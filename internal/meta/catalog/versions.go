@@ -200,6 +200,7 @@ func Revert(tx kv.Txn, env Env, ino, number uint64, old Contents, c *Contents) e
 		}
 	}
 	f.releaseOrDefer(falls)
+	f.noteReplaced(env.Sites, blobs)
 	f.flush()
 	if err := f.close(); err != nil {
 		return err

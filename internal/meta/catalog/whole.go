@@ -128,6 +128,15 @@ func (f *file) knownWhole(sites wire.Sites) bool {
 		f.survey == survey{sites: sites, setbacks: t.setbacks}
 }
 
+// noteReplaced is for a change that has left the file using only some blobs, which it has just checked.
+// Others may stay on record until a deferred release, and must not make the file seem short meanwhile.
+func (f *file) noteReplaced(sites wire.Sites, used []*Blob) {
+	short := func(b *Blob) bool { return !f.whole(b, sites) }
+	if f.blobs > uint64(len(used)) && !f.knownWhole(sites) && !slices.ContainsFunc(used, short) {
+		f.survey = survey{sites: sites, setbacks: f.trouble().setbacks}
+	}
+}
+
 // checkSurvey keeps the file's survey true of a blob that is new or has changed.
 func (f *file) checkSurvey(b *Blob) {
 	if f.survey.sites != 0 && !b.Retired() && !f.whole(b, f.survey.sites) {

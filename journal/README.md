@@ -158,6 +158,7 @@ Entries are numbered in the order in which they were begun.
 - [breaking-it-on-purpose](breaking-it-on-purpose.md): guards removed one at a time, to see that the checks can fail.
 - [reading-the-stores-afresh](reading-the-stores-afresh.md): six bugs that random faults of disks had missed, most of them an old record undoing a new one.
 - [attacking-the-gateways](attacking-the-gateways.md): two ways back in after a revocation, a trailer that filled memory, and bad input that changed things.
+- [attacking-versions-and-accounts](attacking-versions-and-accounts.md): ways to destroy versions, pass a quota or publish old contents, no restores with a site down, and a sync that locked everyone out.
 - [checking-changed-fault-tests](checking-changed-fault-tests.md): which changes to fault tests lost strictness, and how it was restored.
 - [earlier-benchmarks](earlier-benchmarks.md): one command now makes the published figures; the older series, and why they missed.
 - [emulated-link](emulated-link.md): the lab's link is a TCP relay; what that gets wrong.

@@ -47,3 +47,22 @@ read it; and a user's first change after a rest, unless the mount made the direc
 **How it is checked.** [The check](../internal/testing/check/behind.go) and the simulation run a program on such a mount, beside the strict
 ones and through the same faults, against a model. `test/differential` passes with such mounts, but it proves little: its mounts contend so
 much that only 65 of 10,000 calls were written behind. `test/writebehind` has the directed cases.
+
+**What a second reader found.** Each of these now has a test that failed first.
+
+| what was wrong | now |
+|---|---|
+| A program that was resting when its changes were lost went on to make later ones, so the loss was from the middle. The check's one program is nearly always in a call, which fails. | The user's next change fails too. Failing all of them until an `fsync` was the other choice, but `touch` would then fail with nothing to clear it. |
+| Any `close` of the user's used up the one error, even that of an `exec`. An empty file that had never been made then closed with success. | The next `fsync` fails too, and so does each file that was open, as with Linux's `errseq_t`. |
+| The overdraft was one window for all holders together, so three who filled a quota at once had answered creates refused, with no fault. | Each has its own, in its own directories, and all together 64 windows. Reserving in the accounts would be exact, but needs a count in each that every end of a session must put right. |
+| A project that was still being counted, or a user's second group, could turn out to have no room. | Neither is given a delegation. |
+| A shadow was bounded in inodes, each of which can have 128 KiB of attributes. | It is bounded in bytes. |
+| A client could name any directory as it ended a delegation, and so recall another's hold, or have one forgotten. | Both numbers are checked. |
+| `twinfs trash list`, just after `rm`, showed 36 of 100 files. It names only a directory above. | A command that is given a path on a mount waits for that mount's changes. **From elsewhere the list can still lag** by the changes that are on their way. |
+
+Nothing was found by pjdfstest, git, MPI-IO on two such mounts, looks through the gateway and S3 straight after each change, or eight users' streams through a
+failover, a site's death, a cut, a pause and a kill. Some 46,000 random calls beside a local disk, with links, ACLs, open files, three users and earlier versions, differed
+in two ways only, neither of them about delegations: which error a call gives that is wrong twice over, and when a write clears a set-ID bit.
+
+Two costs are left. A holder that keeps renewing its lease can take 5 s over every recall, and is not barred for it, since barring it would lose its other users' changes.
+And each delegation of a dead mount costs its first visitor 1.5 s, however long ago the mount died.

@@ -93,6 +93,7 @@ func TestWithNoFault(t *testing.T) {
 		"a tree is removed":         aTreeIsRemoved,
 		"a quota is not passed":     aQuotaIsNotPassed,
 		"users are kept apart":      usersAreKeptApart,
+		"the trash is up to date":   theTrashIsUpToDate,
 		"another has it open":       anotherHasItOpen,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, g) })
@@ -206,6 +207,24 @@ func aQuotaIsNotPassed(t *testing.T, g *gridtest.Grid) {
 		}
 	}
 	succeed(t, syncDir(dir))
+}
+
+// A restoration goes by the same list, and would leave files out.
+func theTrashIsUpToDate(t *testing.T, g *gridtest.Grid) {
+	dir := g.Mount(behind) + "/kept"
+	succeed(t, os.Mkdir(dir, 0o755), syncDir(dir))
+	g.Run("trash", "on", "/kept")
+	succeed(t, os.MkdirAll(dir+"/a/b", 0o755))
+	made := mkdirs(t, dir+"/a/b", 0, 100)
+	succeed(t, syncDir(dir))
+	g.Run("lab", "link", "--rtt", "200ms")
+	defer g.Run("lab", "link", "--rtt", "20ms")
+	for _, name := range made {
+		succeed(t, syscall.Rmdir(dir+"/a/b/"+name))
+	}
+	if listed := strings.Count(g.Run("trash", "list", dir), "/a/b/"); listed != len(made) {
+		t.Errorf("the trash has %d of %d", listed, len(made))
+	}
 }
 
 func usersAreKeptApart(t *testing.T, g *gridtest.Grid) {

@@ -94,7 +94,10 @@ func (s *Server) caller(r *http.Request) *wire.Caller {
 	return s.o.IDs.Caller(user.uid, user.gid, user.groups)
 }
 
+// session is the first call of every command that is given a path on the mount. That may go on to list
+// the trash or the quotas, which cover directories that it does not name, and so recall no delegation.
 func (s *Server) session(w http.ResponseWriter, r *http.Request) {
+	s.o.Router.AwaitAnswered(r.Context())
 	id, caller := s.o.Dialer.Cred.Identity(), s.caller(r)
 	json.NewEncoder(w).Encode(Session{
 		Grid: s.o.Dialer.Grid.ID, Root: s.o.Root, UID: caller.Uid, GID: caller.Gid,

@@ -123,3 +123,17 @@ func (b Barrier) reportLoss() error {
 	}
 	return l.err
 }
+
+// AwaitAnswered returns once all that has been answered so far is committed, or cannot be just now.
+// Unlike a Barrier, it tells nobody of a loss.
+func (r *Router) AwaitAnswered(ctx context.Context) {
+	b := r.Barrier(func() *wire.Caller { return nil }, Sync, nil)
+	if b.w == nil {
+		return
+	}
+	b.w.mu.Lock()
+	defer b.w.mu.Unlock()
+	for d, number := range b.upTo {
+		_ = b.w.awaitCommit(ctx, d, number)
+	}
+}

@@ -26,7 +26,7 @@ func (h *head) encode(ino uint64) []byte {
 		packBits(h.savedAt.Has(0), h.savedAt.Has(1), plain, h.first != nil, h.kept != versionsHead{}))
 	if !plain {
 		v = h.short.append(appendUints(v, h.churn, h.review))
-		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.signature), string(h.holders))
+		v = appendString(appendUints(v, uint64(h.survey.sites), h.survey.setbacks, h.survey.token), string(h.holders))
 	}
 	if h.kept != (versionsHead{}) {
 		v = h.kept.append(v)

@@ -140,13 +140,13 @@ func TestASaveOrAnOpenNeverLooksAtEveryBlobOfALargeFile(t *testing.T) {
 		}
 	}
 	survey := func(meanwhile func()) {
-		var signature uint64
-		w.update(func(tx kv.Txn) (err error) { signature, err = BeginSurvey(tx, ino, w.env.Sites); return err })
+		var token uint64
+		w.update(func(tx kv.Txn) (err error) { token, err = BeginSurvey(tx, ino, w.env.Sites); return err })
 		if short, err := Shortfalls(w.keys, ino, w.env.Sites, 1); err != nil || len(short) > 0 {
 			t.Fatal(short, err)
 		}
 		meanwhile()
-		w.update(func(tx kv.Txn) error { return EndSurvey(tx, ino, signature) })
+		w.update(func(tx kv.Txn) error { return EndSurvey(tx, ino, token) })
 	}
 	w.alter(MarkDown, 1000)
 	try("with a store down that has none of it", nil)

@@ -116,9 +116,9 @@ func (k *txnContext) whole(b *Blob, sites wire.Sites) bool {
 
 // A survey is the finding that a file is whole. The zero value says nothing.
 type survey struct {
-	sites     wire.Sites
-	setbacks  uint64 // of the stores, when it began
-	signature uint64 // not zero until it has ended
+	sites    wire.Sites
+	setbacks uint64 // of the stores, when it began
+	token    uint64 // not zero until it has ended
 }
 
 // knownWhole reports whether the head alone shows the file to be whole.
@@ -151,21 +151,21 @@ func NeedsSurvey(r kv.Reader, ino uint64, sites wire.Sites) (bool, error) {
 }
 
 // BeginSurvey starts to watch a file for changes that leave it less than whole. If
-// Shortfalls then finds none, the caller hands the ticket to EndSurvey.
-func BeginSurvey(tx kv.Txn, ino uint64, sites wire.Sites) (signature uint64, err error) {
+// Shortfalls then finds none, the caller hands the token to EndSurvey.
+func BeginSurvey(tx kv.Txn, ino uint64, sites wire.Sites) (token uint64, err error) {
 	f, ok := writing(tx).open(ino)
 	if ok {
 		f.survey = survey{sites, f.trouble().setbacks, f.nextPlace()}
 		f.flush()
 	}
-	return f.survey.signature, f.close()
+	return f.survey.token, f.close()
 }
 
 // EndSurvey records that a file is whole, unless it has changed for the worse.
-func EndSurvey(tx kv.Txn, ino, signature uint64) error {
+func EndSurvey(tx kv.Txn, ino, token uint64) error {
 	f, ok := writing(tx).open(ino)
-	if ok && f.survey.signature == signature {
-		f.survey.signature = 0
+	if ok && f.survey.token == token {
+		f.survey.token = 0
 		f.flush()
 	}
 	return f.close()

@@ -148,7 +148,7 @@ func (r *Repairer) survey(ctx context.Context, t target) ([]catalog.QueueEntry, 
 	if err != nil || !needed {
 		return nil, err
 	}
-	signature, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (uint64, error) { return catalog.BeginSurvey(tx, ino, sites) })
+	token, err := update(ctx, r, func(tx kv.Txn, _ catalog.Env) (uint64, error) { return catalog.BeginSurvey(tx, ino, sites) })
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (r *Repairer) survey(ctx context.Context, t target) ([]catalog.QueueEntry, 
 	if err != nil || len(short) > 0 {
 		return short, err
 	}
-	return nil, r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.EndSurvey(tx, ino, signature) })
+	return nil, r.primary.Update(ctx, func(tx kv.Txn, _ catalog.Env) error { return catalog.EndSurvey(tx, ino, token) })
 }
 
 // copyUntilWhole makes the copies that blobs lack, but stops if the file becomes

@@ -122,7 +122,7 @@ func (j *judge) explainsTails(read *Call, saves map[uint64]*Call, changes []*Cal
 	over := saves[read.Value]
 	for _, value := range read.Records {
 		under := saves[value]
-		if under == nil || under.refused() || !over.InPlace || j.orderedBy(over) < under.Start ||
+		if under == nil || over == nil || under.refused() || !over.InPlace || j.orderedBy(over) < under.Start ||
 			j.before(read, under) || j.emptiedBetween(under, over, changes) {
 			j.broke(Whole, "%v, which %v cannot have left", read, over)
 			return false

@@ -148,6 +148,7 @@ func serve(stop context.Context, grid *config.Grid, holder *voter.Process, wall 
 
 	s.driver.setReplica(nil)
 	s.tasks.Wait()
+	names.close()
 	err = s.database.Close()
 	cause := context.Cause(ctx)
 	switch {

@@ -36,3 +36,18 @@ func TestASaveSaysWhereItsTimeWent(t *testing.T) {
 		}
 	}
 }
+
+// A shell closes a duplicate of the descriptor before it writes, and that close waits for the file's creation.
+func TestAShellsSaveCountsAllThatItWaitedFor(t *testing.T) {
+	t.Parallel()
+	const trip = 200 * time.Millisecond
+	g := gridtest.Start(t, "--rtt", trip.String())
+	runTool(t, "", "sh", "-c", `cd "$0" && mkdir d && for i in 1 2 3 4; do echo x > d/$i; done`, g.Mount(gridtest.North))
+	var report stages.Report
+	succeed(t, json.Unmarshal([]byte(g.Run("slow", "--json")), &report))
+	for _, save := range report.Slowest {
+		if took := save.Times.Total(); took < 2*trip {
+			t.Errorf("a creation and a save took %v in all: %v", took, save.Times)
+		}
+	}
+}

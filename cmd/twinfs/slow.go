@@ -23,6 +23,14 @@ func slowCommand(a *app) *cobra.Command {
 		Long: `Show where the time of saves went, stage by stage: for typical and slow ones since
 the mounts began, and for the slowest of the last minute or two.
 
+  kernel, open, write   before the close
+  mount                 the mount's own work and queues
+  permit                waiting for a turn on the link
+  store                 sending the bytes to both sites' stores
+  sequencer             queues and recalls at the primary
+  sync                  syncing the journal
+  link                  waiting for the other metadata servers: the round trip, and any that is slow
+
 Name the mounts by their --metrics addresses. In a lab, the default is all of them.
 "twinfs find / -inum N" finds a file's path.`,
 		Example: "  twinfs slow\n  twinfs slow login1:9400 login2:9400 --count 3",

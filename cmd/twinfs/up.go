@@ -118,7 +118,7 @@ func printReady(w io.Writer, grid *config.Grid, mounts []string) {
 	steps = append(steps, fmt.Sprintf("curl --cacert %s --cert %s %s/",
 		shellPath(certificate), shellPath(grid.Credential(config.Admin)), gateway.URL()))
 	steps = append(steps, program+" s3 key create")
-	steps = append(steps, program+"-test issuer &    # to sign in to the gateway with a browser")
+	steps = append(steps, "go run ./cmd/twinfs-test issuer &    # to sign in to the gateway with a browser")
 	steps = append(steps, program+" lab kill "+grid.Sites[0], program+" status", program+" lab start "+grid.Sites[0])
 	fmt.Fprintf(w, "ready: %s and %s are in sync; the console is at http://%s\n\nIn another terminal, try:\n  %s\n\nCtrl-C stops the grid.\n",
 		grid.Sites[0], grid.Sites[1], grid.Console, strings.Join(steps, "\n  "))

@@ -132,7 +132,13 @@ func (d *driver) tick() {
 	if p := d.primary.Load(); p != nil {
 		p.CacheLeases().Tick(d.holder.Now())
 	}
-	d.step((*replication.Replica).Tick)
+	d.step(func(r *replication.Replica, now time.Duration) {
+		// A follower that has stopped sends no acknowledgement at which its lag could be noted.
+		for follower := range membership.Servers.All() {
+			d.lags[follower].peak.Note(now, r.Lag(now, follower))
+		}
+		r.Tick(now)
+	})
 }
 
 // deliver gives the replica a peer's message.

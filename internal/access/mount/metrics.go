@@ -44,6 +44,10 @@ var stageObservers = func() (observers [stages.Count]prometheus.Observer) {
 func (fs *fileSystem) timeSave(f *openFile, began time.Time) {
 	now, work := time.Now(), f.LastSave()
 	saveSeconds.Observe(now.Sub(began).Seconds())
+	if work == nil { // as when a shell closes a duplicate before it writes, which commits the file's creation
+		f.clock.Add(stages.Open, now.Sub(began))
+		return
+	}
 	if f.logged.Swap(work) == work {
 		return
 	}

@@ -113,7 +113,7 @@ type Node struct {
 	Journal uint64  `json:"journal_seq,omitempty"`
 	LagMs   float64 `json:"lag_ms,omitempty"`
 
-	// For a store.
+	// For a store. Free is the room for new copies: Capacity less its copies, its reserve, and all else on its disk.
 	Capacity uint64 `json:"capacity,omitempty"`
 	Free     uint64 `json:"free,omitempty"`
 	Full     bool   `json:"full,omitempty"`

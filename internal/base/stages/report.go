@@ -113,7 +113,7 @@ func (r *Report) WriteTable(out io.Writer, saves int) error {
 	row("p99", r.At(0.99), "")
 	row("p99.9", r.At(0.999), "")
 	for _, s := range r.Slowest[:min(len(r.Slowest), saves)] {
-		row(s.Ended.Format(time.TimeOnly), s.Times, s.describe())
+		row("slowest, "+s.Ended.Format(time.TimeOnly), s.Times, s.describe())
 	}
 	return w.Flush()
 }

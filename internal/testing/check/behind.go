@@ -32,6 +32,9 @@ const (
 	// slowCall is how long a call may take before another client looks, as one would who wanted the folder.
 	// Only that can make a living mount lose anything.
 	slowCall = 1200 * time.Millisecond
+	// Folders are made some rounds ahead, since one that another client has just changed is not delegated.
+	foldersAhead = 4
+	settlesAfter = 2500 * time.Millisecond
 )
 
 // A Round is a run of calls through a mount that writes behind, and the look that followed.
@@ -89,14 +92,24 @@ type behindWorker struct {
 func (w *behindWorker) path(name string) string { return path.Join(w.home, name) }
 
 func (w *behindWorker) run(ctx context.Context) {
-	// A folder is made a round early, since one that another has just changed is not delegated.
-	next, contents := w.prepare(ctx)
+	type folder struct {
+		home     string
+		contents tree
+		made     time.Time
+	}
+	var ready []folder
 	for ctx.Err() == nil {
-		home, state := next, contents
-		next, contents = w.prepare(ctx)
-		if state != nil {
-			w.home = home
-			w.playRound(ctx, state)
+		for len(ready) < foldersAhead && ctx.Err() == nil {
+			home, contents := w.prepare(ctx)
+			if contents != nil {
+				ready = append(ready, folder{home, contents, time.Now()})
+			}
+		}
+		if len(ready) > 0 {
+			wait.Sleep(ctx, time.Until(ready[0].made.Add(settlesAfter)))
+			w.home = ready[0].home
+			w.playRound(ctx, ready[0].contents)
+			ready = ready[1:]
 		}
 	}
 }
@@ -122,9 +135,15 @@ func (w *behindWorker) playRound(ctx context.Context, state tree) {
 	w.round = &Round{Client: w.Name, Site: w.Site, Start: w.load.Recorder.now()}
 	w.states, w.doubts, w.ended, w.life = []tree{state}, nil, false, w.Restarts()
 	for calls := 20 + w.random.IntN(400); w.round.Calls < calls && !w.ended && ctx.Err() == nil; {
-		// A fault is to find changes on their way more often than not.
-		wait.Sleep(ctx, cmp.Or(w.load.StepGap, 10*time.Millisecond)/5)
+		// Calls come in bursts, so that a fault, or the look at the end, finds changes on their way.
+		if calls-w.round.Calls > 10 && w.random.IntN(4) == 0 {
+			wait.Sleep(ctx, cmp.Or(w.load.StepGap, 10*time.Millisecond))
+		}
 		w.step()
+	}
+	if !w.ended { // the listing that the look begins with must show it
+		last := "last"
+		w.call("mkdir "+last, func() error { return w.Syscalls.Mkdir(w.path(last)) }, making(last, treeEntry{dir: true, mode: 0o755}))
 	}
 	if w.ended { // a call that was given up may still be on its way
 		wait.Sleep(ctx, min(lastWords, time.Duration(len(w.doubts))*lastWords))

@@ -253,7 +253,9 @@ func (r *run) suspect(since time.Time, excuses func(faults.Episode) bool, format
 
 func (r *run) judge(history *check.History) {
 	history.SearchSteps = 5_000_000
-	for _, v := range check.Judge(history, 0).Violations {
+	verdict := check.Judge(history, 0)
+	r.trace.printf("%d calls were made through the mount that writes behind, which lost %d changes", verdict.Behind, verdict.LostBehind)
+	for _, v := range verdict.Violations {
 		r.trace.failf("%s: %s", v.Promise, v.Text)
 	}
 	for _, s := range r.suspicions {

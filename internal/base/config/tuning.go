@@ -59,7 +59,7 @@ func DefaultTuning() Tuning {
 		SessionTimeout:   30 * time.Second,
 		SessionAutoclose: 10 * time.Minute,
 		StoreGoneAfter:   10 * time.Minute,
-		JournalBytes:     1 << 30,
+		JournalBytes:     256 << 20,
 		InlineBytes:      64 << 10,
 		InlineRate:       192 << 20,
 		ScrubPeriod:      14 * 24 * time.Hour,

@@ -144,6 +144,10 @@ Entries are numbered in the order in which they were begun.
 - [who-may-record-a-digest](who-may-record-a-digest.md): checksums live in the inode, go with their generation, and only a gateway's word is taken.
 - [a-put-makes-a-new-file](a-put-makes-a-new-file.md): a PUT replaces the name, and inherits who may use the file.
 
+## The code
+
+- [names-and-size](names-and-size.md): renaming by script, two newcomers' trials, and why the program is two thirds longer.
+
 ## Testing
 
 - [judging-histories](judging-histories.md): how `twinfs check` judges what clients saw: plain rules, then a linearizability search.

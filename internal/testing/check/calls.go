@@ -129,7 +129,7 @@ func (k caller) writeAndClose(f adapter.File, name string, data []byte, offset i
 func (k caller) save(name string, value uint64, size int, pause func()) *Call {
 	whole, offset := slotOf(name)
 	defer k.own(whole)()
-	if strings.HasPrefix(name, "over/") {
+	if isOverwritten(name) {
 		size += -size & (blockBytes - 1) // so that a reader can tell whose end shows after it
 	}
 	if !k.isMount() || offset >= 0 {
@@ -227,6 +227,8 @@ func (k caller) removeFile(name string) *Call {
 
 func isOwnName(name string) bool { return strings.HasPrefix(name, "new/") }
 
+func isOverwritten(name string) bool { return strings.HasPrefix(name, "over/") }
+
 func isDirName(name string) bool { return strings.HasSuffix(name, ".d") }
 
 func (k caller) make(name string) *Call {
@@ -319,7 +321,9 @@ func (k caller) fetch(c *Call, name string, meanwhile func()) (data []byte, err 
 func (k caller) read(name string, meanwhile func()) *Call {
 	file, offset := slotOf(name)
 	defer k.own(file)()
-	return k.do(Call{Op: Read, Path: name, InPlace: k.isMount()}, func(c *Call) error {
+	// A rename or a PUT puts another file under the name, of which an open one must show nothing.
+	mayChange := k.isMount() && isOverwritten(name)
+	return k.do(Call{Op: Read, Path: name, InPlace: mayChange}, func(c *Call) error {
 		data, err := k.fetch(c, file, meanwhile)
 		if size := int64(len(data)); offset >= 0 {
 			data = data[min(offset, size):min(offset+slotBytes, size)]

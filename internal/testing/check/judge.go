@@ -174,7 +174,9 @@ func (j *judge) call(c *Call) {
 // frozen, and another client changed the same bytes meanwhile.
 func (j *judge) lostToRival(c *Call) bool {
 	frozen := func(a faults.Allowance) bool { return slices.Contains(a.Hung, c.Client) }
-	return c.Op == Save && c.Errno == "EIO" && j.allowed(c, frozen) && slices.ContainsFunc(j.History.Calls, func(rival *Call) bool {
+	_, slot := slotOf(c.Path)
+	buffered := c.InPlace || slot >= 0 // a rename or a PUT has no bytes to lose
+	return c.Op == Save && buffered && c.Errno == "EIO" && j.allowed(c, frozen) && slices.ContainsFunc(j.History.Calls, func(rival *Call) bool {
 		return rival.Path == c.Path && rival.Client != c.Client && rival.confirmed() && !j.before(rival, c) && !j.before(c, rival)
 	})
 }

@@ -123,9 +123,10 @@ var histories = []struct {
 
 	{"a gate is shut in time", sound, calls(at(1, 2, Pass, gateOpen), at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateShut))},
 	{"a lease leads through a shut gate", Current, calls(at(3, 4, Chmod, gateShut), at(5, 6, Pass, gateOpen))},
-	{"a frozen mount's save loses to a rival's", sound, calls(at(101, 110, Save, 7, eio), at(103, 104, Save, 8, rival)).in(faults.Allowance{Hung: []string{"c"}})},
-	{"a frozen mount's save fails with no rival", Available, calls(at(101, 102, Save, 8, rival), at(103, 110, Save, 7, eio)).in(faults.Allowance{Hung: []string{"c"}})},
-	{"a running mount's save loses to a rival's", Available, calls(at(101, 110, Save, 7, eio), at(103, 104, Save, 8, rival)).in(faults.Allowance{Hung: []string{"d"}})},
+	{"a frozen mount's rename fails beside a rival's", Available, calls(at(101, 110, Save, 7, eio), at(103, 104, Save, 8, rival)).in(faults.Allowance{Hung: []string{"c"}})},
+	{"a frozen mount's save loses to a rival's", sound, calls(at(101, 110, Save, 7, eio, inPlace(16)), at(103, 104, Save, 8, rival)).in(faults.Allowance{Hung: []string{"c"}})},
+	{"a frozen mount's save fails with no rival", Available, calls(at(101, 102, Save, 8, rival), at(103, 110, Save, 7, eio, inPlace(16))).in(faults.Allowance{Hung: []string{"c"}})},
+	{"a running mount's save loses to a rival's", Available, calls(at(101, 110, Save, 7, eio, inPlace(16)), at(103, 104, Save, 8, rival)).in(faults.Allowance{Hung: []string{"d"}})},
 	{"a killed mount fails", sound, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(faults.Allowance{Killed: []string{"c"}})},
 	{"another mount fails with it", Available, calls(at(101, 102, Save, 7, fails("ENOTCONN"))).in(faults.Allowance{Killed: []string{"d"}})},
 

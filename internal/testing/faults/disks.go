@@ -95,10 +95,9 @@ func metadataFills(n *Injector) {
 	}
 	// The workers can make nothing meanwhile, so they soon have nothing left to delete.
 	name := fmt.Sprint("to-delete-", n.workload.Now(), "-")
-	// The user of a mount that writes behind may change only its own folder.
 	eachFolder := func(do func(*adapter.Client, string) error) func() error {
 		return func() (err error) {
-			for _, c := range n.clientsWhere(func(c *adapter.Client) bool { return !c.WritesBehind }) {
+			for _, c := range n.clients {
 				for i := range 5 {
 					err = errors.Join(err, do(c, fmt.Sprint(name, c.Name, i)))
 				}

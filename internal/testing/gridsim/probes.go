@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -60,9 +61,9 @@ func (r *run) probe(ctx context.Context, client *adapter.Client) {
 		name = "probe-" + oneOf(r.clients...).Name
 		saved := r.firstSaved[name]
 		began := time.Now()
-		var openedCurrent bool // then it must show the newest generation, or fail
+		var openedCurrent bool // then it must show the newest generation, or give EIO
 		err := timed("a read", func() (err error) { openedCurrent, err = readThrough(client, name); return err })
-		if err == nil || openedCurrent || saved.IsZero() || saved.After(r.lastFault) {
+		if err == nil || openedCurrent && errors.Is(err, syscall.EIO) || saved.IsZero() || saved.After(r.lastFault) {
 			continue
 		}
 		if stale, _ := client.Files.Stat(name); stale && began.Sub(r.lastFault) > noticeTime {

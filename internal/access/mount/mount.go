@@ -89,6 +89,8 @@ type Options struct {
 	// PageCache sends all reads and writes through the kernel's page cache, as they must go on
 	// kernels before 6.6.
 	PageCache bool
+	// PollFor is how long to look for the kernel's next request before sleeping.
+	PollFor time.Duration
 	// Debug logs every request and reply.
 	Debug bool
 	Log   *slog.Logger
@@ -115,6 +117,7 @@ func Run(ctx context.Context, dir string, o Options) error {
 		return fmt.Errorf("cannot mount on %s: %w; that needs /dev/fuse, and root or fusermount3", dir, err)
 	}
 	fs.adapt(kernel)
+	kernel.PollFor(o.PollFor)
 	served := make(chan struct{})
 	go func() {
 		defer close(served)

@@ -84,6 +84,8 @@ type Device struct {
 	drains    sync.Map            // of channels, by the number that the kernel will send back
 	lastDrain atomic.Uint64
 
+	pollFor time.Duration // see PollFor
+
 	reading  sync.Mutex
 	turns    [maxTurns]turn
 	received atomic.Uint64
@@ -142,6 +144,10 @@ func (d *Device) greet() error {
 
 // Settings returns what the kernel said that it can do.
 func (d *Device) Settings() *fuse.InitIn { return &d.settings }
+
+// PollFor has the first turn look for the next request for a moment before it sleeps. That costs a
+// processor meanwhile, and spares a waking. It must come before Serve.
+func (d *Device) PollFor(moment time.Duration) { d.pollFor = moment }
 
 // Serve answers requests until the kernel ends the connection, and they have all returned.
 func (d *Device) Serve() {

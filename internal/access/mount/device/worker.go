@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -30,11 +31,18 @@ func (w *worker) receive(t *turn) ([]byte, error) {
 	var n int
 	var err, pollErr error
 	if t == &w.turns[0] {
+		began := time.Now()
 		pollErr = w.conn.Read(func(fd uintptr) bool {
-			if n, err = w.read(fd, *buffer); err == unix.EAGAIN {
+			for {
+				n, err = w.read(fd, *buffer)
+				if err != unix.EAGAIN {
+					return true
+				}
 				t.streak = 0
+				if w.pollFor == 0 || time.Since(began) >= w.pollFor {
+					return false
+				}
 			}
-			return err != unix.EAGAIN
 		})
 	} else {
 		pollErr = w.conn.Control(func(fd uintptr) { n, err = w.read(fd, *buffer) })

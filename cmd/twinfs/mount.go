@@ -97,13 +97,13 @@ func runMount(ctx context.Context, a *app, dir string, f mountFlags) error {
 	procs.WidenDescriptors()
 	procs.PreferHugePages(int64(f.cacheMemory))
 	procs.RelaxTimers()
-	o, least := f.options, 1
+	defer procs.Fit(1)()
+	o := f.options
 	// A mount that writes behind answers from memory, so programs wait mostly for it to wake.
 	// It polls instead, if a processor can be spared. See journal/write-behind.md.
 	if f.behind && runtime.NumCPU() >= 4 {
-		o.PollFor, least = 200*time.Microsecond, 2
+		o.PollFor = 200 * time.Microsecond
 	}
-	defer procs.Fit(least)()
 	if o.Protected = mount.ProtectedHere(); f.protect {
 		o.Protected = mount.ProtectAll
 	}

@@ -2,6 +2,7 @@ package device
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -41,6 +42,9 @@ func (w *worker) receive(t *turn) ([]byte, error) {
 				t.streak = 0
 				if w.pollFor == 0 || time.Since(began) >= w.pollFor {
 					return false
+				}
+				if runtime.GOMAXPROCS(0) == 1 {
+					runtime.Gosched() // with more, that would wake a thread each time
 				}
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -142,4 +143,61 @@ func TestFlaggedReadsDoNotGoBackwardsWhileTheBetterServerRestarts(t *testing.T) 
 	time.Sleep(1500 * time.Millisecond)
 	g.Start(better)
 	readers.Wait()
+}
+
+// Promise 5 holds for the past too: a version that the site has can be read, and any other gives EIO.
+func TestACutOffSiteServesTheVersionsThatItHas(t *testing.T) {
+	gridtest.Long(t)
+	gridtest.NeedFUSE(t)
+	t.Parallel()
+	g := gridtest.Start(t)
+	file := g.Mount(gridtest.North) + "/p/f"
+	succeed(t, os.Mkdir(filepath.Dir(file), 0o755))
+	g.Run("versions", "on", "/p", "--keep", "1h")
+	overwrite := func(size int) []byte {
+		data := noise(size)
+		f, err := os.OpenFile(file, os.O_WRONLY|os.O_CREATE, 0o644)
+		succeed(t, err)
+		_, err = f.Write(data)
+		succeed(t, errors.Join(err, f.Close()))
+		return data
+	}
+	cut := func() {
+		g.Cut(gridtest.North, gridtest.South)
+		g.WaitFor("one site", func(r *status.Report) bool { return r.Mode == status.SingleSite })
+	}
+	had := [][]byte{overwrite(300 << 10), overwrite(300 << 10)}
+	cut()
+	g.Run("lab", "link", "--mbit=8")
+	overwrite(16 << 20)
+	overwrite(16 << 20)
+	g.Heal()
+	g.WaitFor("both sites", func(r *status.Report) bool { return r.Mode == status.TwoSite })
+	cut()
+
+	mounted, fresh := g.Mount(gridtest.South)+"/p/.twinfs-versions/", g.Client(gridtest.South)
+	listed, err := os.ReadDir(mounted)
+	if err != nil || len(listed) != 3 {
+		t.Fatalf("the versions are %v: %v", listed, err)
+	}
+	for way, read := range map[string]func(label string) ([]byte, error){
+		"the mount": func(label string) ([]byte, error) { return os.ReadFile(mounted + label) },
+		"the Go client": func(label string) ([]byte, error) {
+			f, err := fresh.OpenEarlier(t.Context(), "p/"+label)
+			if err != nil {
+				return nil, err
+			}
+			defer f.Close()
+			return io.ReadAll(f)
+		},
+	} {
+		for i, want := range had {
+			if got, err := read(listed[i].Name()); !bytes.Equal(got, want) {
+				t.Errorf("through %s, version %d has %d bytes (%v), and not those that the site had", way, i, len(got), err)
+			}
+		}
+		if _, err := read(listed[2].Name()); !errors.Is(err, syscall.EIO) {
+			t.Errorf("through %s, a version that the site never had gives %v", way, err)
+		}
+	}
 }

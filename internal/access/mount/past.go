@@ -237,7 +237,7 @@ func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) 
 	if err != nil {
 		return p.fs.status(err)
 	}
-	f := &pastFile{handle, n.stale.Load() || handle.Stale()}
+	f := &pastFile{handle, handle.Stale()}
 	if f.stale {
 		n.staleOpens.Add(1)
 	}
@@ -247,7 +247,7 @@ func (p *past) open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) 
 
 // openPast fails with ESTALE, so that the kernel looks the name up again, if what was the present has become a version.
 func (c *call) openPast(n *pastNode, flags files.Flags) (*files.Handle, error) {
-	flags.Private, flags.Version = true, n.Version
+	flags.Private, flags.Version, flags.Stale = true, n.Version, n.stale.Load()
 	handle, err := c.fs.engine.Open(c, c.caller(), n.Attr.Ref(), flags)
 	if err == nil && n.Attr.Size > 0 && handle.Attr().Generation != n.Attr.Generation {
 		handle.Discard()

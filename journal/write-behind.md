@@ -28,6 +28,7 @@ shadow lacks, a server answers. The servers' side is [delegation.go](../internal
 | Whose clock? | The change carries the time of its answer, within 10 s of the primary's clock. Otherwise a `stat` after the commit would differ from one before it, and `git` and `tar` would take the file for changed. |
 | How is quota reserved? | It is not set aside. The primary delegates only while there is room for a whole window of 1,024 files, and tells the holder to stop when there no longer is, so a lone mount meets its limit exactly. If others use that room first, the holder may pass the limit by that window, and so may each other holder: see below. Lowering a limit recalls all delegations. A change of owner that moves bytes between quotas is strict. |
 | `futimens` before `close`? | A save sets the mtime, so a strict mount saves first. Queueing the save in the sequence would make every later change, and any recall, wait for an upload. So the change passes a *new* file's bytes, and their save keeps the mtime. A crash between the two leaves an empty file, which no tool mistakes for a finished one. At first another client could see that too, which a strict mount never shows; so a delegation now saves such bytes before it ends. |
+| How long does a recall wait? | 1.5 s, and up to 5 s while the holder renews its lease. A hold's rule, which counts from the lease's end, would have lost changes that were queued behind saves on a full link. |
 | No primary for a while? | Nothing is given up. Nobody can end the delegation without a primary, so the changes are sent again until one answers. Meanwhile the user's other changes fail with `EROFS`, and their `fsync` with `EIO`. |
 | `rm -rf`? | Each directory would cost a round trip or two to delegate. So a user who is removing has the directories ahead asked for, on credit that each removal earns. |
 
@@ -42,11 +43,37 @@ shadow lacks, a server answers. The servers' side is [delegation.go](../internal
 
 **What is strict all the same:** hard links and files that have several names; moving a directory to another parent, which needs the whole path
 to the root; a directory that another client has changed in the last two seconds, or that more than two others are using; one whose user may not
-read it; and a user's first change after a rest, unless the mount made the directory. Most of these also end the user's delegation.
+read it; and a user's first change after a rest, unless the mount made the directory. Most of these also end the user's delegation. Such a mount asks for no holds, so where it
+has no delegation a plain create costs a round trip that a strict mount may be spared.
+
+**Measured** at 9 ms on a quiet virtual machine, at the primary's site. [The benchmarks](../docs/benchmarks.md#with---write-behind) have the ranges, the other places and CephFS.
+
+| ms a file | `cp -a` | `tar x` | `git clone` | `rsync -a` | publish by rename |
+|---|--:|--:|--:|--:|--:|
+| strict | 26.9 | 26.1 | 28.9 | 68.1 | 37.2 |
+| write-behind (the goal was 13.5) | 12.9 | 12.9 | 18.2 | 26.1 | 13.3 |
+
+- **`rsync` cannot meet the goal.** It closes a file, sets its times, opens it again to read, sets its mode, and closes it. If a `close` that wrote nothing
+  did not wait, that would be one round trip. But the first promise is of every `close`, and of the file's metadata too. The second open used to wait as
+  well; the shadow now answers it.
+- **`git`** pays one round trip for each file, and about eighty for its lock files and its two hard links. The strict figure is for three times as many files.
+- **64 publishers, and `rm -rf`, reach about half their goals** of 2,000 and 5,000 a second. The guess was that the link or the shadow would bind them. But a centre is as
+  quick as a site, and the shadow's part is about a tenth of the mount's processor time. `rm -rf` waits for 3.5 of the kernel's requests for each file, and a publisher holds the directory's lock
+  through five. Each takes over 100 µs, mostly to wake an idle virtual processor: on a machine that was busy with other work, `rm -rf` made 5,700 a second, in one run.
+
+| files a second, the median of three runs | one publisher | 64 publishers | `rm -rf` |
+|---|--:|--:|--:|
+| the mount sleeps between requests | 76.5 | 1,005 | 1,970 |
+| it polls for 200 µs, and starts on two processors | 73.5 | 1,199 | 2,531 |
+| it polls, and yields to its other goroutines while it has only one (kept) | 76.0 | 1,230 | 2,526 |
+
+Each way of polling ran in turn with sleeping. Beside the first, that gave 76.2, 998 and 1,938.
+Polling takes up to a processor while requests keep coming, so only a mount that writes behind does it, and only on a machine with four or more.
+What is left is to let the kernel keep names under a delegation, which [has not been shown to be safe](the-kernels-caches.md).
 
 **How it is checked.** [The check](../internal/testing/check/behind.go) and the simulation run a program on such a mount, beside the strict
 ones and through the same faults, against a model. `test/differential` passes with such mounts, but it proves little: its mounts contend so
-much that only 65 of 10,000 calls were written behind. `test/writebehind` has the directed cases.
+much that only 65 of 10,000 calls were written behind. `test/writebehind` has the directed cases. The model's first version found neither of two planted bugs: its calls came one at a time, in folders too fresh to be delegated.
 
 **What a second reader found.** Each of these now has a test that failed first.
 

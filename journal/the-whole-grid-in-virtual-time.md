@@ -139,11 +139,15 @@ Two seeds lost files, and in both the faults had taken away every copy. Seeds th
 | the fifth, which was cut short | 958 | 42, of which 40 because a fault did not know of a new kind of client | 41 |
 | the sixth | 2,015 | 4 | 2 |
 | the seventh | 1,426 | 1 | 1 |
+| **the last**, at 7e0df17: 109 hours and 36 million calls | 2,182 | 3 | not settled |
 
-These are open:
+So about one seed in 700 still fails, and CI, which runs new seeds, will now and then. The first three rows below are the last run's.
 
 | seen | what is known |
 |---|---|
+| Seed 7130084: `ENOENT` from beyond a directory that had been shut, with no flag seen. | The path's first steps were answered while no server had a lease, by a site that was back from a backup, and its last by the new primary. An errno cannot carry the flag, and the checker asks for it only before and after the call. So would a program. |
+| Seed 7000074: a file was marked single-site just after a two-site save. | All the other site's stores had restarted in that moment, so its copy there was probably in doubt. The mark claimed too little. |
+| Seed 7060032: a mount's save gave `ESTALE` after 11 s of cuts and brief heals. | Not examined. `EIO` or `EROFS` would have been allowed. |
 | Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
 | Six files were lost in `chaos` (one seed). | The fault is wrong. Two stores of a sole site ran on spare disks in turn, saves put one copy on each before the first was missed, and both disks were then taken away. Allowing only one spare disk would hide a kind of bug that several have found, so it has been left. |
 | A site's last copy was deleted, while the other site had one (one seed). | The copy that made it needless was read through, a hung follower held the deletion's record up for 1.5 s, and in that time the fault pulled that copy's disk. The result is as if the disk had gone just after. Asking again after a slow commit would narrow the gap, and cannot close it. |

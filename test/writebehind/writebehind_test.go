@@ -94,6 +94,7 @@ func TestWithNoFault(t *testing.T) {
 		"a quota is not passed":     aQuotaIsNotPassed,
 		"users are kept apart":      usersAreKeptApart,
 		"the trash is up to date":   theTrashIsUpToDate,
+		"so it is from elsewhere":   theTrashIsUpToDateElsewhere,
 		"another has it open":       anotherHasItOpen,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, g) })
@@ -223,6 +224,24 @@ func theTrashIsUpToDate(t *testing.T, g *gridtest.Grid) {
 		succeed(t, syscall.Rmdir(dir+"/a/b/"+name))
 	}
 	if listed := strings.Count(g.Run("trash", "list", dir), "/a/b/"); listed != len(made) {
+		t.Errorf("the trash has %d of %d", listed, len(made))
+	}
+}
+
+// The command does not know of the mount, and names only a directory above those that changed.
+func theTrashIsUpToDateElsewhere(t *testing.T, g *gridtest.Grid) {
+	dir := g.Mount(behind) + "/seen"
+	succeed(t, os.Mkdir(dir, 0o755), syncDir(dir))
+	g.Run("trash", "on", "/seen")
+	succeed(t, os.MkdirAll(dir+"/a/b", 0o755))
+	made := mkdirs(t, dir+"/a/b", 0, 100)
+	succeed(t, syncDir(dir))
+	g.Run("lab", "link", "--rtt", "200ms")
+	defer g.Run("lab", "link", "--rtt", "20ms")
+	for _, name := range made {
+		succeed(t, syscall.Rmdir(dir+"/a/b/"+name))
+	}
+	if listed := strings.Count(g.Run("trash", "list", "/seen"), "/a/b/"); listed != len(made) {
 		t.Errorf("the trash has %d of %d", listed, len(made))
 	}
 }

@@ -182,9 +182,11 @@ func (c *call) delegate(op *wire.Delegate) error {
 	if !c.hasRoom(quota.Charge{UID: c.who.UID, GID: c.who.GID}) { // the directories may have been given for another group
 		return nil
 	}
-	room, some := uint64(entriesWithDelegation), false
+	stored, _ := c.r.Get(delegationKey(c.session, op.Id))
+	projects := decodeDelegatedProjects(stored)
+	room, some, had := uint64(entriesWithDelegation), false, len(projects)
 	for _, ref := range op.Dirs {
-		d, err := c.delegateDir(op, ref, room)
+		d, err := c.delegateDir(op, ref, room, &projects)
 		if err != nil {
 			return err
 		}
@@ -194,8 +196,10 @@ func (c *call) delegate(op *wire.Delegate) error {
 		return nil
 	}
 	if begins {
-		c.tx.Put(delegationKey(c.session, op.Id), nil)
 		storeNumber(c.tx, key(delegationTable, c.session, nil), count+1)
+	}
+	if begins || len(projects) > had {
+		c.tx.Put(delegationKey(c.session, op.Id), projects.encode())
 	}
 	c.rests.on(wire.HoldSubject(op.Id))
 	c.rests.on(limitsSubject)
@@ -204,7 +208,7 @@ func (c *call) delegate(op *wire.Delegate) error {
 }
 
 // delegateDir adds a directory if that is wise. It brings the entries too, if there are at most room.
-func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64) (*wire.DelegatedDir, error) {
+func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64, projects *delegatedProjects) (*wire.DelegatedDir, error) {
 	d := new(wire.DelegatedDir)
 	if c.checkSignature(ref) != nil {
 		return d, nil
@@ -218,10 +222,11 @@ func (c *call) delegateDir(op *wire.Delegate, ref *wire.Ref, room uint64) (*wire
 		return nil, err
 	}
 	reserved := slices.ContainsFunc(a.reserved, func(r reservation) bool { return !r.over(c.env.Now) })
-	if reserved || dir.heldBy != 0 || c.isDelegated(dir) ||
+	if reserved || dir.heldBy != 0 || c.isDelegated(dir) || !projects.hasRoomFor(dir.project) ||
 		!c.hasRoom(c.chargeIn(dir)) || c.mayBeUncounted(dir, op) || !c.env.Callbacks.MayDelegate(dir.ino) {
 		return d, nil
 	}
+	projects.add(dir.project)
 	dir.delegation = op.Id
 	dir.store(c.tx)
 	c.alsoTouched = append(c.alsoTouched, wire.EntriesSubject(dir.ino))

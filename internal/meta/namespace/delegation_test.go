@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -151,4 +152,41 @@ func TestEndingADelegationLeavesOthersHoldsAlone(t *testing.T) {
 		end(ada.session<<32|ada.next(), &wire.EndDelegation{Dir: dir})
 		equal(t, "recalled", slices.Contains(table.touched, wire.HoldSubject(dir)), want)
 	}
+}
+
+func TestAListingOfTheTrashRecallsTheDelegationsOfItsProjects(t *testing.T) {
+	g, _ := newHoldingGrid(t)
+	ada, bob := g.connect(auth.RoleAdmin, "ada"), g.connect(auth.RoleAdmin, "bob")
+	for _, p := range []string{"/p", "/other"} {
+		g.project(p, 0, 0)
+		g.keepTrash(p, time.Hour)
+	}
+	for _, dir := range []string{"/p/a", "/p/b", "/p/later"} {
+		ada.create(dir, typeDir|0o755)
+	}
+	want := []uint64{ada.delegate("/p/a").id, ada.delegate("/p/b").id}
+	ada.delegate("/other")
+	_, err := bob.do(&wire.HistoryQuery{Dir: bob.ref("/p/a")})
+	failsWith(t, err, wire.Held)
+
+	var recalled []uint64
+	for query := (&wire.TrashQuery{Dir: bob.ref("/p")}); ; {
+		reply, err := bob.do(query)
+		if err == nil {
+			if query.From = reply.Trash.Next; query.From == nil {
+				break
+			}
+			continue
+		}
+		failsWith(t, err, wire.Held)
+		end := bob.request(new(wire.Access))
+		end.Op = &wire.Request_EndDelegation{EndDelegation: reply.Recall}
+		_, err = bob.send(end)
+		g.must(err)
+		if recalled = append(recalled, reply.Recall.Id); len(recalled) == 1 {
+			ada.delegate("/p/later") // which the listing must not chase
+		}
+	}
+	slices.Sort(recalled)
+	equal(t, "the delegations recalled", fmt.Sprint(recalled), fmt.Sprint(want))
 }

@@ -27,7 +27,7 @@ const (
 	lowWaterTable   = 'f' // session: the highest low-water mark that it has shown
 	outcomeTable    = 'o' // session, bucket: outcomes of changes
 	retiredTable    = 'r' // session, ino of the first bit: which of a live session's inodes were reclaimed
-	delegationTable = 'e' // session: how many delegations it has; session, id: empty; session, id, 0 or 1: its counts
+	delegationTable = 'e' // session: how many delegations it has; session, id: its projects; session, id, 0 or 1: its counts
 )
 
 func key(table byte, id uint64, tail []byte) []byte {

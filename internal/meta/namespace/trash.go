@@ -145,8 +145,18 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 	c.reply.Trash = new(wire.TrashPage)
 	places := c.newPathCache(dir.ino)
 	above, err := c.ancestors(dir) // what was deleted here stays with the project of that time
+	if err != nil {
+		return err
+	}
+	isListed := func(project uint64) bool {
+		return project == dir.project || above[project] || places.find(project).inside
+	}
 	// A cursor is a key without its table, so no other table can be read with one.
 	from := append([]byte{trashTable}, op.From...)
+	if len(op.From) == 0 || len(op.From) == recallCursorSize {
+		c.reply.Trash.Next, err = c.recallForTrash(op.From, places, isListed)
+		from = []byte{trashTable}
+	}
 	for from != nil && err == nil && c.reply.Trash.Next == nil {
 		var first []byte
 		c.r.Scan(from, []byte{trashTable + 1}, func(key, _ []byte) bool { first = bytes.Clone(key); return false })
@@ -158,7 +168,7 @@ func (c *call) trashQuery(op *wire.TrashQuery) error {
 		switch {
 		case places.spent():
 			c.reply.Trash.Next = first[1:]
-		case project == dir.project || above[project] || places.find(project).inside:
+		case isListed(project):
 			err = c.listTrash(places, project, first)
 		}
 	}

@@ -85,11 +85,13 @@ much that only 65 of 10,000 calls were written behind. `test/writebehind` has th
 | A project that was still being counted, or a user's second group, could turn out to have no room. | Neither is given a delegation. |
 | A shadow was bounded in inodes, each of which can have 128 KiB of attributes. | It is bounded in bytes. |
 | A client could name any directory as it ended a delegation, and so recall another's hold, or have one forgotten. | Both numbers are checked. |
-| `twinfs trash list`, just after `rm`, showed 36 of 100 files. It names only a directory above. | A command that is given a path on a mount waits for that mount's changes. **From elsewhere the list can still lag** by the changes that are on their way. |
+| `twinfs trash list`, just after `rm`, showed 36 of 100 files. It names only a directory above. | A delegation records its projects, and a listing first recalls, one at a time, those that are in its own. That is more than it needs, since they may be in other directories of the project. Recording every directory would be exact, but ending a delegation would then cost by its size. |
 
 Nothing was found by pjdfstest, git, MPI-IO on two such mounts, looks through the gateway and S3 straight after each change, or eight users' streams through a
 failover, a site's death, a cut, a pause and a kill. Some 46,000 random calls beside a local disk, with links, ACLs, open files, three users and earlier versions, differed
 in two ways only, neither of them about delegations: which error a call gives that is wrong twice over, and when a write clears a set-ID bit.
+That was put right: the mount had gone by the mode at the last look-up, and now goes by the mode that came with the range lease. It also clears the bits itself when the descriptor was root's,
+whose save leaves them. Only set-group-ID without the group's execute bit, which gives no privilege, outlasts a write through such a descriptor.
 
 Two costs are left. A holder that keeps renewing its lease can take 5 s over every recall, and is not barred for it, since barring it would lose its other users' changes.
 And each delegation of a dead mount costs its first visitor 1.5 s, however long ago the mount died.

@@ -33,6 +33,7 @@ func runPermissionTests(t *testing.T, mounts twins) {
 		{"an ACL holds at once on the other mount", aclHoldsAtOnce},
 		{"a new group holds at once on the other mount", newGroupHoldsAtOnce},
 		{"a write clears set-user-ID", writeClearsSetUserID},
+		{"so it does whoever opened the file, and when", setIDIsClearedAtOnce},
 	})
 }
 
@@ -114,4 +115,34 @@ func writeClearsSetUserID(t *testing.T, dir twins) {
 	save(t, file.there, "")
 	must(t, unix.Chmod(file.there, 0o4777))
 	may(t, true, stranger, start, "exec >>file; test -u file; echo; test ! -u file")
+}
+
+// The bits are set while the file is open, and root's descriptor may have been handed to the stranger.
+func setIDIsClearedAtOnce(t *testing.T, dir twins) {
+	start, file := openToAll(t, dir), dir.join("file")
+	for name, change := range map[string]func(fd int) error{
+		"write":     func(fd int) error { _, err := unix.Write(fd, []byte("x")); return err },
+		"ftruncate": func(fd int) error { return unix.Ftruncate(fd, 10) },
+		"fallocate": func(fd int) error { return unix.Fallocate(fd, 0, 0, 20) },
+	} {
+		for _, opener := range []uint32{0, stranger.Uid} {
+			for _, path := range []string{file.here, file.there} {
+				save(t, file.here, "")
+				must(t, unix.Chmod(file.here, 0o777))
+				var fd int
+				as(t, opener, nil, "open", func() (err error) {
+					fd, err = unix.Openat(int(start.Fd()), "file", unix.O_WRONLY|unix.O_CLOEXEC, 0)
+					return err
+				})
+				must(t, unix.Chmod(path, 0o6777))
+				as(t, stranger.Uid, nil, name, func() error { return change(fd) })
+				var st unix.Stat_t
+				must(t, unix.Fstat(fd, &st))
+				must(t, unix.Close(fd))
+				if st.Mode&0o7777 != 0o777 {
+					t.Errorf("opened by %d, after a chmod of %s, %s leaves the mode %o", opener, path, name, st.Mode)
+				}
+			}
+		}
+	}
 }

@@ -110,8 +110,9 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	if size, ok := in.GetSize(); ok {
 		update.Size = &size
 	}
+	var f *openFile
 	if id, ok := in.GetFh(); ok {
-		if f := fs.files.get(id); f != nil {
+		if f = fs.files.get(id); f != nil {
 			update.Handle = f.Handle
 		}
 	}
@@ -140,6 +141,10 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		return fs.status(err)
 	}
 	attr, err := fs.engine.SetAttr(c, c.caller(), n.ref(), update)
+	if err == nil && f != nil && update.Size != nil && in.Valid&fuse.FATTR_KILL_SUIDGID != 0 && f.MayBeSetID() {
+		err = f.clearSetID(c)
+		attr = f.Attr()
+	}
 	if err == nil {
 		fs.fillAttr(&out.Attr, n, attr)
 	}

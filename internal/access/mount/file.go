@@ -170,13 +170,37 @@ func (f *openFile) write(c *call, in *fuse.WriteIn, data []byte) error {
 	} else {
 		c.dropOverwritten(f.node)
 	}
-	// The kernel leaves O_SYNC to us on a direct write. It is a save, too, that
-	// clears a file's set-ID bits.
-	clearsSetID := in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 && f.node.attr.Load().Mode&(unix.S_ISUID|unix.S_ISGID) != 0
-	if in.Flags&(unix.O_DSYNC|unix.O_DIRECT) != 0 || clearsSetID {
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		if err := f.clearSetID(c); err != nil {
+			return err
+		}
+	}
+	// The kernel leaves O_SYNC to us on a direct write.
+	if in.Flags&(unix.O_DSYNC|unix.O_DIRECT) != 0 {
 		return f.Save(c)
 	}
 	return nil
+}
+
+// clearSetID follows a change to the contents by a caller without privilege. A save clears the
+// set-ID bits, but it is made as the user who opened the file, and root's leaves them.
+func (f *openFile) clearSetID(c *call) error {
+	if !f.MayBeSetID() {
+		return nil
+	}
+	if err := f.Save(c); err != nil {
+		return err
+	}
+	mode := f.Attr().Mode & 0o7777
+	cleared := mode &^ unix.S_ISUID
+	if mode&unix.S_IXGRP != 0 { // without which set-group-ID gives no privilege
+		cleared &^= unix.S_ISGID
+	}
+	if cleared == mode {
+		return nil
+	}
+	_, err := c.fs.engine.SetAttr(c, c.caller(), f.node.ref(), files.AttrUpdate{Handle: f.Handle, Change: &wire.AttrChange{Mode: &cleared}})
+	return err
 }
 
 // appends reports whether a write is to land at the end of the file. pwritev2 can say
@@ -209,6 +233,9 @@ func (fs *fileSystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fu
 	}
 	if err == nil && extend {
 		f.node.grewTo(in.Offset + in.Length)
+	}
+	if err == nil && in.Uid != 0 { // the kernel has no flag for it here
+		err = f.clearSetID(c)
 	}
 	return fs.status(err)
 }

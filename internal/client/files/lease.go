@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/twinfs/twinfs/internal/base/ranges"
@@ -50,6 +51,8 @@ type lease struct {
 	appends bool
 	term    metaclient.Term
 	state   leaseState
+	// found is the file as it was when the lease last grew. A change that adds a set-ID bit recalls the lease.
+	found *wire.Attr
 }
 
 func (e *Engine) newLease(ino uint64) *lease {
@@ -183,6 +186,7 @@ func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
 	v.mu.Lock()
 	if err == nil || first {
 		l.confirm(term, reply.GetLeased())
+		l.found = reply.GetAttr()
 		if !l.covers(e.need) {
 			l.state = leaseEnded
 		}
@@ -193,6 +197,18 @@ func (h *Handle) leaseAndEdit(ctx context.Context, e edit) error {
 	}
 	e.granted = l
 	return h.edit(ctx, e)
+}
+
+// MayBeSetID reports whether the file may have had a set-ID bit at the last write. It asks no server.
+func (h *Handle) MayBeSetID() bool {
+	v := h.vnode
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	mode := v.base.attr.GetMode()
+	if l := v.lease; l != nil && l.found.GetGeneration() >= v.base.generation() {
+		mode |= l.found.GetMode()
+	}
+	return mode&(syscall.S_ISUID|syscall.S_ISGID) != 0
 }
 
 // beginLeaseWithSave makes an edit that is to be saved at once. That save can wait for other

@@ -31,7 +31,6 @@ guides say, and so did bad sizes, times and commands. The packages' contents are
 
 The last pass still found something, so there is probably more.
 
-- Former entries count against no limit, so a loop of making, deleting and discarding grows the metadata until they expire. Refusing creates for it would need delegations to allow for that too.
 - A truncation is charged to the newest version, and so to the owner, group and project of that time. After a `chown` or a move, their limit can refuse it until the versions are discarded.
 - Whoever may move a file out of the project can delete it there, with its versions.
 - A rollback takes a file that was made outside any project for an old one. It says what it leaves.

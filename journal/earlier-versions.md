@@ -40,6 +40,10 @@ deeper for truncations than for appends, so that a busy log cannot use up what a
 
 A version counts for the bytes displaced while it was the newest, up to its size. Its whole size would charge a terabyte for a one-byte edit, and the exact figure needs the pages that a cut leaves unread.
 
+Former entries outlast a file that is discarded, so at first a loop of making, deleting and discarding grew the metadata at any quota. Now a limit on files also allows 16 records for each,
+and 65,536 more, and beyond that no file can be added until some expire. A file adds records at a bounded rate, so that bounds them all. Counting each as a file would let one busy log use up a small
+limit. Dropping records would make a rollback wrong, and refusing removals would keep people from making room. Delegations ask the same question, and their overdraft covers it. The two numbers were reasoned, not measured.
+
 ## Putting a tree back
 
 It is the client's work, made of ordinary changes, since one transaction could not be bounded. No change alters what the history says of an earlier time, so there
@@ -77,5 +81,4 @@ The median is +1%. The highest rate on a quiet machine was not compared.
 ## What is left
 
 - Compaction rewrites blobs that versions share, and the old ones are kept without counting against a quota.
-- Former entries count against no limit. Someone who makes, deletes and discards files in a loop leaves two keys for each, until they expire.
 - Modes and owners are not rolled back.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/twinfs/twinfs/internal/auth"
+	"github.com/twinfs/twinfs/internal/meta/kv"
+	"github.com/twinfs/twinfs/internal/meta/namespace/quota"
 	"github.com/twinfs/twinfs/internal/net/wire"
 )
 
@@ -115,4 +117,37 @@ func TestHistoryBeginsWhenTheWholeTreeHasBeenCounted(t *testing.T) {
 		g.adoptAll()
 		equal(t, "when it begins after an inner project has come or gone", since("p/inner"), began)
 	}
+}
+
+// Discarding gives the file back to the quota, but its former entry stays.
+func TestALoopOfMakingDeletingAndDiscardingIsStopped(t *testing.T) {
+	g := newGrid(t)
+	c := g.root
+	g.project("p", 0, 3)
+	g.keepTrash("p", time.Hour)
+	kept := c.create("p/kept", typeFIFO|0o644)
+	const allowed = 3*16 + 1<<16
+	project := quota.Charge{Project: c.ref("p").Ino}
+	earlier := project
+	earlier.Records = allowed - 10 // as if the loop had been running
+	move := func(from, to quota.Charge) {
+		g.finish(func(tx kv.Txn) (bool, error) {
+			return true, quota.Transact(tx, func(tx *quota.Txn) error { tx.Move(from, to); return nil })
+		})
+	}
+	move(project, earlier)
+	defer move(earlier, project)
+	for range 10 {
+		f := c.create("p/f", typeFIFO|0o644)
+		c.ok(c.removeOf("p/f", false))
+		c.ok(&wire.TrashChange{Ino: f.Attr.Ino, Discard: true})
+	}
+	_, err := c.do(&wire.Create{Dir: c.ref("p"), Name: []byte("f"), Mode: typeFIFO | 0o644, Exclusive: true})
+	failsWith(t, err, wire.OverQuota)
+	c.ok(c.removeOf("p/kept", false))
+	c.ok(c.restoreOf(kept, "p/kept"))
+
+	g.env.Now += int64(2 * time.Hour)
+	g.expireHistory()
+	c.create("p/f", typeFIFO|0o644)
 }

@@ -15,6 +15,11 @@ const (
 
 	usualGrace = int64(7 * 24 * time.Hour)
 	maxGrace   = int64(3650 * 24 * time.Hour)
+
+	// A limit on files allows this many records of history for each, and spareRecords more, since
+	// one busy file can have thousands. See journal/earlier-versions.md.
+	recordsPerFile = 16
+	spareRecords   = 1 << 16
 )
 
 // Soft is an account's soft limits. One may be passed, but only for the grace time.
@@ -97,7 +102,18 @@ func (a *Account) admit(s Subject, l Limits, more Usage, now int64) error {
 	return cmp.Or(
 		l.Bytes.admit(s, "bytes", a.Bytes, more.Bytes, l.Bytes.graceEnds(a.Bytes, a.Soft.BytesSince, l.grace), now),
 		l.Files.admit(s, "files", a.Files, more.Files, l.Files.graceEnds(a.Files, a.Soft.FilesSince, l.grace), now),
+		l.Files.admitWithRecords(s, a.Records, more.Files),
 	)
+}
+
+// admitWithRecords refuses more files to one whose history is full. A file adds records at a bounded rate
+// and they expire, so this bounds them all without ever refusing a removal or forgetting the past.
+func (l Limit) admitWithRecords(s Subject, records, moreFiles int64) error {
+	files := l.hardened().Hard
+	if moreFiles > 0 && files > 0 && (records-spareRecords)/recordsPerFile >= files {
+		return wire.Errorf(wire.OverQuota, "%v has %d earlier versions and former names, and may have no more files until some expire", s, records)
+	}
+	return nil
 }
 
 // keepTime starts the grace time of each soft limit that is passed, and forgets that of any other.

@@ -51,7 +51,7 @@ func (s Subject) key(table byte) []byte {
 type Usage struct {
 	Bytes, Files               int64
 	DeletedBytes, DeletedFiles int64 // the part that has no name
-	Records                    int64 // earlier versions and former entries, which no limit applies to
+	Records                    int64 // earlier versions and former entries, which the limit on files bounds
 }
 
 func (u *Usage) add(v Usage, sign int64) {

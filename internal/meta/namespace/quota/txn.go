@@ -97,6 +97,7 @@ func (e *entry) balance(r kv.Reader, b *Txn) (err error) {
 	if err == nil && !b.Lenient {
 		drawn := e.after
 		drawn.Files -= b.Overdraft
+		drawn.Records -= b.Overdraft * recordsPerFile
 		err = drawn.admit(e.Subject, limits, e.change, b.Now)
 	}
 	if err != nil {

@@ -30,9 +30,6 @@ const (
 	SHA1    = Algorithm(wire.Digest_SHA1)
 	SHA256  = Algorithm(wire.Digest_SHA256)
 	SHA512  = Algorithm(wire.Digest_SHA512)
-	// MultipartMD5 is what S3 gives a file that came in parts: the MD5 of their MD5s, and then
-	// their number in two bytes, big-endian. It cannot be worked out from the contents.
-	MultipartMD5 = Algorithm(wire.Digest_MULTIPART_MD5)
 )
 
 // New returns a hash, or nil if the digest cannot be worked out from the contents.

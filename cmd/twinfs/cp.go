@@ -42,7 +42,7 @@ run again continues each directory that it had made and not finished.`,
 		Args: argCount(2, -1),
 	}
 	t := newTransfer(cmd)
-	cmd.Flags().BoolVarP(&t.Recursive, "recursive", "r", false, "copy directories and all that is in them")
+	recursiveFlag(cmd, &t.Recursive, "copy directories and all that is in them")
 	cmd.Flags().BoolVarP(&t.Archive, "archive", "a", false, "as -r, and keep owners, ACLs, extended attributes, hard links and special files")
 	cmd.Flags().BoolVar(&t.SkipUnchanged, "skip-unchanged", false, "leave each file that already has its source's size and time")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {

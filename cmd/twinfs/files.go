@@ -102,3 +102,10 @@ func advise(ctx context.Context, err error) error {
 	}
 	return err
 }
+
+// recursiveFlag adds -r, and -R as POSIX spells it. A flag has only one letter, so that is a second, hidden one.
+func recursiveFlag(cmd *cobra.Command, recursive *bool, usage string) {
+	cmd.Flags().BoolVarP(recursive, "recursive", "r", false, usage+" (also -R)")
+	cmd.Flags().VarPF(cmd.Flags().Lookup("recursive").Value, "R", "R", usage).NoOptDefVal = "true"
+	cmd.Flags().Lookup("R").Hidden = true
+}

@@ -21,7 +21,8 @@ func rmCommand(a *app) *cobra.Command {
 		Example: "  twinfs rm /results/run1.tmp\n  twinfs rm -r /scratch/job-4711",
 		Args:    argCount(1, -1),
 	}
-	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove directories and all that is in them")
+	recursive := new(bool)
+	recursiveFlag(cmd, recursive, "remove directories and all that is in them")
 	force := cmd.Flags().BoolP("force", "f", false, "accept a path that does not exist")
 	return a.fileCommand(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		for _, arg := range args {

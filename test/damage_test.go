@@ -286,7 +286,7 @@ func (d *damageTrial) metrics() string {
 	return string(page)
 }
 
-var scrubPasses = regexp.MustCompile(`(?m)^twinfs_(?:store|database)_scrubs_total (\d+)`)
+var scrubPasses = regexp.MustCompile(`(?m)^twinfs_(?:store|metadb)_scrubs_total (\d+)`)
 
 // awaitScrub waits for a whole pass that began after the harm. No node can know of rot
 // that it has yet to read, so only from then on is status held to the truth.

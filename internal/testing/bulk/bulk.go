@@ -134,12 +134,10 @@ func generate(ctx context.Context, base *kv.Memory, files int, builder *metadb.B
 		group.Go(func() error {
 			for _, p := range some {
 				filled, err := p.fill(ctx, s.base)
-				if err == nil {
-					err = filled.Changes().Each(s.add)
-				}
 				if err != nil {
 					return errors.Join(err, s.close())
 				}
+				filled.Each(s.add) // in order of key, as a table needs
 			}
 			return s.close()
 		})

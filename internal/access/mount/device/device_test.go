@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -15,7 +16,7 @@ import (
 // gated is a file system whose writes wait until the gate is closed.
 type gated struct {
 	fuse.RawFileSystem
-	device     *Device
+	device     atomic.Pointer[Device] // set when it is serving already
 	stepsAside bool
 	gate       chan struct{}
 	written    chan []byte
@@ -23,7 +24,7 @@ type gated struct {
 
 func (g *gated) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	if g.stepsAside {
-		g.device.StepAside(in.Unique)
+		g.device.Load().StepAside(in.Unique)
 	}
 	<-g.gate
 	g.written <- bytes.Clone(data)
@@ -56,8 +57,9 @@ func (k kernel) answered() uint64 {
 	}
 }
 
-func serve(t *testing.T, fs *gated) (k kernel) {
-	k, fs.device = connect(t, fs)
+func serve(t *testing.T, fs *gated) kernel {
+	k, device := connect(t, fs)
+	fs.device.Store(device)
 	return k
 }
 
@@ -96,7 +98,7 @@ func TestAWaitingHandlerKeepsItsBytesAndHoldsUpNobody(t *testing.T) {
 		"it is too large to be kept": {false, quickTransfer + smallMessage},
 	} {
 		t.Run(name, func(t *testing.T) {
-			fs := &gated{fuse.NewDefaultRawFileSystem(), nil, test.stepsAside, make(chan struct{}), make(chan []byte, 1)}
+			fs := &gated{RawFileSystem: fuse.NewDefaultRawFileSystem(), stepsAside: test.stepsAside, gate: make(chan struct{}), written: make(chan []byte, 1)}
 			k, data := serve(t, fs), bytes.Repeat([]byte{7}, test.size)
 			send(k, opWrite, 4, &fuse.WriteIn{Size: uint32(len(data))}, data)
 			for unique := uint64(6); unique < 20; unique += 2 {

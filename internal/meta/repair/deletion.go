@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinfs/twinfs/internal/meta/catalog"
 	"github.com/twinfs/twinfs/internal/meta/kv"
 	"github.com/twinfs/twinfs/internal/net/wire"
@@ -101,6 +103,7 @@ func (k *storeWorker) delete(ctx context.Context, s *catalog.Store, candidates [
 	if len(candidates) == 0 {
 		return nil, nil
 	}
+	before := k.clusterState.Load()
 	if err := k.askOthers(ctx, candidates); err != nil {
 		return nil, err
 	}
@@ -108,6 +111,9 @@ func (k *storeWorker) delete(ctx context.Context, s *catalog.Store, candidates [
 		return catalog.Condemn(tx, env, s, candidates)
 	})
 	if err != nil || len(doomed) == 0 {
+		return nil, err
+	}
+	if err := k.othersStillAnswer(ctx, before, candidates); err != nil {
 		return nil, err
 	}
 	names := make([]*wire.CopyName, len(doomed))
@@ -155,4 +161,31 @@ func (k *storeWorker) askOthers(ctx context.Context, candidates []catalog.Candid
 		candidates[i].Others = slices.DeleteFunc(c.Others, func(other catalog.Copy) bool { return !intact[other] })
 	}
 	return k.record(ctx, bad)
+}
+
+// othersStillAnswer fails unless each store whose copy was read through answers again, in
+// the incarnation that it had before. The reading and the commit can each take many
+// seconds, and a disk that has gone meanwhile must stop the order to delete.
+// See journal/the-whole-grid-in-virtual-time.md.
+func (k *storeWorker) othersStillAnswer(ctx context.Context, before *clusterState, candidates []catalog.Candidate) error {
+	others := make(map[uint32]*catalog.Store)
+	for _, c := range candidates {
+		for _, other := range c.Others {
+			s := before.stores[other.Store]
+			if s == nil {
+				return wire.Errorf(wire.Changed, "store %d has only just registered", other.Store)
+			}
+			others[s.ID] = s
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range others {
+		group.Go(func() error {
+			return k.contain(func() error {
+				_, err := k.order(ctx, s, 0, &wire.StoreCommand{List: &wire.ListCopies{After: s.Compared, Limit: 1}})
+				return err
+			})
+		})
+	}
+	return group.Wait()
 }

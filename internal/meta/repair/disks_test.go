@@ -182,6 +182,35 @@ func TestASurplusCopyIsDeletedOnlyIfTheOthersAnswer(t *testing.T) {
 	}
 }
 
+func TestASurplusCopyIsKeptIfAnotherIsLostWhileItsDeletionCommits(t *testing.T) {
+	withRig(t, func(g *rig) {
+		blob := catalog.BlobName{Ino: file, ID: catalog.IDOf(g.write(file, "data", north1, south1).Id)}
+		var once sync.Once
+		onceRead := func(cmd *wire.StoreCommand) {
+			if len(cmd.GetVerify()) > 0 {
+				once.Do(func() {
+					g.locked(func() { g.committing = time.Second })
+					time.AfterFunc(time.Second/2, func() {
+						g.locked(func() { g.disks[north1].off, g.disks[north1].copies, g.committing = true, nil, 0 })
+					})
+				})
+			}
+		}
+		g.bug.Store(&onceRead)
+		g.locked(func() { g.put(north2, blob, []byte("data")) })
+		for range (2*goneAfter + aWhile) / roundTrip {
+			time.Sleep(roundTrip)
+			g.locked(func() {
+				if intact([]*disk{g.disks[north1], g.disks[north2], g.disks[north3]}, blob) == 0 {
+					g.Fatal("the site's last copy was deleted")
+				}
+			})
+		}
+		g.wantSafe(file, "data")
+		g.wantCopies(1, 1)
+	})
+}
+
 func TestAStoreIsTakenBackWhileDeletionIsStopped(t *testing.T) {
 	withRig(t, func(g *rig) {
 		g.write(file, "data", north1, south1)

@@ -24,3 +24,18 @@ While nothing is flagged it costs a look-up three atomic loads. A trail goes wit
 
 It does not follow a working directory or a descriptor to another thread or process. The kernel does not say when those are given up, so
 the doubt would have to fall on everyone in the directory.
+
+## Later: two more ways
+
+[The simulation](the-whole-grid-in-virtual-time.md#the-last-run-and-what-is-open) found both, each once in 2,182 seeds.
+
+**A `stat` that began and ended unflagged had one flagged step.** That step went through a directory that had since been shut, and the next
+gave a current `ENOENT`. No program could have seen a flag. Only opens and changes looked the steps up again, and such a call ends with its look-up.
+Now a look-up for `stat`, `access` or `open` does so too, once answers are current. Other calls are left out, since the kernel would
+hand `mkdir` the `ESTALE` of its last look-up. If the *last* step is the flagged one, and the cut heals before the program asks, it still sees no flag.
+
+**An open that creates met `ESTALE` twice.** Its first try lost the name to the other site. The link was cut again, and the second try found, flagged,
+the file of the first, which had never been committed. After the heal that step did not hold, and the kernel gives no third try. Now such a second try
+takes no flagged answer: it waits as a change does, or fails with `EROFS`. Doing so for every open that writes would be simpler, but
+at a cut-off site it would refuse a FIFO, or a link that leads out of the mount. Only the seed's replay has checked this. A call whose first `ESTALE` came from a
+stale path can still meet another, if a second cut hides a second change to that path.

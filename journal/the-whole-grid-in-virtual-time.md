@@ -145,9 +145,9 @@ So about one seed in 700 still fails, and CI, which runs new seeds, will now and
 
 | seen | what is known |
 |---|---|
-| Seed 7130084: `ENOENT` from beyond a directory that had been shut, with no flag seen. | The path's first steps were answered while no server had a lease, by a site that was back from a backup, and its last by the new primary. An errno cannot carry the flag, and the checker asks for it only before and after the call. So would a program. |
+| Seed 7130084: `ENOENT` from beyond a directory that had been shut, with no flag seen. | A wrong answer, [since fixed](changes-after-stale-look-ups.md#later-two-more-ways). One step of the path was answered by a site that was back from a backup, and the last by the new primary. The mount was not flagged before the call, nor after it. |
 | Seed 7000074: a file was marked single-site just after a two-site save. | The save was at both sites. `site-fills` then restarted all of one site's stores. A restart puts a store's recent copies in doubt until its inventory has been compared, which took half a second, and a mark leaves out such copies. So it claimed too little, as "safe is measured" asks, and no promise was lowered. The judge allows no such mark in that fault, so other seeds can fail in the same way. |
-| Seed 7060032: a mount's save gave `ESTALE` after 11 s of cuts and brief heals. | Not examined. `EIO` or `EROFS` would have been allowed. |
+| Seed 7060032: a mount's save gave `ESTALE` after 11 s of cuts and brief heals. | A wrong error, [since fixed](changes-after-stale-look-ups.md#later-two-more-ways). An open needed a third try, and the kernel gives two. Nothing was lost. |
 | Calls took 78 s after the link had fallen to 2 Mbit/s (one seed). | The coordinator's guess of the rate stayed high, and one store queued 35 s of bytes. Probes give up after 1.5 s, so it never saw that queue. Keeping the last rate while no probe returns did not stop the bursts. The simulated link's queue has no limit, as a real one's has. |
 | Seed 6000048 at 58a53a2: six files were lost in `chaos`. | The fault took away both disks that held them, which no promise covers; no store deleted a copy of theirs. They were small files, saved inline at a sole site whose three stores ran on spare disks in turn. Repair destaged each to two of the spares. But when it dropped the inline bytes, the first of the two stores had been dead for 1.6 or 1.9 s, and was not yet missed. **That is still open:** unlike a deletion, dropping inline bytes trusts a receipt until its store is marked down, so for those seconds it can leave one running copy. Asking the stores first should have saved these files; it has not been built. Allowing only one spare disk would hide such things, so the fault has been left. |
 | Seed 5020094 at cbaf8c2: a site's last copy was deleted, while the other site had one. Fixed. | The copy that made it needless was read through, a hung follower held the deletion's record up for 1.5 s, and the fault pulled that copy's disk 0.5 s before the order went out. Nothing bounded the age of the proof. Now the other copies' stores must answer again, in the same incarnation, after the commit. That costs one small request to each, for a batch that has surplus copies. A disk can still go between that answer and the order's arrival, which is as if it had gone just after. |

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/twinfs/twinfs/client"
 	"github.com/twinfs/twinfs/test/gridtest"
 )
@@ -146,6 +148,43 @@ func TestAStaleLinkOrDescriptorLeadsNoChangeAstray(t *testing.T) {
 	for name, contents := range want {
 		if data, err := north.ReadFile(ctx, name); string(data) != contents {
 			t.Errorf("%s holds %q (%v), not %q", name, data, err, contents)
+		}
+	}
+}
+
+// A path whose first steps were stale may end after the cut has healed, when nothing is flagged.
+// A descriptor holds the path at that point for as long as the test needs.
+func TestNoLookUpRestsOnAStaleStepOnceTheCutHasHealed(t *testing.T) {
+	gridtest.Long(t)
+	t.Parallel()
+	g, ctx := gridtest.Start(t), t.Context()
+	north, mount := g.Client(gridtest.North), g.Mount(gridtest.South)
+	for _, dir := range []string{"moved", "stays"} {
+		succeed(t, errors.Join(north.Mkdir(ctx, dir, 0o755), north.WriteFile(ctx, dir+"/f", nil, 0o644)))
+	}
+	g.Cut(gridtest.South, gridtest.North)
+	g.Cut(gridtest.South, gridtest.Witness)
+	succeed(t, north.Rename(ctx, "moved", "aside"))
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	descriptors := map[string]int{}
+	for _, name := range []string{"moved", "stays"} {
+		f, err := os.Open(mount + "/" + name)
+		succeed(t, err)
+		defer f.Close()
+		descriptors[name] = int(f.Fd())
+	}
+	g.Heal()
+	g.WaitHealthy()
+	gridtest.Eventually(t, "the south to write", func() error { return os.WriteFile(mount+"/probe", nil, 0o644) })
+
+	for _, c := range []struct {
+		dir, name string
+		want      error
+	}{{"moved", "absent", unix.ESTALE}, {"moved", "f", unix.ESTALE}, {"stays", "absent", unix.ENOENT}, {"stays", "f", nil}} {
+		if err := unix.Fstatat(descriptors[c.dir], c.name, new(unix.Stat_t), 0); !errors.Is(err, c.want) {
+			t.Errorf("a stat of %s in the directory that %s gave %v, not %v", c.name, c.dir, err, c.want)
 		}
 	}
 }

@@ -169,6 +169,22 @@ func (r *retries) seeks(thread uint32, name string) bool {
 	return ok && time.Now().Before(try.until) && (try.name == name || try.name == "")
 }
 
+// has reports whether a thread's call may be a second try.
+func (r *retries) has(thread uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Now().Before(r.byThread[thread].until)
+}
+
+// isLastTryToCreate reports whether the thread is in an open that creates, which has had its one ESTALE.
+func (c *call) isLastTryToCreate() bool {
+	if !c.fs.retries.has(c.from.Pid) {
+		return false
+	}
+	flags, _ := c.systemCall().openFlags()
+	return flags&unix.O_CREAT != 0
+}
+
 // end reports whether the thread's call was a second try.
 func (r *retries) end(thread uint32) bool {
 	r.mu.Lock()

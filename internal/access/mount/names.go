@@ -16,6 +16,9 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	dir := fs.nodes.get(in.NodeId)
 	toLink := c.linkBehind(dir, name)
 	attr, stale, err := c.lookup(dir, name)
+	if status := c.revalidateToLook(dir); !status.Ok() {
+		return status
+	}
 	if err == nil {
 		err = fs.engine.AwaitSave(c, attr)
 	}
@@ -39,7 +42,11 @@ func (fs *fileSystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 }
 
 func (c *call) lookup(dir *node, name string) (found *wire.Attr, stale bool, err error) {
-	reply, err := c.ask(dir, &wire.Request{Op: &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}})
+	op := &wire.Request_Lookup{Lookup: &wire.Lookup{Dir: dir.ref(), Names: [][]byte{[]byte(name)}}}
+	reply, err := c.ask(dir, &wire.Request{Op: op})
+	if reply.GetStale() && c.isLastTryToCreate() { // no try is left in case the answer proves wrong
+		reply, err = c.fs.router.DoBeforeChange(c, &wire.Request{Caller: c.caller(), Op: op})
+	}
 	if (err == nil || errors.Is(err, wire.NotFound)) && c.fs.retries.seeks(c.from.Pid, name) {
 		if taken := c.lookUpAgain(dir, name, reply.GetAttr()); taken != nil && err != nil {
 			return taken, false, nil

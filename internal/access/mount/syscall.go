@@ -67,6 +67,16 @@ func (c systemCall) openFlags() (flags uint64, opens bool) {
 	return c.args[2], true
 }
 
+// statsOrOpens reports whether the call is stat, access or open. These start again after ESTALE
+// from any look-up, which mkdir and its like do not.
+func (c systemCall) statsOrOpens() bool {
+	switch c.number {
+	case unix.SYS_STATX, unix.SYS_NEWFSTATAT, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_OPENAT:
+		return true
+	}
+	return false
+}
+
 // readsLink reports whether the call is readlink.
 func (c systemCall) readsLink() bool { return c.number == unix.SYS_READLINKAT }
 

@@ -155,6 +155,7 @@ Entries are numbered in the order in which they were begun.
 - [auditing-disks-and-limits](auditing-disks-and-limits.md): an independent record of clients through failing disks, and a review of the changed fault tests.
 - [auditing-the-leases](auditing-the-leases.md): warm mounts recorded through faults, four bugs that only reading found, and what is still open.
 - [auditing-one-round-trip](auditing-one-round-trip.md): far replies recorded through faults, and a returning site that a busy grid never let back in.
+- [last-audit](last-audit.md): both kinds of mount, the gateways, S3 and versions, recorded together through faults.
 - [comparing-with-a-local-disk](comparing-with-a-local-disk.md): random calls on several mounts find the old mount's wrong answers within 48 cases, and found three in the new.
 - [what-random-faults-missed](what-random-faults-missed.md): fifty million calls had shown no loss; stricter judges and reading then found many.
 - [broken-invariants](broken-invariants.md): servers check themselves, and one bug must not stop all four in turn.

@@ -94,6 +94,26 @@ again, and that restoration too: it only narrows excuses and puts checks back. S
 | *Move checks, benchmarks and loaders to twinfs-test*, and the splits of the servers and clients | Only names and places change. The scripted renaming was not read line by line |
 | *Keep calls from waiting on disks that hang together*; *Simulate disks that hang and mounts that sleep*; *Test an open that a cut overtakes* | They only add |
 
+## After write-behind, S3 and versions
+
+One reviewer, who wrote none of these, read them. Four excuses or changes were wider than their reasons, and *Narrow three excuses of the judges, and give
+metadata-fills its clients back* mends them. That only takes excuses away and restores work, and 98 simulated seeds pass with it. It has had no second reader.
+
+| commit | outcome |
+|---|---|
+| *Let the judge allow a mount's reader to read on into a longer save* | **Too wide, and narrowed.** It also covered names that are replaced by a rename or a PUT, where an open file must show nothing of the new one |
+| *Let the judge excuse a frozen mount's save that lost to another's* | **Too wide, and narrowed.** It also excused a frozen client's failed rename or PUT, which has no buffered bytes to lose |
+| *Blame a cut-off site only for reads that it opened*; *Count a probe's file as unflagged if its flag cannot be read* | Justified by promise 2, but they excused any error. **Now only `EIO`** |
+| *Leave the mount that writes behind out of the folders of metadata-fills* | **Weaker, and undone.** It left the Go clients out too, which its message denies. *Let the simulation's write-behind user make folders beside the others* had mended the same failure, and loses nothing |
+| *Let the judge excuse a lock that a mount loses by sleeping past its session* | Justified by [the limits](../docs/limits.md#3-at-most-one-site-takes-writes). The time counts from the call's start, since the record does not say when the lock was taken |
+| *End a fault of rot only when the scrub has made a whole pass* | **An added wait, and justified.** Rot that has not been found, and then the loss of the other site, destroys both copies, as the limits say. It excuses no answer |
+| *Count a save of nothing as a confirmation, and hold the tools to their fewest changes* | Not a fault test. It repeats until a run has the fewest changes, but every run must keep the old limit. It no longer counts redirected requests |
+| *Let timers fire while a simulated goroutine spins* | No judge changes. A seed's limit in real time grew, and livelocks are now reported sooner |
+| *Have the differential test's processes lose their mappings when they end* | The same is compared. The kernel's delay was not measured again |
+| *Let a mount write behind*; *Make the check of write-behind able to fail*; *Make the S3 gateways clients of the fault check*; *Keep earlier versions in two of five simulated grids* | They add clients and judges. Strict clients' work and judge are the same, and the Go client is still never excused as killed or hung. The new judges were not read line by line |
+| *Read an empty mark as naming no site*; *Judge a read of tails with no head as broken*; *Count a returning site as up only once both its servers can vote*; *Clear the checker's shared buffer after a read that failed* | As strict, or stricter |
+| the other commits of that time that touch tests | Only their removed lines were read. They follow renamed things, or add cases. A `COPY` to another host now expects 403, where it was 502 |
+
 ## What it taught
 
 The worst loss was in tests that nobody edited. When a call changes its meaning, look at every fault test that makes it, not only at those that fail.

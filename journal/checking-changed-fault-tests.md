@@ -112,6 +112,7 @@ metadata-fills its clients back* mends them. That only takes excuses away and re
 | *Have the differential test's processes lose their mappings when they end* | The same is compared. The kernel's delay was not measured again |
 | *Let a mount write behind*; *Make the check of write-behind able to fail*; *Make the S3 gateways clients of the fault check*; *Keep earlier versions in two of five simulated grids* | They add clients and judges. Strict clients' work and judge are the same, and the Go client is still never excused as killed or hung. The new judges were not read line by line |
 | *Read an empty mark as naming no site*; *Judge a read of tails with no head as broken*; *Count a returning site as up only once both its servers can vote*; *Clear the checker's shared buffer after a read that failed* | As strict, or stricter |
+| *Name the scrub's metric rightly in the test of damaged files* | The test was wrong: no metric had that name. Nothing else changes |
 | the other commits of that time that touch tests | Only their removed lines were read. They follow renamed things, or add cases. A `COPY` to another host now expects 403, where it was 502 |
 
 ## What it taught

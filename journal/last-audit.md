@@ -3,7 +3,8 @@
 Somebody who wrote none of the code listed what the documents promise, recorded what clients sent and got back on a real grid while nodes failed
 under load, and checked the record. The recorder and checker are those of [the audit before](auditing-one-round-trip.md), extended. They share no code with twinfs, and are not in this repository.
 
-@VERDICT@
+**The last full pass, of five minutes on f101f47, found no broken promise.** Its checker did make one report, of an `EIO` that promise 2 allows. Earlier passes found two bugs in earlier versions,
+both fixed, neither a loss. One change to the mount came after it, and had only a short pass.
 
 ## What was checked
 
@@ -29,13 +30,14 @@ Other work kept the machine's 32 processors overloaded, so the pauses say little
 
 | commit | round trip | calls | faults | found |
 |---|--:|--:|--:|---|
-| @B@ | 9 ms | 282,000 | 32 | **A version could not be restored while a site was down,** 47 times. A reader [had just found and fixed that](attacking-versions-and-accounts.md), and it did not come again |
-| @C@ | 50 ms | 149,000 | 26 | **A mount at a cut-off site gave `ESTALE` for versions that the site had,** once |
-| @D@ | 9 ms | 367,000 | 37 | nothing |
-@LAST@
+| 75296d7 | 9 ms | 282,000 | 32 | **A version could not be restored while a site was down,** at least 47 times. A reader [had just found and fixed that](attacking-versions-and-accounts.md), and it did not come again |
+| fcd5e18 | 50 ms | 149,000 | 26 | **A mount at a cut-off site gave `ESTALE` for versions that the site had,** once |
+| 4649391 | 9 ms | 367,000 | 37 | nothing |
+| **f101f47** | 20 ms | 334,000 | 38 | no bug; one report, which is explained below |
+| bb913d8, for only 75 s | 20 ms | 58,000 | 7 | no bug; two reports, likewise |
 
 No run showed a lost change that had been confirmed, a change made twice, an unflagged old answer, or two sites writing. `twinfs fsck` found no damage after any.
-@KILLS@
+In the third, 65 kills of a mount that writes behind, among 12,439 renames, lost the last changes seven times, and never one from before a close.
 
 **The `ESTALE`.** An open that finds its site without the file's contents asks for another look-up, unless its look-up was flagged already. The mount's
 opens of the past never said so, and a version counts as being only where all of its file's versions are. So one missing version hid the others too.
@@ -44,8 +46,13 @@ Two tries to repeat it with a one-way cut failed. A short heal over a narrow lin
 ## Where the checker was changed after a run
 
 - It first took `ENOENT` at a cut-off site for a violation. It now allows that where the directory or its file was made after the fault began, as [the limits](../docs/limits.md#5-closed-files-can-be-read-from-any-site-that-is-up) do.
-- Two reads of a version gave `EIO` while a store was dead at each site. Promise 2 allows that if those held its two copies. **That was inferred, and the copies were not located.** The checker now allows it in those seconds alone.
+- In the first two runs, two reads of a version gave `EIO` while a store was dead at each site. Promise 2 allows that if those held its two copies. **That was inferred, and the copies were not located.** The checker now allows it in those seconds alone.
 - In the third run, seven right answers counted as flagged after the grid had healed. The recorder had marked them so itself, for coming within 2 s of a flagged one. It now asks the mount.
+
+The last runs' reports were judged by hand, and the checker was left as it was:
+
+- At f101f47, a read of a restored file gave `EIO` in those same seconds, as did two reads of versions. The mount's log names Northgate's dead store, and a search of the disks found Southmere's copy on its dead one. Both copies were out of reach. The file was read back whole later.
+- At bb913d8, two flagged opens at a cut-off site gave `EACCES`. Each file had been made with mode 0600 as the cut fell, and opened to others by a close after it. That is an old answer with its flag, which promise 5 allows.
 
 The checker can fail: with the planted bug `look-passes-delegation`, it found 44 wrong answers in 20 s.
 
